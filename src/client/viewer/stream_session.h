@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/checksum.h"
+#include "client/viewer/stream_grant.h"
+#include "io/runtime.h"
+#include "layout/timeline.h"
+
+namespace stripecast {
+
+// A complete unit that has passed verification.
+struct ReceivedUnit {
+  UnitIndex index = 0;
+  Buffer data;
+  Checksum checksum = 0;     // Computed by this viewer from `data`.
+  TimePoint arrival_time;    // When it was complete; it may then have waited for an earlier unit.
+  bool is_pre_roll = false;  // Precedes the target of a start or seek: decode it but do not show it.
+  bool is_reconstructed = false;
+};
+
+// Events of a stream's transfer. A handler may call the session, but must not destroy it except in OnError.
+class StreamObserver {
+ public:
+  virtual ~StreamObserver() = default;
+  // The timeline is known. It precedes all units.
+  virtual void OnOpened() {}
+  // Units come once each and in order, from the pre-roll of the latest seek.
+  virtual void OnUnitReceived(const ReceivedUnit& /*unit*/) {}
+  // A quorum has the position of the latest durable SetPosition on disk.
+  virtual void OnPositionDurable() {}
+  virtual void OnSlotExcluded(SlotIndex /*slot*/, std::string_view /*reason*/) {}
+  virtual void OnSlotReturned(SlotIndex /*slot*/) {}
+  // `byte_count` bytes of `unit` arrived but will be sent again: after a failover, or because they were corrupt.
+  virtual void OnBytesDiscarded(UnitIndex /*unit*/, size_t /*byte_count*/, bool /*is_corrupt*/) {}
+  // The stream has ended for good: revoked, resumed elsewhere or deleted. Missing data is no error; it is retried.
+  virtual void OnError(const Error& error) = 0;
+};
+
+struct SessionOptions {
+  Duration silence_timeout = 500ms;
+  bool needs_media_description = false;
+};
+
+enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
+
+// Receives one stream from its group: subscriptions, failover, prefix XOR and verification. The caller owns the
+// playback clock and the buffer; Viewer is the usual caller. Nodes push each unit once it fits in kViewerBuffer ahead
+// of the playhead, and delay a stream that exceeds about 1.25 times real time over half a minute.
+//
+// Destruction without Close() is a crash: the reservation stays for a reconnect. Not thread-safe.
+class StreamSession {
+ public:
+  // `observer` must outlive the session.
+  static std::unique_ptr<StreamSession> Open(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant,
+                                             SessionOptions options, StreamObserver& observer);
+  virtual ~StreamSession() = default;
+
+  // Everything below except Close requires OnOpened.
+  [[nodiscard]] virtual const Timeline& GetTimeline() const = 0;
+  [[nodiscard]] virtual const std::string& GetMediaDescription() const = 0;
+
+  // Moves the playhead to the start of `unit`, stopped, and fetches that unit, with its pre-roll if `needs_pre_roll`.
+  // Nothing is sent before the first call. It does not change the stored position.
+  virtual void Seek(UnitIndex unit, bool needs_pre_roll) = 0;
+  // Between Seek and SetPlayback: also fetches the next unit. Returns false if there is none that fits in the buffer.
+  virtual bool ExtendStartup() = 0;
+  // Returns the time that the unit after those received needs in order to arrive despite a failover.
+  [[nodiscard]] virtual Duration GetFailoverBudget() const = 0;
+
+  // States that the playhead is at `playhead` now. It advances in real time while `state` is kPlaying.
+  virtual void SetPlayback(Duration playhead, PlaybackState state) = 0;
+  // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
+  virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
+
+  // Ends the reservation and keeps the position. No event follows, and the session may be destroyed at once.
+  virtual void Close() = 0;
+};
+
+}  // namespace stripecast

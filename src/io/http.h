@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "io/runtime.h"
+
+namespace stripecast {
+
+using StringMap = std::map<std::string, std::string, std::less<>>;
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;    // The percent-encoded path and query.
+  StringMap headers;     // Names are lowercase.
+  std::string body;
+  StringMap parameters;  // Set by the server: the route's {placeholders} and the query parameters, decoded.
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  StringMap headers;  // Names are lowercase.
+  Buffer body;
+};
+
+// Sends the response. It may be called at once or later, also after the connection or the server is gone.
+using HttpResponder = Callback<HttpResponse>;
+using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
+
+// An HTTP/1.1 server with keep-alive on a Transport.
+class HttpServer {
+ public:
+  static Result<std::unique_ptr<HttpServer>> Listen(Runtime runtime, const std::string& address);
+  virtual ~HttpServer() = default;
+  // `pattern` is a path whose segments may be placeholders, such as "/v1/titles/{name}".
+  virtual void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler) = 0;
+  [[nodiscard]] virtual std::string GetAddress() const = 0;
+};
+
+// An HTTP/1.1 client with a pool of keep-alive connections. Destruction drops the pending completions.
+class HttpClient {
+ public:
+  static std::unique_ptr<HttpClient> Create(Runtime runtime);
+  virtual ~HttpClient() = default;
+  // `server` is "host:port", with or without a scheme; the Transport decides on TLS.
+  virtual void Send(const std::string& server, HttpRequest request, Duration timeout,
+                    Completion<HttpResponse> done) = 0;
+};
+
+// Percent-encodes `text` for use as one path segment or query value.
+std::string EncodeUrlComponent(std::string_view text);
+
+// Adds GET /metrics, and GET /healthz, which answers 200 while `is_ready` returns true and 503 otherwise.
+void AddMonitoringRoutes(HttpServer& server, Runtime runtime, std::function<bool()> is_ready);
+
+}  // namespace stripecast

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+
+namespace stripecast {
+
+// What a component needs from its process, real or simulated. The referents outlive every component.
+struct Runtime {
+  EventLoop& loop;
+  Transport& transport;
+  prometheus::Registry& metrics;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+
+namespace stripecast {
+
+struct TlsOptions {
+  // "auto": TLS on every connection whose peer is not a loopback address. "always" and "off" apply to all connections.
+  std::string mode = "auto";
+  std::string ca_file;           // Verifies servers; empty selects the system's trust store.
+  std::string certificate_file;  // Servers only.
+  std::string private_key_file;  // Servers only.
+
+  void VisitFields(auto&& visit) {
+    visit("mode", mode);
+    visit("ca_file", ca_file);
+    visit("certificate_file", certificate_file);
+    visit("private_key_file", private_key_file);
+  }
+};
+
+// The real event loop, network and disks of one thread. Destroy components before it.
+class SystemRuntime {
+ public:
+  static Result<std::unique_ptr<SystemRuntime>> Create(const TlsOptions& tls);
+  virtual ~SystemRuntime() = default;
+
+  virtual Runtime GetRuntime() = 0;
+  // Creates `directory` if needed and locks it against other processes.
+  virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
+  // Runs `handler` on the loop each time the process receives `signal_number`.
+  virtual void HandleSignal(int signal_number, Callback<> handler) = 0;
+  // Runs the loop on the calling thread until Stop(). It may be called again afterwards.
+  virtual void Run() = 0;
+  // Thread-safe.
+  virtual void Stop() = 0;
+};
+
+}  // namespace stripecast

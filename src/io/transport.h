@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "base/result.h"
+
+namespace stripecast {
+
+// A non-blocking byte stream: TCP, with or without TLS. It is usable at once; until it is established, Read and Write
+// return 0. Destruction closes it and drops its pending callbacks, also from inside one of them.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Fills `destinations` in order and returns the byte count. A count below their total size means that nothing more is
+  // available now. The end of the stream is a kUnavailable error.
+  virtual Result<size_t> Read(std::span<const MutableByteSpan> destinations) = 0;
+  // Copies a prefix of `sources` and returns its length. A short count means that the connection is blocked. Little
+  // unsent data is accepted (TCP_NOTSENT_LOWAT), so queues stay with the caller.
+  virtual Result<size_t> Write(std::span<const ByteSpan> sources) = 0;
+
+  // Each runs `on_ready` once, never inside this call, when the operation can make progress or would fail; that
+  // includes a condition that already holds. One wait for each direction at a time. Spurious wakeups are possible.
+  virtual void WaitReadable(Callback<> on_ready) = 0;
+  virtual void WaitWritable(Callback<> on_ready) = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Returns "host:port" with the port that was bound.
+  [[nodiscard]] virtual std::string GetAddress() const = 0;
+};
+
+// The network, as seen from one event loop. Addresses are "host:port"; port 0 selects a free port.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                   Callback<std::unique_ptr<Connection>> on_accept) = 0;
+  // A failure to connect is reported by the connection's Read and Write.
+  virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+};
+
+}  // namespace stripecast

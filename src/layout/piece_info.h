@@ -1,0 +1,14 @@
+#pragma once
+
+#include "layout/manifest.h"
+#include "layout/stripe_map.h"
+
+namespace stripecast {
+
+// A parity has the length of the longest unit that it covers; shorter units are padded with zeros.
+uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId piece);
+
+// A CRC is linear over XOR, so the checksum of any parity follows from the unit checksums taken at ingest.
+Checksum GetPieceChecksum(const Manifest& manifest, const StripeMap& map, PieceId piece);
+
+}  // namespace stripecast

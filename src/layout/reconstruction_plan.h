@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "layout/stripe_map.h"
+
+namespace stripecast {
+
+// Returns the segment of `unit`: the part of its stripe between the nearest cuts of layers 0 to `mirror_level`.
+UnitRange GetSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit);
+
+// Returns the pieces whose XOR equals the XOR of units `prefix_begin` to `unit`, inclusive. None is on the slot of
+// `unit`. The receiver holds the XOR of [prefix_begin, unit), which must lie in the segment of `unit`; pass
+// `prefix_begin == unit` to get the unit itself.
+std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
+                                            UnitIndex prefix_begin);
+
+// Returns pieces of layer 0, all on other slots, whose XOR is `piece`.
+std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece);
+
+// The work of a whole group for each unit played while one slot is excluded, averaged over the slots. A healthy group
+// has 1 of each.
+struct DegradedCost {
+  double transfer_count = 0;
+  double read_count = 0;
+};
+
+DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, bool has_prefix_xor);
+
+}  // namespace stripecast

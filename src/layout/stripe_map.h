@@ -1,0 +1,62 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace stripecast {
+
+constexpr uint32_t kMinGroupSize = 3;
+constexpr uint32_t kMaxGroupSize = 16;
+
+// The half-open range of units [begin, end).
+struct UnitRange {
+  UnitIndex begin = 0;
+  UnitIndex end = 0;
+  auto operator<=>(const UnitRange&) const = default;
+};
+
+// Names one stored piece of a replica: a data unit, or a parity of one stripe.
+//
+// Parity 0 is the XOR of the whole stripe. Parity `n` > 0 belongs to mirror layer `n` and is the XOR of the stripe's
+// first GetMirrorCut(group_size, n) units. Each layer splits stripes into shorter segments that can be reconstructed
+// independently; with every layer, the parity slot alone can produce any unit, like a full mirror.
+struct PieceId {
+  static constexpr PieceId ForUnit(UnitIndex unit) { return {.index = unit}; }
+  static constexpr PieceId ForParity(StripeIndex stripe, uint32_t layer = 0) { return {true, layer, stripe}; }
+  static constexpr PieceId Decode(uint64_t code) {
+    return {(code & 1) != 0, static_cast<uint32_t>(code >> 1) & 0x7F, static_cast<uint32_t>(code >> 8)};
+  }
+  [[nodiscard]] constexpr uint64_t Encode() const { return uint64_t{index} << 8 | layer << 1 | (is_parity ? 1 : 0); }
+  auto operator<=>(const PieceId&) const = default;
+
+  bool is_parity = false;
+  uint32_t layer = 0;  // Layer 0 holds the data units and parity 0.
+  uint32_t index = 0;  // A stripe index for a parity, otherwise a unit index.
+};
+
+constexpr uint32_t GetMaxMirrorLevel(uint32_t group_size) { return group_size - 2; }
+
+// Returns how many leading units of a stripe the parity of `layer` covers.
+uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer);
+
+// Maps the pieces of one replica to slots. Parity rotates from stripe to stripe, and a stripe's data units are shuffled
+// over the other slots by a hash of (seed, stripe). All parities of a stripe share one slot.
+struct StripeMap {
+  [[nodiscard]] StripeIndex GetStripeCount() const { return (unit_count + group_size - 2) / (group_size - 1); }
+  [[nodiscard]] StripeIndex GetStripe(UnitIndex unit) const { return unit / (group_size - 1); }
+  [[nodiscard]] bool IsValidPiece(PieceId piece) const;
+  // Returns the units whose XOR is `piece`.
+  [[nodiscard]] UnitRange GetCoveredUnits(PieceId piece) const;
+  [[nodiscard]] SlotIndex GetSlot(PieceId piece) const;
+  // Returns the pieces of `layer` on `slot` in stripe order, which is their order on disk.
+  [[nodiscard]] std::vector<PieceId> ListPieces(SlotIndex slot, uint32_t layer) const;
+
+  uint32_t group_size = 0;
+  uint64_t seed = 0;
+  UnitIndex unit_count = 0;
+};
+
+}  // namespace stripecast

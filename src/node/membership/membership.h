@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "node/node_context.h"
+#include "protocol/group.pb.h"
+#include "protocol/node_status.pb.h"
+
+namespace stripecast {
+
+// A node's identity and its view of its group: assignments from the head-ends and health from peer heartbeats.
+// The assignment is kept on disk and spreads between peers, so the view stays current without any head-end.
+class Membership {
+ public:
+  // Loads or creates the disk's identity; fails for a disk of another cluster. `viewer_address` and `http_address` are
+  // the bound addresses.
+  static void Open(NodeContext context, std::string viewer_address, std::string http_address,
+                   Completion<std::unique_ptr<Membership>> done);
+  virtual ~Membership() = default;
+
+  // Starts heartbeats and reports, once the other components are ready.
+  virtual void Start(std::function<proto::NodeStatus()> get_status) = 0;
+
+  [[nodiscard]] virtual NodeId GetNodeId() const = 0;
+  // Returns nullopt for a spare, and for a node that has learned that it was replaced.
+  [[nodiscard]] virtual std::optional<SlotIndex> GetSlot() const = 0;
+  // Meaningful while GetSlot() has a value.
+  [[nodiscard]] virtual const proto::GroupConfig& GetGroupConfig() const = 0;
+  // Returns the slots that a majority of the group cannot hear, or that lag far behind their peers.
+  [[nodiscard]] virtual SlotMask GetSuspectedSlots() const = 0;
+  // The RPC address of the head-end that owns the group; empty while unknown.
+  [[nodiscard]] virtual std::string GetOwnerAddress() const = 0;
+
+  // `observer` runs after the slot, the group configuration or the suspected slots have changed.
+  virtual void AddObserver(Callback<> observer) = 0;
+
+  // Sets the share of recently released units that this node did not send promptly. Heartbeats carry it.
+  virtual void SetLateShare(double late_share) = 0;
+  // Returns the median late share of the peers that are heard.
+  [[nodiscard]] virtual double GetPeerLateShare() const = 0;
+  // While set, this node and every peer that hears it count its slot as suspected.
+  virtual void SetLagging(bool is_lagging) = 0;
+};
+
+}  // namespace stripecast

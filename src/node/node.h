@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "node/node_options.h"
+#include "protocol/key_ring.h"
+
+namespace stripecast {
+
+// A whole storage node. Destruction stops it at once, like a crash.
+class Node {
+ public:
+  // Binds the listeners and starts recovery. `on_fatal_error` runs if the node cannot continue, for example on a disk
+  // of another cluster. `disk` and `keys` must outlive the node.
+  static Result<std::unique_ptr<Node>> Start(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options,
+                                             Callback<Error> on_fatal_error);
+  virtual ~Node() = default;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "node/node_options.h"
+#include "protocol/key_ring.h"
+#include "protocol/rpc.h"
+
+namespace stripecast {
+
+// What every component of a node shares. The referents outlive the components.
+struct NodeContext {
+  Runtime runtime;
+  Disk& disk;
+  const NodeOptions& options;
+  const KeyRing& keys;
+  RpcServer& rpc_server;
+  RpcClient& rpc_client;
+};
+
+}  // namespace stripecast

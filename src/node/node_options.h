@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace stripecast {
+
+// The settings of a storage node. VisitFields names the keys of its configuration file.
+struct NodeOptions {
+  std::string name;  // Stable across restarts and disk replacements; unique in the cluster.
+  std::string data_directory;
+  std::string failure_domain;
+  std::string listen = "127.0.0.1:7410";  // Other nodes, head-ends and ingest.
+  std::string viewer_listen = "127.0.0.1:7411";
+  std::string http_listen = "127.0.0.1:7412";
+  std::string advertise_host;         // Replaces the host of `listen` in the address that peers are given.
+  std::string viewer_advertise_host;  // Likewise for `viewer_listen`; defaults to advertise_host.
+  std::vector<std::string> headends;  // Their `listen` addresses.
+  double link_mbit = 1000;            // The raw rate of the link, in each direction.
+  double disk_mib_s = 1000;           // The sustained read rate of the disk.
+  uint32_t cache_mib = 128;           // The unit cache.
+  int64_t process_id = 0;             // Set by the program, for status output.
+
+  void VisitFields(auto&& visit) {
+    visit("name", name);
+    visit("data_directory", data_directory);
+    visit("failure_domain", failure_domain);
+    visit("listen", listen);
+    visit("viewer_listen", viewer_listen);
+    visit("http_listen", http_listen);
+    visit("advertise_host", advertise_host);
+    visit("viewer_advertise_host", viewer_advertise_host);
+    visit("headends", headends);
+    visit("link_mbit", link_mbit);
+    visit("disk_mib_s", disk_mib_s);
+    visit("cache_mib", cache_mib);
+  }
+};
+
+}  // namespace stripecast

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ids.h"
+#include "node/membership/membership.h"
+#include "node/node_context.h"
+#include "protocol/ticket.pb.h"
+
+namespace stripecast {
+
+// Of two reports of one stream, the higher (ticket.resume_epoch, generation, sequence) wins.
+struct PositionReport {
+  uint64_t generation = 0;
+  uint64_t sequence = 0;
+  UnitIndex unit = 0;
+  Duration media_time{};   // The start of `unit`.
+  bool is_paused = false;  // By the user; a stall or a seek is no pause.
+  bool is_closed = false;  // The viewer has left, so its reservation ends.
+};
+
+// A node's part in tracking streams: the position log, the fences against stale tickets, and the reports from which the
+// group's owner derives reservations.
+class PositionService {
+ public:
+  static void Open(NodeContext context, Membership& membership, Completion<std::unique_ptr<PositionService>> done);
+  virtual ~PositionService() = default;
+
+  // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
+  // revoked or resumed by another viewer, which is final; with kFailedPrecondition if the ticket needs renewal (a
+  // deposed owner, an expired reservation); and with kUnavailable if the node cannot tell yet.
+  virtual Result<> AttachViewer(const proto::Ticket& ticket) = 0;
+  // Called once for each successful AttachViewer.
+  virtual void DetachViewer(const proto::Ticket& ticket) = 0;
+
+  // Logs `report` within 500 ms. With `on_durable`, which may be empty, it syncs at once and then completes.
+  virtual void RecordPosition(const proto::Ticket& ticket, const PositionReport& report, Completion<> on_durable) = 0;
+
+  // `handler(stream, resume_epoch, error)` must disconnect the stream's viewers with that epoch or a lower one. The
+  // error codes are those of AttachViewer. It never runs inside a call to this class.
+  virtual void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) = 0;
+};
+
+}  // namespace stripecast

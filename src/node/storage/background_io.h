@@ -1,0 +1,31 @@
+#pragma once
+
+#include "node/storage/replica_store.h"
+
+namespace stripecast {
+
+enum class BackgroundClass : uint8_t {
+  kRebuild,  // Idle capacity, and at least kRebuildShare.
+  kIdle,     // Replication, mirrors, ingest, export and scrub: only what rebuild leaves.
+};
+
+// Access to the node's disk and link for work that no viewer waits for. Everything passes through the same schedulers
+// as viewers' traffic. Callers bound their own concurrency.
+class BackgroundIo {
+ public:
+  virtual ~BackgroundIo() = default;
+
+  // Reads and verifies a piece on this node. A failure is also reported to ReplicaStore::ReportDamage.
+  virtual void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) = 0;
+
+  // Computes and verifies any piece of a replica of this group without using the piece's own slot. `replica` need not
+  // be stored here. Fails with kDataLoss if an input is corrupt or missing, and otherwise with kUnavailable.
+  virtual void ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
+                                Completion<Buffer> done) = 0;
+
+  // Each runs `on_granted` when the caller may send, or write to disk, `byte_count` bytes.
+  virtual void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) = 0;
+  virtual void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) = 0;
+};
+
+}  // namespace stripecast

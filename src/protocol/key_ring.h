@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace stripecast {
+
+// The cluster's id and HMAC-SHA-256 keys. One key signs and all keys verify, so a key can be rotated in three steps:
+// add, activate, remove. A process replaces its ring by assignment when the key file changes.
+//
+// A signed text is "<key id>.<payload>.<signature>" in unpadded base64url, so it is safe in URLs and headers. The
+// signature covers `purpose`, which keeps one kind of credential from passing as another.
+struct KeyRing {
+  // Returns a ring with a random cluster id and one active key.
+  static KeyRing Generate();
+  static Result<KeyRing> Parse(std::string_view json_text);
+  [[nodiscard]] std::string Serialize() const;
+
+  // Adds a random key without activating it, and returns its id.
+  uint32_t AddKey();
+
+  [[nodiscard]] std::string Sign(std::string_view purpose, std::string_view payload) const;
+  // Returns the payload, or kUnauthenticated.
+  [[nodiscard]] Result<std::string> Verify(std::string_view purpose, std::string_view signed_text) const;
+  // Returns the payload without verification, for a holder that has no keys.
+  static Result<std::string> ReadUnverifiedPayload(std::string_view signed_text);
+
+  std::string cluster_id;
+  uint32_t active_key_id = 0;
+  std::map<uint32_t, std::string> keys;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace stripecast {
+
+// The number of nodes that store each position. It is small because every viewer writes every 2 s and reads are rare.
+constexpr uint32_t GetWriteQuorum(uint32_t group_size) { return std::min(3U, group_size - 1); }
+
+// The number of nodes that a read needs. A node that lost its disk does not count until it has caught up.
+constexpr uint32_t GetReadQuorum(uint32_t group_size) { return group_size - GetWriteQuorum(group_size) + 1; }
+
+}  // namespace stripecast
