@@ -23,9 +23,5 @@ pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 enable_testing()
 include(cmake/targets.cmake)
 
-foreach(directory src/base src/io src/layout src/protocol src/media src/metadata src/node src/headend src/client
-                  src/gateway src/cli tools tests)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
-endforeach()
+stripecast_add_subdirectories(src/base src/io src/layout src/protocol src/media src/metadata src/node src/headend
+                              src/client src/gateway src/cli tools/load tools/bench tests/simulation tests/fuzz)

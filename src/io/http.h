@@ -14,8 +14,8 @@ using StringMap = std::map<std::string, std::string, std::less<>>;
 
 struct HttpRequest {
   std::string method = "GET";
-  std::string target;    // The percent-encoded path and query.
-  StringMap headers;     // Names are lowercase.
+  std::string target;  // The percent-encoded path and query.
+  StringMap headers;   // Names are lowercase.
   std::string body;
   StringMap parameters;  // Set by the server: the route's {placeholders} and the query parameters, decoded.
 };

@@ -9,6 +9,6 @@ constexpr double kLinkGoodputShare = 0.95;
 
 // The share of each survivor's link and disk that a rebuild gets ahead of viewers' traffic that is not yet urgent.
 // Admission reserves it where a spare exists or a rebuild runs.
-constexpr double kRebuildShare = 0.1;
+constexpr double kRebuildShare = 0.09;
 
 }  // namespace stripecast

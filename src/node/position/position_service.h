@@ -17,6 +17,8 @@ struct PositionReport {
   Duration media_time{};   // The start of `unit`.
   bool is_paused = false;  // By the user; a stall or a seek is no pause.
   bool is_closed = false;  // The viewer has left, so its reservation ends.
+  // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
+  uint32_t mirror_level = 0;
 };
 
 // A node's part in tracking streams: the position log, the fences against stale tickets, and the reports from which the

@@ -38,6 +38,9 @@ class ReplicaStore {
   // `replica` comes from LoadReplica. Fails if the piece is not stored here. Takes O(1) time.
   [[nodiscard]] virtual Result<PieceLocation> LocatePiece(const ReplicaLayout& replica, PieceId piece) = 0;
 
+  // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
+  [[nodiscard]] virtual uint32_t GetMirrorLevel(ReplicaId id) const = 0;
+
   // Queues the repair of a piece that could not be read or failed its checksum.
   virtual void ReportDamage(ReplicaId id, PieceId piece) = 0;
 };

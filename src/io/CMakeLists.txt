@@ -1,0 +1,1 @@
+stripecast_add_library(io DEPENDS stripecast_base)

@@ -1,0 +1,1 @@
+stripecast_add_library(layout DEPENDS stripecast_base protobuf::libprotobuf)

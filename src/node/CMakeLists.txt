@@ -1,0 +1,1 @@
+stripecast_add_subdirectories(membership position storage delivery)

@@ -1,0 +1,1 @@
+stripecast_add_library(protocol DEPENDS stripecast_io stripecast_layout nlohmann_json::nlohmann_json)

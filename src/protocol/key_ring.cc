@@ -1,0 +1,126 @@
+#include "protocol/key_ring.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "base/buffer.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kKeyLength = 32;
+
+std::string GenerateRandomBytes(size_t length) {
+  std::string bytes(length, '\0');
+  if (RAND_bytes(reinterpret_cast<uint8_t*>(bytes.data()), static_cast<int>(length)) != 1) {
+    throw std::runtime_error("cannot generate a key: RAND_bytes failed");
+  }
+  return bytes;
+}
+
+std::string SignWithKey(uint32_t key_id, const std::string& key, std::string_view purpose, std::string_view payload) {
+  const std::string text = fmt::format("{}.{}", key_id, absl::WebSafeBase64Escape(std::string(payload)));
+  const std::string input = fmt::format("{}.{}", purpose, text);
+  std::string signature(SHA256_DIGEST_LENGTH, '\0');
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), AsBytes(input).data(), input.size(),
+       reinterpret_cast<uint8_t*>(signature.data()), nullptr);
+  return text + "." + absl::WebSafeBase64Escape(signature);
+}
+
+struct SignedText {
+  uint32_t key_id = 0;
+  std::string payload;
+};
+
+Result<SignedText> ParseSignedText(std::string_view signed_text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(signed_text), absl::MaxSplits('.', 2));
+  SignedText parsed;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &parsed.key_id) ||
+      !absl::WebSafeBase64Unescape(parts[1], &parsed.payload)) {
+    return MakeError(ErrorCode::kUnauthenticated, "the credential is missing or malformed");
+  }
+  return parsed;
+}
+
+}  // namespace
+
+KeyRing KeyRing::Generate() {
+  KeyRing ring{.cluster_id = absl::BytesToHexString(GenerateRandomBytes(16))};
+  ring.active_key_id = ring.AddKey();
+  return ring;
+}
+
+Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
+  // The parser's own message would quote the file, which holds secrets.
+  const auto json = nlohmann::json::parse(json_text, nullptr, /*allow_exceptions=*/false);
+  if (json.is_discarded()) return MakeError(ErrorCode::kInvalidArgument, "the key file is not valid JSON");
+  try {
+    if (json.at("format_version") != kFormatVersion) {
+      return MakeError(ErrorCode::kInvalidArgument, "the key file has format version {}; this release reads version {}",
+                       json.at("format_version").dump(), kFormatVersion);
+    }
+    KeyRing ring{.cluster_id = json.at("cluster_id"), .active_key_id = json.at("active_key_id")};
+    for (const auto& entry : json.at("keys")) {
+      const uint32_t key_id = entry.at("id");
+      std::string& key = ring.keys[key_id];
+      if (!absl::Base64Unescape(entry.at("secret").get<std::string>(), &key) || key.size() < kKeyLength) {
+        return MakeError(ErrorCode::kInvalidArgument, "key {} is not {} or more bytes in base64", key_id, kKeyLength);
+      }
+    }
+    if (!ring.keys.contains(ring.active_key_id)) {
+      return MakeError(ErrorCode::kInvalidArgument, "the key file lacks its active key {}", ring.active_key_id);
+    }
+    return ring;
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(ErrorCode::kInvalidArgument, "invalid key file: {}", error.what());
+  }
+}
+
+std::string KeyRing::Serialize() const {
+  nlohmann::json json{{"format_version", kFormatVersion}, {"cluster_id", cluster_id}, {"active_key_id", active_key_id}};
+  for (const auto& [key_id, key] : keys) json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key)}});
+  return json.dump(2) + "\n";
+}
+
+uint32_t KeyRing::AddKey() {
+  const uint32_t key_id = keys.empty() ? 1 : keys.rbegin()->first + 1;
+  keys[key_id] = GenerateRandomBytes(kKeyLength);
+  return key_id;
+}
+
+std::string KeyRing::Sign(std::string_view purpose, std::string_view payload) const {
+  return SignWithKey(active_key_id, keys.at(active_key_id), purpose, payload);
+}
+
+Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view signed_text) const {
+  auto parsed = ParseSignedText(signed_text);
+  if (!parsed) return ForwardError(parsed);
+  const auto key = keys.find(parsed->key_id);
+  if (key == keys.end()) {
+    return MakeError(ErrorCode::kUnauthenticated, "the {} is signed with unknown key {}", purpose, parsed->key_id);
+  }
+  // Comparing whole texts also rejects other encodings of the same bytes.
+  const std::string expected = SignWithKey(key->first, key->second, purpose, parsed->payload);
+  if (expected.size() != signed_text.size() ||
+      CRYPTO_memcmp(expected.data(), signed_text.data(), expected.size()) != 0) {
+    return MakeError(ErrorCode::kUnauthenticated, "the {} has an invalid signature", purpose);
+  }
+  return std::move(parsed->payload);
+}
+
+Result<std::string> KeyRing::ReadUnverifiedPayload(std::string_view signed_text) {
+  auto parsed = ParseSignedText(signed_text);
+  if (!parsed) return ForwardError(parsed);
+  return std::move(parsed->payload);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,137 @@
+#include <map>
+#include <optional>
+
+#include "protocol/error_info.h"
+#include "protocol/rpc.h"
+#include "protocol/rpc.pb.h"
+#include "protocol/rpc_limits.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+
+class RpcServerImpl final : public RpcServer {
+ public:
+  RpcServerImpl(Runtime runtime, const KeyRing& keys) : runtime_(runtime), keys_(keys) {}
+
+  Result<> StartListening(const std::string& address) {
+    auto listener = runtime_.transport.Listen(address, [this](std::unique_ptr<Connection> connection) {
+      ++last_client_id_;
+      clients_.try_emplace(last_client_id_, *this, last_client_id_, std::move(connection));
+    });
+    if (!listener) return ForwardError(listener);
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+  void AddChannelService(const std::string& service, Callback<std::unique_ptr<Channel>> on_channel) override {
+    services_[service] = std::move(on_channel);
+  }
+
+  [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
+
+ private:
+  class ClientLink final : public Channel::Handler {
+   public:
+    ClientLink(RpcServerImpl& server, uint64_t id, std::unique_ptr<Connection> connection)
+        : server_(server),
+          id_(id),
+          channel_(std::make_unique<Channel>(server.runtime_.loop, std::move(connection))),
+          handshake_timer_(server.runtime_.loop.CreateTimer([this] { Destroy(); })) {
+      channel_->SetHandler(*this, {});
+      handshake_timer_->StartAfter(kHandshakeTimeout);
+    }
+
+   private:
+    void OnFrame(ByteSpan message, Buffer payload) override {
+      if (!role_) return HandleHello(message);
+      proto::RpcRequest request;
+      if (!ParseMessage(message, request)) return Reject({ErrorCode::kInvalidArgument, "malformed request"});
+      if (request.method().empty()) return channel_->Send(proto::RpcResponse());
+
+      const RpcResponder responder(lifetime_.Bind([this, id = request.id()](Result<RpcReply<std::string>> reply) {
+        if (id != 0) SendResponse(id, std::move(reply));
+      }));
+      const auto method = server_.methods_.find(request.method());
+      if (method == server_.methods_.end()) {
+        return responder.Fail(
+            MakeError(ErrorCode::kUnavailable, "the server is starting or has no method {}", request.method()));
+      }
+      if (const auto allowed = CheckRole(*role_, method->second.required_role); !allowed) {
+        return responder.Fail(ForwardError(allowed));
+      }
+      method->second.handler(request.body(), std::move(payload), responder);
+    }
+
+    void OnClosed(const Error& /*error*/) override { Destroy(); }
+
+    void HandleHello(ByteSpan message) {
+      proto::RpcHello hello;
+      if (!ParseMessage(message, hello)) return Reject({ErrorCode::kInvalidArgument, "malformed handshake"});
+      if (const auto valid = CheckProtocolVersion(hello.protocol_version()); !valid) return Reject(valid.error());
+      const auto role = VerifyToken(server_.keys_, hello.token());
+      if (!role) return Reject(role.error());
+      role_ = *role;
+      handshake_timer_->Cancel();
+      if (hello.service().empty()) return channel_->SetHandler(*this, kRpcLimits);
+
+      if (const auto allowed = CheckRole(*role, Role::kServer); !allowed) return Reject(allowed.error());
+      const auto service = server_.services_.find(hello.service());
+      if (service != server_.services_.end()) service->second(std::move(channel_));
+      Destroy();
+    }
+
+    void SendResponse(uint64_t id, Result<RpcReply<std::string>> reply) {
+      proto::RpcResponse response;
+      response.set_id(id);
+      if (reply) {
+        response.set_body(std::move(reply->message));
+      } else {
+        EncodeError(reply.error(), *response.mutable_error());
+      }
+      channel_->Send(response, reply ? std::move(reply->payload) : Buffer());
+    }
+
+    void Reject(const Error& error) {
+      SendResponse(0, std::unexpected(error));
+      Destroy();
+    }
+
+    void Destroy() { server_.clients_.erase(uint64_t{id_}); }
+
+    RpcServerImpl& server_;
+    uint64_t id_;
+    std::unique_ptr<Channel> channel_;
+    std::unique_ptr<Timer> handshake_timer_;
+    std::optional<Role> role_;
+    Lifetime lifetime_;
+  };
+
+  struct Method {
+    Role required_role{};
+    SerializedHandler handler;
+  };
+
+  void AddSerializedMethod(const std::string& method, Role required_role, SerializedHandler handler) override {
+    methods_[method] = {required_role, std::move(handler)};
+  }
+
+  Runtime runtime_;
+  const KeyRing& keys_;
+  std::map<std::string, Method> methods_;
+  std::map<std::string, Callback<std::unique_ptr<Channel>>> services_;
+  std::map<uint64_t, ClientLink> clients_;
+  uint64_t last_client_id_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RpcServer>> RpcServer::Listen(Runtime runtime, const std::string& address, const KeyRing& keys) {
+  auto server = std::make_unique<RpcServerImpl>(runtime, keys);
+  if (const auto started = server->StartListening(address); !started) return ForwardError(started);
+  return server;
+}
+
+}  // namespace stripecast
