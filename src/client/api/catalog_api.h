@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/catalog_api.pb.h"
+
+namespace stripecast {
+
+class HeadendClient;
+
+// How often the writer of an ingest calls RenewIngest. An ingest that misses several renewals is aborted.
+constexpr Duration kIngestRenewalInterval = 10s;
+
+// The catalog's HTTP API. It has no state, so a temporary object may start a call. Every call is safe to repeat.
+class CatalogApi {
+ public:
+  explicit CatalogApi(HeadendClient& client) : client_(client) {}
+
+  // Chooses a group for a title. Fails with kAlreadyExists if the name exists, unless `replace` is set or
+  // `source_sha256s` match. If they match and the title is damaged, the ingest proceeds and repairs it.
+  void BeginIngest(const proto::BeginIngestRequest& request, Completion<proto::IngestGrant> done);
+  // Fails with kFailedPrecondition if the ingest was aborted.
+  void RenewIngest(const proto::IngestGrant& grant, Completion<> done);
+  // Call after every slot has synced every replica. Assigns the version. Fails with kFailedPrecondition if the ingest
+  // was aborted or a slot has changed its holder; begin again in that case.
+  void PublishIngest(const proto::IngestGrant& grant, const proto::PublishIngestRequest& request,
+                     Completion<proto::TitleInfo> done);
+  // Has the nodes delete what was written. Does nothing if the ingest was published.
+  void AbortIngest(const proto::IngestGrant& grant, Completion<> done);
+
+  // Returns at most `limit` (1 to 1000) titles whose names sort after `after`.
+  void ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done);
+  void ListAllTitles(Completion<std::vector<proto::TitleInfo>> done);
+  // Returns the titles that have a rendition with no intact replica.
+  void ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done);
+  void LocateTitle(const std::string& name, Completion<proto::TitleLocation> done);
+  // The title is unlisted at once; its data is removed when its admitted streams have ended.
+  void DeleteTitle(const std::string& name, Completion<> done);
+
+  // Both return when the request is recorded; GetSummary shows the progress.
+  void SetGroupDraining(GroupIndex group, bool is_draining, Completion<> done);
+  void StartRebalance(Completion<> done);
+  void GetSummary(Completion<proto::CatalogSummary> done);
+  // Adds the titles that the nodes hold and the catalog lacks.
+  void RestoreCatalog(Completion<proto::RestoreReport> done);
+
+ private:
+  HeadendClient& client_;
+};
+
+}  // namespace stripecast

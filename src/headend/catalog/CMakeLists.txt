@@ -1,0 +1,1 @@
+stripecast_add_library(headend_catalog DEPENDS stripecast_protocol)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/callback.h"
+#include "headend/catalog/title_record.h"
+
+namespace stripecast {
+
+// This head-end's copy of the whole catalog, which follows etcd within about 200 ms. See title_record.h for accessors.
+class CatalogView {
+ public:
+  virtual ~CatalogView() = default;
+
+  // False from the start of the process until the catalog has been read once.
+  [[nodiscard]] virtual bool IsLoaded() const = 0;
+
+  // Each returns null if there is no record. A record is valid until the caller returns to the event loop. A deleted
+  // title has a record with no current version.
+  [[nodiscard]] virtual const proto::TitleRecord* FindByName(std::string_view name) const = 0;
+  [[nodiscard]] virtual const proto::TitleRecord* FindById(TitleId id) const = 0;
+  [[nodiscard]] virtual const proto::TitleRecord* FindByReplica(ReplicaId id) const = 0;
+
+  // Completes when the copy has every change that any head-end acknowledged before this call. Call it before reporting
+  // that a title does not exist. Concurrent calls share one etcd read.
+  virtual void Refresh(Completion<> done) = 0;
+
+  // `observer` is called with each record that has changed, for the lifetime of this object.
+  virtual void AddObserver(Callback<const proto::TitleRecord&> observer) = 0;
+};
+
+}  // namespace stripecast

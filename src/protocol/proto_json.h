@@ -1,0 +1,19 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/result.h"
+
+namespace stripecast {
+
+// The JSON form of a message in the HTTP API. Unlike Protocol Buffers' own mapping, `fixed64` fields are 16 hexadecimal
+// digits and other integers are numbers. Supports message, string, bool, double, uint32, uint64, int64 and fixed64
+// fields.
+nlohmann::json ConvertMessageToJson(const google::protobuf::Message& message);
+
+// Ignores unknown keys. Fails with kInvalidArgument, naming the key, if a value has the wrong type or range.
+Result<> ParseMessageFromJson(const nlohmann::json& object, google::protobuf::Message& message);
+
+}  // namespace stripecast
