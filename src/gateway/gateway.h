@@ -10,7 +10,7 @@
 namespace stripecast {
 
 struct GatewayOptions {
-  std::string listen_address = "127.0.0.1:0";
+  std::string listen = "127.0.0.1:7420";
   std::vector<std::string> headends;
   // The rate of the gateway's link, each way. New playbacks are refused when their bitrates no longer fit.
   double link_mbit = 10'000;
@@ -20,7 +20,7 @@ struct GatewayOptions {
   uint32_t max_playbacks_per_url = 16;
 
   void VisitFields(auto&& visit) {
-    visit("listen_address", listen_address);
+    visit("listen", listen);
     visit("headends", headends);
     visit("link_mbit", link_mbit);
     visit("takeover_reserve_mbit", takeover_reserve_mbit);
