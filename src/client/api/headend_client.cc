@@ -1,0 +1,151 @@
+#include "client/api/headend_client.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kProbeInterval = 250ms;
+constexpr Duration kMinProbeTimeout = 750ms;
+constexpr Duration kMaxProbeTimeout = 3s;
+constexpr Duration kMinRetryDelay = 25ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+class HeadendClientImpl final : public HeadendClient {
+ public:
+  HeadendClientImpl(Runtime runtime, std::vector<std::string> urls, std::string token)
+      : loop_(runtime.loop),
+        http_(HttpClient::Create(runtime)),
+        probe_http_(HttpClient::Create(runtime)),
+        token_(std::move(token)) {
+    for (std::string& url : urls) {
+      auto timer = loop_.CreateTimer([this, index = servers_.size()] { ProbeServer(index); });
+      servers_.push_back({.url = std::move(url), .probe_timer = std::move(timer)});
+    }
+    if (!servers_.empty()) current_index_ = loop_.GenerateRandom() % servers_.size();
+  }
+
+  void Call(ApiRequest request, Callback<ApiResult> done) override {
+    const uint64_t id = ++last_call_id_;
+    PendingCall& call = calls_[id];
+    call.request = std::move(request);
+    call.done = std::move(done);
+    call.deadline_timer = loop_.CreateTimer([this, id] { ExpireCall(id); });
+    call.retry_timer = loop_.CreateTimer([this, id] { SendAttempt(id); });
+    if (servers_.empty()) {
+      call.last_failure = "no head-end URL is configured";
+      return call.deadline_timer->StartAfter(0s);
+    }
+    call.deadline_timer->StartAfter(call.request.timeout);
+    SendAttempt(id);
+  }
+
+  void SetToken(std::string token) override { token_ = std::move(token); }
+
+ private:
+  struct PendingCall {
+    ApiRequest request;
+    Callback<ApiResult> done;
+    std::unique_ptr<Timer> deadline_timer;
+    std::unique_ptr<Timer> retry_timer;
+    size_t failure_count = 0;
+    Duration retry_delay = kMinRetryDelay;
+    std::string last_failure = "no head-end answered";
+  };
+
+  struct Server {
+    std::string url;
+    std::unique_ptr<Timer> probe_timer;
+    bool is_probing = false;
+    Duration probe_timeout = kMinProbeTimeout;  // Doubles after a failure, for a client on a slow network.
+    std::set<uint64_t> call_ids;
+  };
+
+  void SendAttempt(uint64_t id) {
+    const PendingCall& call = calls_.at(id);
+    Server& server = servers_[current_index_];
+    server.call_ids.insert(id);
+    if (!server.is_probing && !server.probe_timer->IsRunning()) server.probe_timer->StartAfter(kProbeInterval);
+    HttpRequest request{.method = call.request.method,
+                        .target = call.request.target,
+                        .headers = {{"authorization", "Bearer " + token_}, {"content-type", "application/json"}},
+                        .body = call.request.body.is_null() ? "" : SerializeJson(call.request.body)};
+    http_->Send(server.url, std::move(request), call.request.timeout,
+                [this, id, index = current_index_, attempt = call.failure_count](const Result<HttpResponse>& response) {
+                  HandleResponse(id, index, attempt, response);
+                });
+  }
+
+  // An abandoned attempt still completes its call if it succeeds.
+  void HandleResponse(uint64_t id, size_t server_index, size_t attempt, const Result<HttpResponse>& response) {
+    const auto call = calls_.find(id);
+    if (call == calls_.end()) return;
+    ApiResult result = response ? DecodeApiResult(*response)
+                                : std::unexpected(ApiError{{ErrorCode::kUnavailable, response.error().message}});
+    if (result) return CompleteCall(id, std::move(result));
+    if (attempt != call->second.failure_count) return;
+    const ErrorCode code = result.error().code;
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout) return CompleteCall(id, std::move(result));
+    RetryCall(id, server_index, result.error().message);
+  }
+
+  // Tries each head-end in turn, and waits after each full round.
+  void RetryCall(uint64_t id, size_t server_index, const std::string& failure) {
+    servers_[server_index].call_ids.erase(id);
+    if (current_index_ == server_index) current_index_ = (server_index + 1) % servers_.size();
+    PendingCall& call = calls_.at(id);
+    call.last_failure = failure;
+    if (++call.failure_count % servers_.size() != 0) return SendAttempt(id);
+    const auto jitter = Duration(loop_.GenerateRandom() % call.retry_delay.count());
+    call.retry_timer->StartAfter(call.retry_delay / 2 + jitter);
+    call.retry_delay = std::min(2 * call.retry_delay, kMaxRetryDelay);
+  }
+
+  void ProbeServer(size_t index) {
+    Server& server = servers_[index];
+    if (server.call_ids.empty()) return;
+    server.is_probing = true;
+    probe_http_->Send(server.url, {.target = "/healthz"}, server.probe_timeout,
+                      [this, index, &server](const Result<HttpResponse>& response) {
+                        server.is_probing = false;
+                        server.probe_timeout =
+                            response ? kMinProbeTimeout : std::min(2 * server.probe_timeout, kMaxProbeTimeout);
+                        if (response) return server.probe_timer->StartAfter(kProbeInterval);
+                        for (const uint64_t id : std::exchange(server.call_ids, {})) {
+                          RetryCall(id, index, response.error().message);
+                        }
+                      });
+  }
+
+  void ExpireCall(uint64_t id) {
+    const PendingCall& call = calls_.at(id);
+    const std::string message = fmt::format("{} {} failed for {} s: {}", call.request.method, call.request.target,
+                                            ToSeconds(call.request.timeout), call.last_failure);
+    CompleteCall(id, std::unexpected(ApiError{{ErrorCode::kUnavailable, message}}));
+  }
+
+  void CompleteCall(uint64_t id, ApiResult result) {
+    for (Server& server : servers_) server.call_ids.erase(id);
+    calls_.extract(id).mapped().done(std::move(result));
+  }
+
+  EventLoop& loop_;
+  std::unique_ptr<HttpClient> http_;
+  std::unique_ptr<HttpClient> probe_http_;  // Separate, so that probes never queue behind calls.
+  std::string token_;
+  std::vector<Server> servers_;
+  size_t current_index_ = 0;
+  std::map<uint64_t, PendingCall> calls_;
+  uint64_t last_call_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<HeadendClient> HeadendClient::Create(Runtime runtime, std::vector<std::string> urls,
+                                                     std::string token) {
+  return std::make_unique<HeadendClientImpl>(runtime, std::move(urls), std::move(token));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+#include "protocol/api_error.h"
+
+namespace stripecast {
+
+struct ApiRequest {
+  std::string method = "GET";
+  std::string target;      // The percent-encoded path and query; see EncodeUrlComponent.
+  Json body;               // Null sends no body.
+  Duration timeout = 15s;  // For all attempts together.
+};
+
+// Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop.
+//
+// A call moves to the next head-end at once after a connection error, and within about a second if its head-end stops
+// answering health probes; a slow call on a live head-end is left to finish. kUnavailable and kTimeout responses are
+// retried too, so every request must be idempotent. Destruction drops the pending completions.
+class HeadendClient {
+ public:
+  static std::unique_ptr<HeadendClient> Create(Runtime runtime, std::vector<std::string> urls, std::string token);
+  virtual ~HeadendClient() = default;
+
+  // Completes with the response body or the API's error; with kUnavailable and the last cause after `request.timeout`.
+  // `done` may take a Result<Json> if it has no use for the retry delay.
+  virtual void Call(ApiRequest request, Callback<ApiResult> done) = 0;
+
+  // Applies to later attempts, for key rotation.
+  virtual void SetToken(std::string token) = 0;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_subdirectories(api cluster catalog streams)

@@ -1,0 +1,1 @@
+stripecast_add_library(headend_api DEPENDS stripecast_protocol)

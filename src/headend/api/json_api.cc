@@ -1,0 +1,101 @@
+#include "headend/api/json_api.h"
+
+#include <absl/strings/match.h>
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kForwardedHeader = "x-stripecast-forwarded";
+constexpr int kMaxJsonDepth = 32;
+
+Result<> AuthorizeRequest(const KeyRing& keys, const HttpRequest& request, Role required_role) {
+  const std::string scheme = "Bearer ";
+  const auto header = request.headers.find("authorization");
+  if (header == request.headers.end() || !absl::StartsWithIgnoreCase(header->second, scheme)) {
+    return MakeError(ErrorCode::kUnauthenticated, "the request has no \"Authorization: Bearer TOKEN\" header");
+  }
+  const auto role = VerifyToken(keys, std::string_view(header->second).substr(scheme.size()));
+  if (!role) return ForwardError(role);
+  return CheckRole(*role, required_role);
+}
+
+Result<Json> ParseBody(const std::string& text) {
+  if (text.empty()) return Json::object();
+  bool is_too_deep = false;
+  const auto check_depth = [&is_too_deep](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    is_too_deep = is_too_deep || depth > kMaxJsonDepth;
+    return !is_too_deep;
+  };
+  Json body = Json::parse(text, check_depth, /*allow_exceptions=*/false);
+  if (is_too_deep || !body.is_object()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the request body must be a JSON object of at most {} levels",
+                     kMaxJsonDepth);
+  }
+  return body;
+}
+
+HttpResponse EncodeFailure(Error error, Duration retry_after = {}) {
+  return EncodeApiResult(std::unexpected(ApiError{std::move(error), retry_after}));
+}
+
+}  // namespace
+
+struct ApiCall::State {
+  HttpRequest request;
+  Json body;
+  HttpResponder responder;
+};
+
+ApiCall::ApiCall(HttpRequest request, Json body, HttpResponder responder)
+    : state_(std::make_shared<State>(std::move(request), std::move(body), std::move(responder))) {}
+
+const Json& ApiCall::body() const { return state_->body; }
+
+std::string ApiCall::GetParameter(std::string_view name) const {
+  const auto parameter = state_->request.parameters.find(name);
+  return parameter == state_->request.parameters.end() ? "" : parameter->second;
+}
+
+void ApiCall::Reply(Json response) const {
+  SendResponse(EncodeApiResult(ApiResult(std::in_place, std::move(response))));
+}
+
+void ApiCall::Fail(std::unexpected<Error> error, Duration retry_after) const {
+  SendResponse(EncodeFailure(std::move(error).error(), retry_after));
+}
+
+void ApiCall::SendResponse(HttpResponse response) const {
+  if (state_->responder) std::exchange(state_->responder, nullptr)(std::move(response));
+}
+
+JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
+    : server_(server), keys_(keys), client_(HttpClient::Create(runtime)) {}
+
+void JsonApi::AddRoute(const std::string& method, const std::string& pattern, Role required_role,
+                       std::function<void(const ApiCall&)> handler) {
+  server_.AddRoute(method, pattern,
+                   [this, required_role, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
+                     const auto allowed = AuthorizeRequest(keys_, request, required_role);
+                     if (!allowed) return responder(EncodeFailure(allowed.error()));
+                     auto body = ParseBody(request.body);
+                     if (!body) return responder(EncodeFailure(body.error()));
+                     handler(ApiCall(std::move(request), std::move(*body), std::move(responder)));
+                   });
+}
+
+void JsonApi::ForwardCall(const ApiCall& call, const std::string& http_address, Duration timeout) {
+  const HttpRequest& request = call.state_->request;
+  if (request.headers.contains(kForwardedHeader)) {
+    return call.Fail(MakeError(ErrorCode::kUnavailable, "the group's owner is changing; retry"));
+  }
+  HttpRequest forwarded{.method = request.method,
+                        .target = request.target,
+                        .headers = {{"authorization", request.headers.at("authorization")}, {kForwardedHeader, "1"}},
+                        .body = request.body};
+  client_->Send(http_address, std::move(forwarded), timeout, [call](Result<HttpResponse> response) {
+    if (response) return call.SendResponse(std::move(*response));
+    call.Fail(MakeError(ErrorCode::kUnavailable, "cannot reach the group's owner: {}", response.error().message));
+  });
+}
+
+}  // namespace stripecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/ids.h"
+#include "protocol/membership.pb.h"
+
+namespace stripecast {
+
+struct SlotView {
+  proto::NodeProperties properties;
+  proto::NodeStatus status;  // The last one received; empty before the first.
+};
+
+struct GroupView {
+  proto::GroupConfig config;  // Includes the owner, its term and addresses, and the draining flag.
+  bool is_owned = false;      // By this head-end. It stays set while etcd is down, until a newer term is seen.
+  std::vector<SlotView> slots;
+  SlotMask suspected_slots = 0;    // By a majority of the group.
+  SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
+  SlotMask unrebuilt_slots = 0;    // The holder is rebuilding or catching up.
+  bool has_spare = false;          // A live spare could take at least one of the slots.
+  proto::AdmissionStatus admission;
+
+  // Returns 0 if the group has full redundancy.
+  [[nodiscard]] SlotMask GetFaultySlots() const { return suspected_slots | unreachable_slots | unrebuilt_slots; }
+};
+
+// What a head-end knows about every group, also those of other owners. Reports are at most about 0.5 s old for owned
+// groups and 1 s for others. To make a write conditional on ownership or assignments, see metadata/group_fence.h.
+// References are valid until the current callback returns.
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  // Returns false until the first read from etcd; there are no groups before that.
+  [[nodiscard]] virtual bool IsLoaded() const = 0;
+  // Indexes have gaps where groups were removed.
+  [[nodiscard]] virtual const std::map<GroupIndex, GroupView>& GetGroups() const = 0;
+  // Returns nullptr for an unknown group.
+  [[nodiscard]] const GroupView* FindGroup(GroupIndex group) const {
+    const auto it = GetGroups().find(group);
+    return it == GetGroups().end() ? nullptr : &it->second;
+  }
+  // Returns the live head-ends, this one included, sorted by name.
+  [[nodiscard]] virtual std::vector<proto::HeadendRecord> GetLiveHeadends() const = 0;
+
+  // `observer(group, is_owned)` runs after this head-end has gained or lost a group. A new term is a loss followed by a
+  // gain. After a loss, the group may no longer exist.
+  virtual void AddOwnershipObserver(Callback<GroupIndex, bool> observer) = 0;
+  // `observer(group)` runs after any group has been added, has been removed or has a new configuration version.
+  virtual void AddConfigObserver(Callback<GroupIndex> observer) = 0;
+
+  // `get_status` is called for each owned group about twice a second; every head-end sees the result in GroupView.
+  virtual void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> get_status) = 0;
+  // The owner removes a draining group only if every check succeeds. The error tells the operator what remains.
+  virtual void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) = 0;
+
+  // Logs an event and lists it in every head-end's status. `type` is a snake_case name such as "spare_assigned".
+  virtual void RecordEvent(const std::string& type, const std::string& message) = 0;
+};
+
+}  // namespace stripecast

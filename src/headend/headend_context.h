@@ -1,0 +1,21 @@
+#pragma once
+
+#include "headend/api/json_api.h"
+#include "io/runtime.h"
+#include "metadata/key_value_store.h"
+#include "protocol/key_ring.h"
+#include "protocol/rpc.h"
+
+namespace stripecast {
+
+// What every component of a head-end shares. The referents outlive the components.
+struct HeadendContext {
+  Runtime runtime;
+  KeyValueStore& store;
+  const KeyRing& keys;
+  RpcServer& rpc_server;
+  RpcClient& rpc_client;
+  JsonApi& api;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "metadata/etcd_store.h"
+
+namespace stripecast {
+
+// The settings of a head-end. VisitFields names the keys of its configuration file.
+struct HeadendOptions {
+  std::string name;                       // Stable across restarts; unique in the cluster.
+  std::string listen = "127.0.0.1:7400";  // Nodes and other head-ends.
+  std::string http_listen = "127.0.0.1:7401";
+  std::string advertise_host;  // Replaces the host of both addresses in what others are given.
+  uint32_t group_size = 8;     // For new groups.
+  double spare_delay_s = 15;   // How long a slot is suspected before a spare takes it.
+  EtcdOptions etcd;
+  int64_t process_id = 0;           // Set by the program, for status output.
+  std::string url_scheme = "http";  // Likewise.
+
+  void VisitFields(auto&& visit) {
+    visit("name", name);
+    visit("listen", listen);
+    visit("http_listen", http_listen);
+    visit("advertise_host", advertise_host);
+    visit("group_size", group_size);
+    visit("spare_delay_s", spare_delay_s);
+    visit("etcd", etcd);
+  }
+};
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(metadata DEPENDS stripecast_protocol)

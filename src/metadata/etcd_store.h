@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/runtime.h"
+#include "metadata/key_value_store.h"
+
+namespace stripecast {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints = {"127.0.0.1:2379"};
+  // With the user "root" and a password, an etcd that has no authentication yet is given that user and made to require
+  // it. An empty password sends no credentials.
+  std::string user = "root";
+  std::string password;
+
+  void VisitFields(auto&& visit) {
+    visit("endpoints", endpoints);
+    visit("user", user);
+    visit("password", password);
+  }
+};
+
+// Returns a store on etcd's v3 JSON API, under the key prefix "/stripecast/<cluster_id>/". It moves to the next
+// endpoint after a failure, and compacts the revisions that are older than 5 minutes.
+Result<std::unique_ptr<KeyValueStore>> CreateEtcdStore(Runtime runtime, EtcdOptions options,
+                                                       const std::string& cluster_id);
+
+}  // namespace stripecast
