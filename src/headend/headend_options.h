@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "layout/stripe_map.h"
 #include "metadata/etcd_store.h"
 
 namespace stripecast {
@@ -14,7 +15,7 @@ struct HeadendOptions {
   std::string http_listen = "127.0.0.1:7401";
   std::string advertise_host;  // Replaces the host of both addresses in what others are given.
   uint32_t group_size = 8;     // For new groups.
-  double spare_delay_s = 15;   // How long a slot is suspected before a spare takes it.
+  Duration spare_delay = 15s;  // How long a slot is suspected before a spare takes it.
   EtcdOptions etcd;
   int64_t process_id = 0;           // Set by the program, for status output.
   std::string url_scheme = "http";  // Likewise.
@@ -24,8 +25,8 @@ struct HeadendOptions {
     visit("listen", listen);
     visit("http_listen", http_listen);
     visit("advertise_host", advertise_host);
-    visit("group_size", group_size);
-    visit("spare_delay_s", spare_delay_s);
+    visit("group_size", group_size, kMinGroupSize, kMaxGroupSize);
+    visit("spare_delay_s", spare_delay);
     visit("etcd", etcd);
   }
 };
