@@ -41,6 +41,10 @@ class ReplicaStore {
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] virtual uint32_t GetMirrorLevel(ReplicaId id) const = 0;
 
+  // Returns how many mirror layers are on this node. A rebuild restores them last, so this may be below GetMirrorLevel;
+  // the node must not accept a viewer whose stream is priced on a higher level.
+  [[nodiscard]] virtual uint32_t GetStoredMirrorLevel(ReplicaId id) const = 0;
+
   // Queues the repair of a piece that could not be read or failed its checksum.
   virtual void ReportDamage(ReplicaId id, PieceId piece) = 0;
 };
