@@ -3,6 +3,7 @@
 #include <string>
 
 #include "client/viewer/stream_grant.h"
+#include "protocol/api_error.h"
 #include "protocol/stream_api.pb.h"
 
 namespace stripecast {
@@ -25,12 +26,8 @@ struct Admission : StreamGrant {
   uint32_t rendition_count = 0;
 };
 
-// The code kResourceExhausted is a refusal: no replica has capacity.
-struct AdmissionError : Error {
-  Duration retry_delay{};  // Set for a refusal.
-};
-
-using AdmissionResult = std::expected<Admission, AdmissionError>;
+// kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.
+using AdmissionResult = std::expected<Admission, ApiError>;
 
 // The HTTP API for streams, which needs the backend role. It has no state, so a temporary object may start a call.
 class StreamApi {

@@ -1,0 +1,71 @@
+#include "client/api/stream_api.h"
+
+#include "client/api/headend_client.h"
+#include "protocol/proto_json.h"
+
+namespace stripecast {
+namespace {
+
+std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
+
+AdmissionResult ParseAdmission(const ApiResult& response) {
+  if (!response) return std::unexpected(response.error());
+  proto::GrantInfo grant;
+  if (const auto parsed = ParseMessageFromJson(*response, grant); !parsed) {
+    return std::unexpected(ApiError{parsed.error()});
+  }
+  return Admission{{.stream_id = StreamId{grant.stream_id()},
+                    .ticket = grant.ticket(),
+                    .group = std::move(*grant.mutable_group()),
+                    .unavailable_slots = grant.unavailable_slots(),
+                    .start_time = FromSeconds(grant.start_s())},
+                   grant.bits_per_second(),
+                   grant.rendition_count()};
+}
+
+void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done) {
+  client.Call({.method = "POST", .target = std::move(target), .body = std::move(body)},
+              [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
+}
+
+}  // namespace
+
+void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done) {
+  proto::AdmitRequest message;
+  message.set_title(request.title);
+  message.set_rendition(request.rendition);
+  message.set_title_version(request.title_version);
+  message.set_start_s(ToSeconds(request.start_time));
+  message.set_account(request.account);
+  message.set_idempotency_key(request.idempotency_key);
+  message.set_has_prefix_xor(request.has_prefix_xor);
+  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), std::move(done));
+}
+
+void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
+  RequestGrant(client_, GetStreamPath(id) + "/resume", {}, std::move(done));
+}
+
+void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
+  client_.Call({.target = GetStreamPath(id)}, [done = std::move(done)](const Result<Json>& response) mutable {
+    if (!response) return done(ForwardError(response));
+    proto::StreamInfo info;
+    if (const auto parsed = ParseMessageFromJson(*response, info); !parsed) return done(ForwardError(parsed));
+    done(std::move(info));
+  });
+}
+
+void StreamApi::RevokeStream(StreamId id, Completion<> done) {
+  client_.Call({.method = "DELETE", .target = GetStreamPath(id)},
+               [done = std::move(done)](const Result<Json>& response) mutable {
+                 done(response ? Result<>() : ForwardError(response));
+               });
+}
+
+GrantRenewer StreamApi::CreateGrantRenewer() const {
+  return [&client = client_](const std::string& ticket, Completion<StreamGrant> done) {
+    RequestGrant(client, "/v1/tickets/renew", {{"ticket", ticket}}, std::move(done));
+  };
+}
+
+}  // namespace stripecast
