@@ -1,0 +1,1 @@
+stripecast_add_library(config DEPENDS stripecast_protocol tomlplusplus::tomlplusplus)

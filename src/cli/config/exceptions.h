@@ -1,0 +1,34 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <stdexcept>
+#include <system_error>
+#include <utility>
+
+#include "base/result.h"
+
+namespace stripecast {
+
+// In src/cli an error ends the program, so functions throw, and main prints the message.
+
+template <typename... Args>
+[[noreturn]] void ThrowError(fmt::format_string<Args...> format, Args&&... args) {
+  throw std::runtime_error(fmt::format(format, std::forward<Args>(args)...));
+}
+
+// Appends the description of errno to the message.
+template <typename... Args>
+[[noreturn]] void ThrowSystemError(fmt::format_string<Args...> format, Args&&... args) {
+  const int error_number = errno;
+  throw std::system_error(error_number, std::generic_category(), fmt::format(format, std::forward<Args>(args)...));
+}
+
+template <typename T>
+T GetValueOrThrow(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+}  // namespace stripecast

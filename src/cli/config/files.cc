@@ -1,0 +1,90 @@
+#include "cli/config/files.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <random>
+
+#include "cli/config/exceptions.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxSmallFileSize = 1 << 20;
+
+}  // namespace
+
+FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
+    : descriptor_(open(path.c_str(), flags | O_CLOEXEC, mode)) {
+  if (descriptor_ < 0) ThrowSystemError("cannot open {}", path.string());
+}
+
+FileDescriptor::~FileDescriptor() { close(descriptor_); }
+
+DirectoryLock::DirectoryLock(const std::filesystem::path& directory) : descriptor_(directory, O_RDONLY | O_DIRECTORY) {
+  if (flock(descriptor_.get(), LOCK_EX) != 0) ThrowSystemError("cannot lock {}", directory.string());
+}
+
+AtomicFile::AtomicFile(const std::filesystem::path& path, mode_t mode)
+    : path_(std::filesystem::weakly_canonical(std::filesystem::absolute(path))),
+      temporary_path_(path_.parent_path() / fmt::format(".stripecast-{:08x}.tmp", std::random_device()())),
+      descriptor_(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, mode) {
+  struct stat replaced = {};
+  if (stat(path_.c_str(), &replaced) == 0) {
+    std::ignore = fchown(descriptor_.get(), replaced.st_uid, replaced.st_gid);  // Only root may change the owner.
+    fchmod(descriptor_.get(), replaced.st_mode & ACCESSPERMS);
+  }
+}
+
+AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
+
+void AtomicFile::Write(std::string_view data) { WriteToDescriptor(descriptor_.get(), data, path_); }
+
+void AtomicFile::Commit() {
+  if (fsync(descriptor_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
+      fsync(FileDescriptor(path_.parent_path(), O_RDONLY).get()) != 0) {
+    ThrowSystemError("cannot write {}", path_.string());
+  }
+}
+
+void WriteToDescriptor(int descriptor, std::string_view data, const std::filesystem::path& path) {
+  while (!data.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, data.data(), data.size()));
+    if (byte_count < 0) ThrowSystemError("cannot write {}", path.string());
+    data.remove_prefix(byte_count);
+  }
+}
+
+std::string ReadSmallFile(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(path, O_RDONLY);
+  std::string text;
+  std::array<char, 4096> block;
+  while (const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor.get(), block.data(), block.size()))) {
+    if (byte_count < 0) ThrowSystemError("cannot read {}", path.string());
+    text.append(block.data(), byte_count);
+    if (text.size() > kMaxSmallFileSize) ThrowError("cannot read {}: it exceeds the limit of 1 MiB", path.string());
+  }
+  return text;
+}
+
+void WriteFileAtomically(const std::filesystem::path& path, std::string_view data, mode_t mode) {
+  AtomicFile file(path, mode);
+  file.Write(data);
+  file.Commit();
+}
+
+void CreateSecretFile(const std::filesystem::path& path, std::string_view data) {
+  if (std::filesystem::exists(path)) ThrowError("{} already exists; a secret is never overwritten", path.string());
+  WriteFileAtomically(path, data, kSecretFileMode);
+}
+
+KeyRing ReadKeyFile(const std::filesystem::path& path) {
+  auto keys = KeyRing::Parse(ReadSmallFile(path));
+  if (!keys) ThrowError("{}: {}", path.string(), keys.error().message);
+  return std::move(*keys);
+}
+
+}  // namespace stripecast

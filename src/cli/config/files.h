@@ -1,0 +1,68 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "protocol/key_ring.h"
+
+namespace stripecast {
+
+// Blocking file access. Each function throws an error that names the path.
+
+constexpr mode_t kSecretFileMode = 0600;
+constexpr mode_t kPublicFileMode = 0666;  // Less the umask.
+
+// Owns a descriptor that is closed on exec.
+class FileDescriptor {
+ public:
+  FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode = kPublicFileMode);
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+};
+
+// Waits for an exclusive advisory lock on `directory` and holds it until destruction.
+class DirectoryLock {
+ public:
+  explicit DirectoryLock(const std::filesystem::path& directory);
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+// Writes a temporary file that replaces `path` only on Commit(), and is removed otherwise. A replaced file's mode and
+// owner are kept; `mode` applies to a new one. A symbolic link is followed.
+class AtomicFile {
+ public:
+  AtomicFile(const std::filesystem::path& path, mode_t mode);
+  ~AtomicFile();
+
+  void Write(std::string_view data);
+  void Commit();
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+  FileDescriptor descriptor_;
+};
+
+// `path` names the descriptor in errors.
+void WriteToDescriptor(int descriptor, std::string_view data, const std::filesystem::path& path);
+
+// Refuses a file over 1 MiB.
+std::string ReadSmallFile(const std::filesystem::path& path);
+void WriteFileAtomically(const std::filesystem::path& path, std::string_view data, mode_t mode = kPublicFileMode);
+// Writes a file of mode 0600, and refuses to replace one.
+void CreateSecretFile(const std::filesystem::path& path, std::string_view data);
+
+KeyRing ReadKeyFile(const std::filesystem::path& path);
+
+}  // namespace stripecast

@@ -1,0 +1,107 @@
+#include "cli/daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/config/files.h"
+#include "cli/daemon/json_log.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kKeyReloadInterval = 1s;
+
+void RaiseDescriptorLimit() {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Daemon::Daemon(const DaemonOptions& options)
+    : key_file_(std::filesystem::absolute(options.key_file)),
+      keys_(ReadKeyFile(key_file_)),
+      system_(GetValueOrThrow(SystemRuntime::Create(options.tls))),
+      reload_timer_(GetRuntime().loop.CreateTimer([this] { ReloadKeyFile(); })) {
+  SetLogLevel(options.log_level);
+  reload_timer_->StartAfter(kKeyReloadInterval);
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    system_->HandleSignal(signal_number, [this, signal_number] {
+      spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
+      system_->Stop();
+    });
+  }
+}
+
+void Daemon::RunUntilStopped() {
+  spdlog::info("started version {} in cluster {}", STRIPECAST_VERSION, keys_.cluster_id);
+  system_->Run();
+  if (fatal_error_) ThrowError("{}", fatal_error_->message);
+}
+
+Callback<Error> Daemon::MakeFatalErrorHandler() {
+  return [this](Error error) {
+    fatal_error_ = std::move(error);
+    system_->Stop();
+  };
+}
+
+void Daemon::ReloadKeyFile() {
+  auto keys = std::make_shared<Result<KeyRing>>();
+  auto read_keys = [keys, path = key_file_] {
+    try {
+      *keys = ReadKeyFile(path);
+    } catch (const std::exception& error) {
+      *keys = MakeError(ErrorCode::kInvalidArgument, "{}", error.what());
+    }
+  };
+  GetRuntime().loop.RunOnWorker(std::move(read_keys), [this, keys] {
+    ApplyKeys(std::move(*keys));
+    reload_timer_->StartAfter(kKeyReloadInterval);
+  });
+}
+
+void Daemon::ApplyKeys(Result<KeyRing> keys) {
+  if (keys && keys->cluster_id != keys_.cluster_id) {
+    keys = MakeError(ErrorCode::kInvalidArgument, "{} belongs to cluster {}", key_file_, keys->cluster_id);
+  }
+  if (!keys && is_key_file_valid_) spdlog::error("keeping the previous keys: {}", keys.error().message);
+  is_key_file_valid_ = keys.has_value();
+  if (keys && keys->Serialize() != keys_.Serialize()) {
+    keys_ = std::move(*keys);
+    spdlog::info("reloaded the key file: {} keys, active key {}", keys_.keys.size(), keys_.active_key_id);
+  }
+}
+
+int RunDaemonMain(int argc, char** argv, const std::string& description,
+                  const std::function<void(const toml::table& config, bool is_check_only)>& run) {
+  CLI::App app(description, program_invocation_short_name);
+  std::string config_file;
+  bool is_check_only = false;
+  app.add_option("--config", config_file, "TOML configuration; its paths are relative to its directory")
+      ->required()
+      ->type_name("FILE");
+  app.add_flag("--check", is_check_only, "Check the file's keys, types and ranges, and exit");
+  app.set_version_flag("--version", STRIPECAST_VERSION);
+  CLI11_PARSE(app, argc, argv);
+
+  InstallJsonLogger(app.get_name());
+  RaiseDescriptorLimit();
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    const toml::table config = ReadTomlFile(config_file);
+    std::filesystem::current_path(std::filesystem::absolute(config_file).parent_path());
+    run(config, is_check_only);
+    return EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cli/config/config_file.h"
+#include "cli/config/exceptions.h"
+#include "io/system_runtime.h"
+#include "protocol/key_ring.h"
+
+namespace stripecast {
+
+// The keys that every daemon's configuration file has besides those of its server.
+struct DaemonOptions {
+  std::string key_file = "keys.json";
+  std::string log_level = "info";
+  TlsOptions tls;
+
+  void VisitFields(auto&& visit) {
+    visit("key_file", key_file);
+    visit("log_level", log_level);
+    visit("tls", tls);
+  }
+};
+
+template <typename ServerOptions>
+struct DaemonConfig {
+  ServerOptions server;
+  DaemonOptions daemon;
+
+  void VisitFields(auto&& visit) {
+    server.VisitFields(visit);
+    daemon.VisitFields(visit);
+  }
+};
+
+// The process around a server: its runtime, its signals, and keys that follow the key file.
+class Daemon {
+ public:
+  explicit Daemon(const DaemonOptions& options);
+
+  [[nodiscard]] SystemRuntime& GetSystem() { return *system_; }
+  [[nodiscard]] Runtime GetRuntime() { return system_->GetRuntime(); }
+  [[nodiscard]] const KeyRing& GetKeys() const { return keys_; }
+
+  // Runs the event loop until SIGTERM or SIGINT, or until a fatal error, which it throws.
+  void RunUntilStopped();
+  [[nodiscard]] Callback<Error> MakeFatalErrorHandler();
+
+ private:
+  void ReloadKeyFile();
+  void ApplyKeys(Result<KeyRing> keys);
+
+  std::string key_file_;
+  KeyRing keys_;
+  bool is_key_file_valid_ = true;
+  std::unique_ptr<SystemRuntime> system_;
+  std::unique_ptr<Timer> reload_timer_;
+  std::optional<Error> fatal_error_;
+};
+
+// The main function of a daemon: parses the command line and calls `run` with the configuration file, whose directory
+// becomes the working directory. Returns the exit status.
+int RunDaemonMain(int argc, char** argv, const std::string& description,
+                  const std::function<void(const toml::table& config, bool is_check_only)>& run);
+
+// As above, with the file read into ServerOptions. `serve` starts the server and calls Daemon::RunUntilStopped.
+template <typename ServerOptions>
+int RunDaemonMain(int argc, char** argv, const std::string& description, void (*serve)(Daemon&, ServerOptions)) {
+  return RunDaemonMain(argc, argv, description, [serve](const toml::table& table, bool is_check_only) {
+    DaemonConfig<ServerOptions> config;
+    TableReader::ReadTable(table, config);
+    if (is_check_only) return;
+    Daemon daemon(config.daemon);
+    serve(daemon, std::move(config.server));
+  });
+}
+
+}  // namespace stripecast
