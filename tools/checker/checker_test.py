@@ -1,0 +1,206 @@
+"""Feeds the checker histories with known faults."""
+
+import gzip
+import json
+import struct
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tools.checker.history import HEADER, check_history
+from tools.checker.library import Library
+from tools.checker.observations import Observations
+from tools.checker.report import PROMISE_KEYS, build_report
+from tools.checker.run_directory import RunDirectory
+from tools.checker.tally import CheckContext, Window
+from tools.scenario_file import parse_scenario
+
+Events = list[tuple[float, str]]
+
+UNIT_COUNT, UNIT_LENGTH, DURATION_S = 50, 1_000_000, 40
+LIBRARY = struct.pack("<8sQQQQ", b"SCLIBRY1", 2_000_000, 1, 0, UNIT_COUNT) + b"".join(
+    struct.pack("<IQ", UNIT_LENGTH, 0xA0 + unit) for unit in range(UNIT_COUNT)
+)
+SCENARIO = {
+    **json.loads((Path(__file__).parents[2] / "scenarios/node_loss.json").read_text()),
+    "cluster": {"groups": 1, "group_size": 8, "spares": 0, "headends": 1, "link_mbit": 1},
+    "duration_s": DURATION_S,
+    "measure_from_s": 0,
+    "events": [],
+    "expect": {},
+}
+
+
+def format_receive(unit: int, checksum_error: int = 0, reorder_delay_us: int = 0) -> str:
+    return f"receive {unit} {UNIT_LENGTH} {(0xA0 + unit) ^ checksum_error:x} {reorder_delay_us} 0"
+
+
+def make_playback(time: float, first_unit: int, played_count: int) -> Events:
+    """Returns a correct playback whose first frame comes at `time` + 0.1 s, with 3.9 s of slack."""
+    events = [(time + 0.05, format_receive(first_unit)), (time + 0.06, format_receive(first_unit + 1))]
+    for index in range(played_count):
+        events.append((time + 0.1 + 2 * index, f"play {first_unit + index}"))
+        events.append((time + 0.2 + 2 * index, format_receive(first_unit + index + 2)))
+    return events
+
+
+def make_start(played_count: int) -> Events:
+    return [(0, "request 0 10 0"), (0.01, "admitted 1 0 10"), *make_playback(0, 10, played_count)]
+
+
+def make_session() -> Events:
+    return [*make_start(5), (10.1, "close")]
+
+
+def replace_event(events: Events, text: str, replacements: Events) -> Events:
+    assert text in [event_text for _, event_text in events]
+    return [event for event in events if event[1] != text] + replacements
+
+
+def format_history(events: Events) -> list[str]:
+    lines = [f"{round(time * 1e6)} 7 {text}" for time, text in sorted(events, key=lambda event: event[0])]
+    return [HEADER, *lines, f"{DURATION_S}000000 - finish"]
+
+
+def check_events(events: Events, observations: Observations | None = None, **scenario_keys: Any) -> dict[str, Any]:
+    scenario, observations = parse_scenario(SCENARIO | scenario_keys), observations or Observations()
+    context = CheckContext(Library(LIBRARY), Window.from_scenario(scenario), observations)
+    return build_report(scenario, check_history(format_history(events), context), observations)
+
+
+def list_broken_promises(events: Events, observations: Observations | None = None) -> list[str]:
+    report = check_events(events, observations)
+    broken_promises = [key for key in PROMISE_KEYS if report[key]]
+    assert report["passed"] == (not broken_promises)
+    return broken_promises
+
+
+def test_correct_history_passes_with_exact_figures() -> None:
+    report = check_events(make_session())
+    assert report["passed"]
+    assert report["viewers_mean"] == 10 / DURATION_S
+    assert report["link_efficiency"] == 5 * UNIT_LENGTH * 8 / (8e6 * DURATION_S)
+    assert (report["min_slack_s"], report["start_wait_p99_s"], report["seek_wait_p99_s"]) == (3.9, 0.1, None)
+
+
+def test_late_unit_is_a_stall_although_the_viewer_reports_none() -> None:
+    events = replace_event(make_start(1), format_receive(12), [(4.11, format_receive(12))])
+    events += [(2.1, "play 11"), (4.11, "play 12"), (5, "close")]
+    assert list_broken_promises(events) == ["stalled_viewers"]
+    assert check_events(events)["min_slack_s"] == -0.01
+    assert check_events(events, expect={"stalls_allowed": True})["passed"]
+    assert not list_broken_promises(replace_event(events, "request 0 10 0", [(0, "request 0 10 1")]))
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        pytest.param(make_start(2), id="silent until the end"),
+        pytest.param(make_start(0), id="no first frame"),
+        pytest.param([*make_start(1), (1, "seek 30")], id="no frame after a seek"),
+        pytest.param([*make_start(1), (1, "error revoked")], id="error"),
+    ],
+)
+def test_viewer_that_does_not_continue_is_stalled(events: Events) -> None:
+    assert list_broken_promises(events) == ["stalled_viewers"]
+
+
+@pytest.mark.parametrize(
+    "text, replacements",
+    [
+        pytest.param(format_receive(13), [(2.2, format_receive(13, checksum_error=1))], id="wrong byte"),
+        pytest.param(format_receive(15), [], id="skipped unit"),
+        pytest.param(format_receive(13), [(2.2, format_receive(13)), (2.3, format_receive(13))], id="repeated unit"),
+        pytest.param("play 12", [(4.1, "play 12"), (4.2, "play 12")], id="repeated play"),
+        pytest.param("play 12", [(3.5, "play 12")], id="early play"),
+        pytest.param("close", [(10.1, "end")], id="early end"),
+        pytest.param("close", [(9, "discard 16 100 1"), (10.1, "close")], id="corrupt transfer"),
+    ],
+)
+def test_wrong_unit_is_reported(text: str, replacements: Events) -> None:
+    assert list_broken_promises(replace_event(make_session(), text, replacements)) == ["wrong_units"]
+
+
+@pytest.mark.parametrize("arrival", [(2.0, format_receive(13)), (2.2, format_receive(13, reorder_delay_us=200_000))])
+def test_early_unit_is_an_overrun(arrival: tuple[float, str]) -> None:
+    assert list_broken_promises(replace_event(make_session(), format_receive(13), [arrival])) == ["buffer_overruns"]
+
+
+def test_pause_moves_deadlines_and_the_buffer_limit() -> None:
+    events = [*make_start(1), (1, "pause"), (11, "unpause"), (12.1, "play 11"), (13, "close")]
+    assert not list_broken_promises([*events, (12.2, format_receive(13))])
+    assert list_broken_promises([*events, (2.2, format_receive(13))]) == ["buffer_overruns"]
+
+
+def make_reconnect(time: float, unit: int) -> Events:
+    return [(time, "crash"), (time, "resume"), (time, f"admitted 1 0 {unit}"), (time + 1, "close")]
+
+
+@pytest.mark.parametrize(
+    "events, allowed_units",
+    [
+        pytest.param(make_start(3), {11, 12}, id="playing"),
+        pytest.param([*make_start(3), (4.9, "seek 3")], {2, 3, 11, 12}, id="during a seek"),
+        pytest.param([*make_start(3), (4.5, "seek 3"), *make_playback(4.5, 3, 1)], {2, 3}, id="after a seek"),
+    ],
+)
+def test_resume_outside_the_last_position_is_reported(events: Events, allowed_units: set[int]) -> None:
+    for unit in range(16):
+        expected = [] if unit in allowed_units else ["position_violations"]
+        assert list_broken_promises(events + make_reconnect(5, unit)) == expected
+
+
+def test_older_position_is_allowed_only_after_the_own_group_lost_its_quorum() -> None:
+    events = make_start(5) + make_reconnect(9, 12)
+    assert not list_broken_promises(events, Observations(quorum_losses=[(0, 5, 8)]))
+    assert list_broken_promises(events, Observations(quorum_losses=[(1, 5, 8)])) == ["position_violations"]
+
+
+def test_refused_or_unanswered_reconnect_is_reported_unless_no_headend_is_up() -> None:
+    events = [*make_start(1), (1, "crash"), (1, "resume")]
+    assert list_broken_promises([*events, (1.1, "refused full")]) == ["refused_admitted_viewers"]
+    assert list_broken_promises(events) == ["refused_admitted_viewers"]
+    assert not list_broken_promises(events, Observations(headend_outages=[(0.5, DURATION_S)]))
+
+
+def test_headend_outage_is_neither_a_wait_nor_a_refusal() -> None:
+    events = [(0, "request 0 10 0"), (1, "unavailable timeout"), (2, "request 0 10 0"), (5, "admitted 1 0 10")]
+    session = [*events, *make_playback(5, 10, 1), (6, "close")]
+    report = check_events(session, Observations(headend_outages=[(0, 4.5)]))
+    assert (report["refusal_count"], report["start_wait_p99_s"]) == (0, 0.6)
+    report = check_events(session)
+    assert (report["refusal_count"], report["start_wait_p99_s"]) == (1, 3.1)
+
+
+@pytest.mark.parametrize(
+    "expect, passes",
+    [
+        ({"min": {"min_slack_s": 3.9}, "max": {"start_wait_p99_s": 0.1}}, True),
+        ({"min": {"min_slack_s": 3.91}}, False),
+        ({"max": {"start_wait_p99_s": 0.09}}, False),
+        ({"min": {"rebuild_mbit": 0}}, False),
+    ],
+)
+def test_bounds_decide_the_result(expect: dict[str, Any], passes: bool) -> None:
+    assert check_events(make_session(), expect=expect)["passed"] == passes
+
+
+def test_command_checks_compressed_histories_and_rejects_a_truncated_one(tmp_path: Path) -> None:
+    directory = RunDirectory(tmp_path)
+    directory.scenario.write_text(json.dumps(SCENARIO))
+    directory.library.write_bytes(LIBRARY)
+    directory.histories.mkdir()
+    history = format_history(make_session())
+    (directory.histories / "0.log.gz").write_bytes(gzip.compress("\n".join(history).encode()))
+    command = [sys.executable, "-m", "tools.checker", str(tmp_path)]
+
+    assert json.loads(subprocess.check_output(command))["passed"]
+    assert len(directory.time_series.read_text().splitlines()) == 1 + DURATION_S
+
+    (directory.histories / "1.log").write_text("\n".join(history[:-1]))
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert "1.log: the history has no finish event" in result.stderr

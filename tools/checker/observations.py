@@ -1,0 +1,44 @@
+"""What the runner saw of the servers and the kernel. Times are seconds from the start of the viewers."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+
+@dataclass
+class Observations:
+    """The defaults apply to histories that were collected without the runner."""
+
+    tls: bool | None = None
+    # Periods (start, end) in which no head-end was up.
+    headend_outages: list[tuple[float, float]] = field(default_factory=list)
+    # Periods (group, start, end) in which two or more nodes of a group were faulty.
+    quorum_losses: list[tuple[int, float, float]] = field(default_factory=list)
+    crashed_servers: list[str] = field(default_factory=list)
+    lost_titles: int | None = None
+    failed_ingests: int | None = None
+
+    # Figures of the measurement window.
+    host_cpu_s: float | None = None
+    server_cpu_s: float | None = None
+    max_reconstruction_ingress_ratio: float | None = None
+    rebuild_mbit: float | None = None
+    degraded_groups_at_end: int | None = None
+    storage_overhead: float | None = None
+    max_node_rss_mib: float | None = None
+    max_headend_rss_mib: float | None = None
+
+    # One row for each second, from a column name to its value.
+    samples: list[dict[str, float]] = field(default_factory=list)
+
+    def get_headend_uptime(self, start: float, end: float) -> float:
+        """Returns the part of the period from `start` to `end` in which a head-end was up."""
+        return end - start - sum(get_overlap(start, end, *outage) for outage in self.headend_outages)
+
+
+def get_overlap(start: float, end: float, other_start: float, other_end: float) -> float:
+    return max(0.0, min(end, other_end) - max(start, other_start))
+
+
+def load_observations(path: Path) -> Observations:
+    return Observations(**json.loads(path.read_text())) if path.exists() else Observations()

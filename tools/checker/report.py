@@ -1,0 +1,99 @@
+"""Computes the report from a tally and the runner's observations, and applies the scenario's expectations."""
+
+import math
+from typing import Any
+
+from tools.checker.observations import Observations
+from tools.checker.tally import Tally, Window
+from tools.scenario_file import Scenario, ScenarioError
+
+Figures = dict[str, float | None]
+
+PROMISE_KEYS = (
+    "stalled_viewers",
+    "buffer_overruns",
+    "wrong_units",
+    "position_violations",
+    "lost_titles",
+    "refused_admitted_viewers",
+)
+
+
+def get_percentile(values: list[float], percent: float) -> float | None:
+    """Returns the nearest-rank percentile."""
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1] if values else None
+
+
+def compute_ratio(numerator: float, denominator: float | None) -> float | None:
+    return numerator / denominator if denominator else None
+
+
+def compute_figures(scenario: Scenario, tally: Tally, observations: Observations) -> Figures:
+    def list_viewers(report_key: str) -> list[str]:
+        return [violation.viewer for violation in tally.violations if violation.report_key == report_key]
+
+    window, cluster = Window.from_scenario(scenario), scenario.cluster
+    raw_bits = cluster.groups * cluster.group_size * cluster.link_mbit * 1e6 * (window.end - window.efficiency_start)
+    played_gbit = tally.sums["played_bytes"] * 8e-9
+    return {
+        "stalled_viewers": len(set(list_viewers("stalled_viewers"))),
+        "buffer_overruns": len(list_viewers("buffer_overruns")),
+        "wrong_units": len(list_viewers("wrong_units")),
+        "position_violations": len(list_viewers("position_violations")),
+        "lost_titles": observations.lost_titles,
+        "refused_admitted_viewers": len(set(list_viewers("refused_admitted_viewers"))),
+        "viewers_mean": tally.sums["watched_us"] / 1e6 / (window.end - window.start),
+        "refusal_count": tally.sums["refusals"],
+        "link_efficiency": tally.sums["efficiency_bytes"] * 8 / raw_bits,
+        "min_slack_s": tally.min_slack_s if tally.min_slack_s < math.inf else None,
+        "final_slack_p10_s": get_percentile(tally.final_slacks, 10),
+        "start_wait_p50_s": get_percentile(tally.start_waits, 50),
+        "start_wait_p99_s": get_percentile(tally.start_waits, 99),
+        "seek_wait_p50_s": get_percentile(tally.seek_waits, 50),
+        "seek_wait_p99_s": get_percentile(tally.seek_waits, 99),
+        "duplicate_byte_ratio": compute_ratio(tally.sums["duplicate_bytes"], tally.sums["played_bytes"]),
+        "max_sender_switches": tally.maximums.get("max_sender_switches", 0),
+        "reconstructed_units": tally.sums["reconstructed_units"],
+        "max_reconstruction_ingress_ratio": observations.max_reconstruction_ingress_ratio,
+        "rebuild_mbit": observations.rebuild_mbit,
+        "degraded_groups_at_end": observations.degraded_groups_at_end,
+        "host_gbit_per_cpu_s": compute_ratio(played_gbit, observations.host_cpu_s),
+        "server_gbit_per_cpu_s": compute_ratio(played_gbit, observations.server_cpu_s),
+        "storage_overhead": observations.storage_overhead,
+        "max_node_rss_mib": observations.max_node_rss_mib,
+        "max_headend_rss_mib": observations.max_headend_rss_mib,
+        "max_buffer_s": tally.maximums.get("max_buffer_s"),
+        "max_play_delay_s": tally.maximums.get("max_play_delay_s"),
+        "max_headend_wait_s": tally.maximums.get("max_headend_wait_s"),
+        "failed_ingests": observations.failed_ingests,
+        "crashed_servers": len(observations.crashed_servers),
+    }
+
+
+def validate_expectation(scenario: Scenario) -> None:
+    report_keys = compute_figures(scenario, Tally(), Observations())
+    for key in scenario.expectation.minimums | scenario.expectation.maximums:
+        if key not in report_keys:
+            raise ScenarioError(f"scenario.expect: {key!r} is not a report key; expected one of {list(report_keys)}")
+
+
+def list_failures(scenario: Scenario, figures: Figures) -> list[str]:
+    """A bound on a figure that does not apply fails: the scenario did not exercise what it tests."""
+    expectation = scenario.expectation
+    failures = [
+        f"{key} is {figures[key]}, expected 0"
+        for key in PROMISE_KEYS
+        if figures[key] and not (key == "stalled_viewers" and expectation.stalls_allowed)
+    ]
+    for bounds, sign, relation in ((expectation.minimums, 1, "at least"), (expectation.maximums, -1, "at most")):
+        for key, bound in bounds.items():
+            value = figures[key]
+            if value is None or sign * (value - bound) < 0:
+                failures.append(f"{key} is {value}, expected {relation} {bound:g}")
+    return failures
+
+
+def build_report(scenario: Scenario, tally: Tally, observations: Observations) -> dict[str, Any]:
+    figures = {key: value and round(value, 6) for key, value in compute_figures(scenario, tally, observations).items()}
+    failures = list_failures(scenario, figures)
+    return {"name": scenario.name, "passed": not failures, "failures": failures, "tls": observations.tls, **figures}

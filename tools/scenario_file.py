@@ -1,0 +1,269 @@
+"""Reads and validates scenario files. docs/scenarios.md describes the format."""
+
+import json
+import math
+import re
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+RECONSTRUCTION_MODES = ("full_chain", "fixed_collector", "rotating_collector")
+TARGET_PATTERN = re.compile(r"node:(\d+|\*)\.(\d+)|(spare|headend|metadata):(\d+)|(headend|metadata):(leader|all)|all")
+# The required and the optional keys of each action.
+ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
+    "kill": (["target"], []),
+    "restart": (["target"], ["disk"]),
+    "pause": (["target", "for_s"], []),
+    "partition": (["target", "for_s"], ["from", "one_way"]),
+    "throttle": (["target", "for_s", "link_mbit"], []),
+    "slow_disk": (["target", "for_s", "disk_mib_s"], []),
+    "corrupt": (["target", "fraction"], []),
+    "seek_burst": (["fraction", "over_s"], []),
+    "flash_crowd": (["count", "over_s"], ["title_rank"]),
+    "reconnect": (["fraction"], []),
+    "ingest": (["titles"], []),
+}
+MIN_POSITIVE = 1e-6
+
+
+class ScenarioError(Exception):
+    """The scenario is invalid or cannot be run."""
+
+
+@dataclass(frozen=True)
+class ClusterShape:
+    groups: int
+    group_size: int
+    spares: int
+    headends: int
+    metadata_members: int
+    link_mbit: float
+    disk_mib_s: float  # 0: unlimited.
+    cache_mib: float  # 0: unlimited.
+    reconstruction: str  # Empty: the servers' default.
+
+
+@dataclass(frozen=True)
+class Event:
+    """One occurrence of an event. A key that the action does not have is zero, empty or its default."""
+
+    at_s: float
+    action: str
+    target: str = ""
+    for_s: float = 0
+    disk: str = "keep"
+    peers: str = "all"  # The key "from".
+    one_way: bool = False
+    link_mbit: float = 0
+    disk_mib_s: float = 0
+    fraction: float = 0
+    count: int = 0
+    titles: int = 0
+
+
+@dataclass(frozen=True)
+class Expectation:
+    stalls_allowed: bool
+    minimums: dict[str, float]
+    maximums: dict[str, float]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    document: dict[str, Any]  # The file's content; stripecast-load reads the library and the viewers from it.
+    name: str
+    seed: int
+    duration_s: float
+    measure_from_s: float
+    cluster: ClusterShape
+    title_count: int
+    mean_bitrate_mbit: float
+    viewer_count: int
+    events: list[Event]  # In time order, with repetitions expanded.
+    expectation: Expectation
+
+
+class Section:
+    """A JSON object whose values are checked as they are read. Errors name the key's full path."""
+
+    def __init__(self, path: str, values: Any, required: Collection[str], optional: Collection[str] = ()) -> None:
+        if not isinstance(values, dict):
+            raise ScenarioError(f"{path}: expected an object, got {values!r}")
+        if unknown_keys := [key for key in values if key not in required and key not in optional]:
+            raise ScenarioError(f"{path}.{unknown_keys[0]}: unknown key; expected one of {[*required, *optional]}")
+        if missing_keys := [key for key in required if key not in values]:
+            raise ScenarioError(f"{path}.{missing_keys[0]}: missing key")
+        self.path = path
+        self.values: dict[str, Any] = values
+
+    def make_error(self, key: str, expected: str) -> ScenarioError:
+        return ScenarioError(f"{self.path}.{key}: expected {expected}, got {self.values.get(key)!r}")
+
+    def get_section(self, key: str, required: Collection[str], optional: Collection[str] = ()) -> "Section":
+        return Section(f"{self.path}.{key}", self.values.get(key, {}), required, optional)
+
+    def get_number(self, key: str, minimum: float = 0, maximum: float = math.inf, default: float = 0) -> float:
+        value = self.values.get(key, default)
+        if key in self.values and not (is_number(value) and minimum <= value <= maximum):
+            raise self.make_error(key, f"a number from {minimum} to {maximum}")
+        return float(value)
+
+    def get_integer(self, key: str, minimum: int = 0, maximum: float = 2**53, default: int = 0) -> int:
+        value = self.get_number(key, minimum, maximum, default)
+        if not value.is_integer():
+            raise self.make_error(key, "an integer")
+        return int(value)
+
+    def get_flag(self, key: str) -> bool:
+        value = self.values.get(key, False)
+        if not isinstance(value, bool):
+            raise self.make_error(key, "true or false")
+        return value
+
+    def get_choice(self, key: str, choices: tuple[str, ...], default: str) -> str:
+        if key in self.values and self.values[key] not in choices:
+            raise self.make_error(key, f"one of {choices}")
+        return str(self.values.get(key, default))
+
+    def get_range(self, key: str) -> tuple[float, float]:
+        bounds = self.values[key]
+        if isinstance(bounds, list) and len(bounds) == 2 and all(map(is_number, bounds)) and 0 < bounds[0] <= bounds[1]:
+            return bounds[0], bounds[1]
+        raise self.make_error(key, "[low, high] with 0 < low <= high")
+
+
+def is_number(value: Any) -> bool:
+    return type(value) in (int, float) and math.isfinite(value)
+
+
+def parse_cluster(root: Section) -> ClusterShape:
+    section = root.get_section(
+        "cluster",
+        ["groups", "group_size", "spares", "headends", "link_mbit"],
+        ["metadata_members", "disk_mib_s", "cache_mib", "reconstruction"],
+    )
+    return ClusterShape(
+        groups=section.get_integer("groups", 1),
+        group_size=section.get_integer("group_size", 3),
+        spares=section.get_integer("spares"),
+        headends=section.get_integer("headends", 1),
+        metadata_members=section.get_integer("metadata_members", 1, default=3),
+        link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
+        disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
+        cache_mib=section.get_number("cache_mib", 1),
+        reconstruction=section.get_choice("reconstruction", RECONSTRUCTION_MODES, ""),
+    )
+
+
+def parse_viewers(root: Section) -> tuple[int, float]:
+    """Validates the viewers and returns their count and ramp_s."""
+    rate_keys = ["zipf_exponent", "seeks_per_minute", "pauses_per_minute"]
+    section = root.get_section(
+        "viewers", ["count", "ramp_s", "session_mean_s", "slow_fraction", *rate_keys], ["downlink_mbit"]
+    )
+    for key in rate_keys:
+        section.get_number(key)
+    section.get_number("session_mean_s", MIN_POSITIVE)
+    section.get_number("downlink_mbit", MIN_POSITIVE)
+    section.get_number("slow_fraction", 0, 1)
+    return section.get_integer("count"), section.get_number("ramp_s")
+
+
+def parse_target(section: Section, cluster: ClusterShape) -> str:
+    if "target" not in section.values:
+        return ""
+    match = TARGET_PATTERN.fullmatch(str(section.values["target"]))
+    if not match:
+        raise section.make_error("target", "node:GROUP.SLOT, spare:N, headend:N, metadata:N or all")
+    group, slot, role, index = match.group(1, 2, 3, 4)
+    counts = {"spare": cluster.spares, "headend": cluster.headends, "metadata": cluster.metadata_members}
+    for value, count in ((group, cluster.groups), (slot, cluster.group_size), (index, counts.get(role, 0))):
+        if value not in (None, "*") and int(value) >= count:
+            raise section.make_error("target", f"an index below {count} instead of {value}")
+    if section.values["action"] == "corrupt" and match.string.startswith(("headend", "metadata")):
+        raise section.make_error("target", "a server that stores units")
+    return match.string
+
+
+def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int, duration_s: float) -> list[Event]:
+    action = Section(path, values, ["action"], values).get_choice("action", tuple(ACTION_KEYS), "")
+    required, optional = ACTION_KEYS[action]
+    section = Section(path, values, ["at_s", "action", *required], ["repeat", "every_s", *optional])
+    section.get_number("over_s")
+    section.get_integer("title_rank", 1, title_count)
+    event = Event(
+        at_s=section.get_number("at_s", 0, duration_s),
+        action=action,
+        target=parse_target(section, cluster),
+        for_s=section.get_number("for_s", MIN_POSITIVE),
+        disk=section.get_choice("disk", ("keep", "empty", "stale"), "keep"),
+        peers=section.get_choice("from", ("all", "nodes", "headends", "viewers"), "all"),
+        one_way=section.get_flag("one_way"),
+        link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
+        disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
+        fraction=section.get_number("fraction", 0, 1),
+        count=section.get_integer("count"),
+        titles=section.get_integer("titles"),
+    )
+    repeat, every_s = section.get_integer("repeat", 1, 100_000, default=1), section.get_number("every_s", MIN_POSITIVE)
+    if repeat > 1 and not every_s:
+        raise ScenarioError(f"{path}.every_s: missing key, required with repeat={repeat}")
+    times = (event.at_s + index * every_s for index in range(repeat))
+    return [replace(event, at_s=at_s) for at_s in times if at_s < duration_s]
+
+
+def parse_expectation(root: Section) -> Expectation:
+    section = root.get_section("expect", [], ["stalls_allowed", "min", "max"])
+
+    def parse_bounds(key: str) -> dict[str, float]:
+        bounds = section.get_section(key, [], section.values.get(key, {}))
+        return {report_key: bounds.get_number(report_key, -math.inf) for report_key in bounds.values}
+
+    return Expectation(section.get_flag("stalls_allowed"), parse_bounds("min"), parse_bounds("max"))
+
+
+def parse_scenario(document: Any) -> Scenario:
+    root = Section(
+        "scenario",
+        document,
+        ["name", "seed", "duration_s", "cluster", "library", "viewers"],
+        ["measure_from_s", "events", "expect"],
+    )
+    cluster = parse_cluster(root)
+    library = root.get_section("library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"])
+    library.get_range("duration_s")
+    library.get_number("vbr_peak_ratio", 1)
+    title_count = library.get_integer("titles", 1)
+    viewer_count, ramp_s = parse_viewers(root)
+    duration_s = root.get_number("duration_s", MIN_POSITIVE)
+    measure_from_s = root.get_number("measure_from_s", default=ramp_s + 15)
+    if measure_from_s >= duration_s:
+        raise root.make_error("duration_s", f"more than measure_from_s={measure_from_s}")
+    if not isinstance(document.get("events", []), list):
+        raise root.make_error("events", "a list")
+    events = [
+        event
+        for index, values in enumerate(document.get("events", []))
+        for event in parse_event(f"scenario.events[{index}]", values, cluster, title_count, duration_s)
+    ]
+    return Scenario(
+        document=document,
+        name=str(document["name"]),
+        seed=root.get_integer("seed"),
+        duration_s=duration_s,
+        measure_from_s=measure_from_s,
+        cluster=cluster,
+        title_count=title_count,
+        mean_bitrate_mbit=sum(library.get_range("bitrate_mbit")) / 2,
+        viewer_count=viewer_count,
+        events=sorted(events, key=lambda event: event.at_s),
+        expectation=parse_expectation(root),
+    )
+
+
+def load_scenario(path: Path) -> Scenario:
+    try:
+        return parse_scenario(json.loads(path.read_text()))
+    except (OSError, ValueError, ScenarioError) as error:
+        raise ScenarioError(f"cannot load {path}: {error}") from error

@@ -1,0 +1,49 @@
+import json
+import re
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tools.checker.report import validate_expectation
+from tools.scenario_file import ScenarioError, load_scenario, parse_scenario
+
+SCENARIO_DIRECTORY = Path(__file__).parents[1] / "scenarios"
+VALID_DOCUMENT = json.loads((SCENARIO_DIRECTORY / "node_loss.json").read_text())
+PAUSE = {"at_s": 50, "action": "pause", "target": "node:0.2", "for_s": 4}
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.rglob("*.json")), ids=lambda path: str(path.stem))
+def test_committed_scenario_is_valid(path: Path) -> None:
+    scenario = load_scenario(path)
+    validate_expectation(scenario)
+    assert scenario.name == path.stem
+
+
+def test_repetitions_are_expanded_in_time_order() -> None:
+    events = [PAUSE | {"repeat": 3, "every_s": 4.5}, {"at_s": 55, "action": "reconnect", "fraction": 1}]
+    scenario = parse_scenario(VALID_DOCUMENT | {"events": events})
+    assert [event.at_s for event in scenario.events] == [50, 54.5, 55, 59]
+    assert scenario.measure_from_s == 45
+
+
+@pytest.mark.parametrize(
+    "changes, message",
+    [
+        ({"sead": 1}, "scenario.sead: unknown key"),
+        ({"seed": 1.5}, "scenario.seed: expected an integer"),
+        ({"duration_s": True}, "scenario.duration_s: expected a number"),
+        ({"duration_s": 40}, "more than measure_from_s=45"),
+        ({"cluster": {"groups": 1}}, "scenario.cluster.group_size: missing key"),
+        ({"library": VALID_DOCUMENT["library"] | {"duration_s": [9, 3]}}, "scenario.library.duration_s: expected [low"),
+        ({"events": [PAUSE | {"disk": "empty"}]}, "scenario.events[0].disk: unknown key"),
+        ({"events": [PAUSE | {"action": "freeze"}]}, "scenario.events[0].action: expected one of"),
+        ({"events": [PAUSE | {"target": "node:0.8"}]}, "an index below 8"),
+        ({"events": [PAUSE | {"target": "spare:0"}]}, "an index below 0"),
+        ({"events": [PAUSE | {"repeat": 2}]}, "scenario.events[0].every_s: missing key"),
+        ({"expect": {"min": {"slack": 1}}}, "'slack' is not a report key"),
+    ],
+)
+def test_error_names_the_key(changes: dict[str, Any], message: str) -> None:
+    with pytest.raises(ScenarioError, match=re.escape(message)):
+        validate_expectation(parse_scenario(VALID_DOCUMENT | changes))
