@@ -10,6 +10,16 @@
 
 namespace stripecast {
 
+constexpr size_t kMaxHttpHeaderLength = size_t{32} << 10;
+constexpr size_t kMaxHttpRequestBodyLength = size_t{8} << 20;
+constexpr size_t kMaxHttpResponseBodyLength = size_t{512} << 20;
+// A server closes further connections at once.
+constexpr size_t kMaxHttpConnectionCount = 16384;
+// A server closes a connection that takes longer to send a request, or to accept any more of a response.
+constexpr Duration kHttpIdleTimeout = 60s;
+// A server closes a connection whose handler takes longer to respond.
+constexpr Duration kHttpHandlerTimeout = 10min;
+
 using StringMap = std::map<std::string, std::string, std::less<>>;
 
 struct HttpRequest {
@@ -35,12 +45,14 @@ class HttpServer {
  public:
   static Result<std::unique_ptr<HttpServer>> Listen(Runtime runtime, const std::string& address);
   virtual ~HttpServer() = default;
-  // `pattern` is a path whose segments may be placeholders, such as "/v1/titles/{name}".
+  // `pattern` is a path whose segments may be placeholders, such as "/v1/titles/{name}". The first matching route
+  // wins. A GET route also serves HEAD.
   virtual void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler) = 0;
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 
 // An HTTP/1.1 client with a pool of keep-alive connections. Destruction drops the pending completions.
+// If a reused connection fails before any byte of the response, the request is sent once more on a new connection.
 class HttpClient {
  public:
   static std::unique_ptr<HttpClient> Create(Runtime runtime);

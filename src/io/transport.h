@@ -20,7 +20,8 @@ class Connection {
   // available now. The end of the stream is a kUnavailable error.
   virtual Result<size_t> Read(std::span<const MutableByteSpan> destinations) = 0;
   // Copies a prefix of `sources` and returns its length. A short count means that the connection is blocked. Little
-  // unsent data is accepted (TCP_NOTSENT_LOWAT), so queues stay with the caller.
+  // unsent data is accepted (TCP_NOTSENT_LOWAT), so queues stay with the caller. The next call must pass all the
+  // remaining bytes again, since TLS may have encrypted them already.
   virtual Result<size_t> Write(std::span<const ByteSpan> sources) = 0;
 
   // Each runs `on_ready` once, never inside this call, when the operation can make progress or would fail; that

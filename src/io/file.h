@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <system_error>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace stripecast {
+
+// An open file or directory. Its methods block, except for ReadCached. Thread-safe.
+class File {
+ public:
+  // `flags` are those of open(2).
+  static Result<std::shared_ptr<const File>> Open(const std::filesystem::path& path, int flags);
+  File(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  // Fills `destination` from the page cache. Returns false, without waiting for the device, if that is not possible.
+  [[nodiscard]] bool ReadCached(uint64_t offset, MutableByteSpan destination) const;
+  // A file that ends before `destination` is full is kDataLoss.
+  [[nodiscard]] Result<> Read(uint64_t offset, MutableByteSpan destination) const;
+  [[nodiscard]] Result<Buffer> ReadAll() const;
+  [[nodiscard]] Result<> Write(uint64_t offset, ByteSpan source) const;
+  [[nodiscard]] Result<> Sync() const;
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+// Describes the failure of `operation` on `path`; the cause is errno by default.
+std::unexpected<Error> MakeFileError(std::string_view operation, const std::filesystem::path& path,
+                                     std::error_code cause = {errno, std::generic_category()});
+
+}  // namespace stripecast

@@ -1,0 +1,101 @@
+#include "io/http_connection.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+namespace stripecast {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr size_t kReadLength = size_t{64} << 10;
+
+bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
+
+// Returns the part of `input` that `parser` has not consumed.
+template <bool kIsRequest>
+Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_view input) {
+  while (!input.empty() && !parser.is_done()) {
+    boost::beast::error_code error;
+    input.remove_prefix(parser.put(boost::asio::buffer(input), error));
+    if (error == http::error::need_more) break;
+    if (error) {
+      const bool is_too_large = error == http::error::header_limit || error == http::error::body_limit;
+      return MakeError(is_too_large ? ErrorCode::kResourceExhausted : ErrorCode::kInvalidArgument,
+                       "invalid HTTP message: {}", error.message());
+    }
+  }
+  // The parser does not limit the length of a chunk header or trailer.
+  if (!parser.is_done() && input.size() > kMaxHttpHeaderLength) {
+    return MakeError(ErrorCode::kResourceExhausted, "invalid HTTP message: header limit exceeded");
+  }
+  return input;
+}
+
+}  // namespace
+
+template <bool kIsRequest>
+Result<bool> HttpConnection::ReadMessage(HttpParser<kIsRequest>& parser) {
+  parser.header_limit(kMaxHttpHeaderLength);
+  std::array<uint8_t, kReadLength> storage;  // NOLINT(*-member-init): filled by Read.
+  std::string_view received;
+  while (true) {
+    const auto remainder = ParseInput(parser, input_.empty() ? received : std::string_view(input_.append(received)));
+    if (!remainder) return ForwardError(remainder);
+    input_ = std::string(*remainder);
+    if (parser.is_done()) return true;
+    if (!received.empty() && received.size() < storage.size()) return false;
+
+    const auto count = connection_->Read(std::array{MutableByteSpan(storage)});
+    if (!count && parser.is_header_done() && parser.need_eof()) return true;
+    if (!count) return ForwardError(count);
+    if (*count == 0) return false;
+    received = AsText(ByteSpan(storage).first(*count));
+  }
+}
+
+template Result<bool> HttpConnection::ReadMessage(HttpParser<true>& parser);
+template Result<bool> HttpConnection::ReadMessage(HttpParser<false>& parser);
+
+void HttpConnection::SetOutput(std::string_view head, Buffer body) {
+  output_ = {Buffer::CopyFrom(AsBytes(head)), std::move(body)};
+}
+
+Result<bool> HttpConnection::FlushOutput() {
+  auto count = connection_->Write(std::array{output_[0].span(), output_[1].span()});
+  if (!count) return ForwardError(count);
+  for (Buffer& buffer : output_) {
+    const size_t written_length = std::min(*count, buffer.size());
+    buffer = written_length < buffer.size() ? buffer.Slice(written_length, buffer.size() - written_length) : Buffer();
+    *count -= written_length;
+  }
+  return std::ranges::all_of(output_, &Buffer::empty);
+}
+
+Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers, size_t content_length) {
+  if (HasLineBreak(start_line))
+    return MakeError(ErrorCode::kInvalidArgument, "the HTTP request target contains a line break");
+  std::string head = fmt::format("{}\r\n", start_line);
+  for (const auto& [name, value] : headers) {
+    if (HasLineBreak(name) || HasLineBreak(value)) {
+      return MakeError(ErrorCode::kInvalidArgument, "the HTTP header {:?} contains a line break", name);
+    }
+    if (name != "content-length" && name != "transfer-encoding") head += fmt::format("{}: {}\r\n", name, value);
+  }
+  if (!start_line.starts_with("HTTP/1.1 204")) head += fmt::format("content-length: {}\r\n", content_length);
+  return head + "\r\n";
+}
+
+StringMap ToHeaderMap(const http::fields& fields) {
+  StringMap headers;
+  for (const auto& field : fields) {
+    std::string& value = headers[absl::AsciiStrToLower(std::string(field.name_string()))];
+    value += value.empty() ? "" : ", ";
+    value += field.value();
+  }
+  return headers;
+}
+
+}  // namespace stripecast

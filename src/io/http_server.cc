@@ -1,0 +1,127 @@
+#include <optional>
+
+#include "io/http.h"
+#include "io/http_connection.h"
+#include "io/http_router.h"
+
+namespace stripecast {
+namespace {
+
+namespace http = boost::beast::http;
+
+// Closing a socket with unread input resets the connection, so a client gets this long to read a rejection.
+constexpr Duration kRejectionLingerTime = 1s;
+
+// Serves the requests of one connection, one at a time.
+class ServerSession {
+ public:
+  // `destroy` must destroy the session. It is called only from the session's timer.
+  ServerSession(EventLoop& loop, const HttpRouter& router, std::unique_ptr<Connection> connection, Callback<> destroy)
+      : loop_(loop), router_(router), http_(std::move(connection)), close_timer_(loop.CreateTimer(std::move(destroy))) {
+    WaitForRequest();
+  }
+
+ private:
+  void WaitForRequest() {
+    parser_ = std::make_unique<HttpParser<true>>();
+    parser_->body_limit(kMaxHttpRequestBodyLength);
+    is_head_request_ = false;
+    close_timer_->StartAfter(kHttpIdleTimeout);
+    if (http_.has_buffered_input()) return loop_.Post(lifetime_.Bind([this] { ReadRequest(); }));
+    http_.connection().WaitReadable([this] { ReadRequest(); });
+  }
+
+  void ReadRequest() {
+    const auto is_complete = http_.ReadMessage(*parser_);
+    if (!is_complete) return RejectRequest(is_complete.error());
+    if (*is_complete) return DispatchRequest(parser_->release());
+    if (parser_->is_header_done() && parser_->get().erase(http::field::expect) > 0) {
+      http_.SetOutput("HTTP/1.1 100 Continue\r\n\r\n", {});
+      return WriteOutput([this] { ReadRequest(); });
+    }
+    http_.connection().WaitReadable([this] { ReadRequest(); });
+  }
+
+  void RejectRequest(const Error& error) {
+    if (error.code == ErrorCode::kUnavailable) return close_timer_->StartAfter({});
+    close_delay_ = kRejectionLingerTime;
+    if (error.code == ErrorCode::kInvalidArgument)
+      return SendResponse(MakeProtocolErrorResponse(400, "invalid_argument", error.message));
+    SendResponse(
+        MakeProtocolErrorResponse(413, "invalid_argument",
+                                  fmt::format("{}; the limits are {} bytes of headers and {} bytes of body",
+                                              error.message, kMaxHttpHeaderLength, kMaxHttpRequestBodyLength)));
+  }
+
+  void DispatchRequest(http::request<http::string_body> message) {
+    if (!message.keep_alive()) close_delay_ = Duration::zero();
+    is_head_request_ = message.method() == http::verb::head;
+    close_timer_->StartAfter(kHttpHandlerTimeout);
+    router_.Dispatch({message.method_string(), message.target(), ToHeaderMap(message), std::move(message.body())},
+                     lifetime_.Bind([this](HttpResponse response) { SendResponse(std::move(response)); }));
+  }
+
+  void SendResponse(HttpResponse response) {
+    response.headers["connection"] = close_delay_ ? "close" : "keep-alive";
+    const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+    const auto head =
+        FormatHttpHead(fmt::format("HTTP/1.1 {} {}", response.status, reason), response.headers, response.body.size());
+    if (!head) return SendResponse(MakeProtocolErrorResponse(500, "internal", head.error().message));
+    http_.SetOutput(*head, is_head_request_ || response.status == 204 ? Buffer() : std::move(response.body));
+    WriteOutput([this] { close_delay_ ? close_timer_->StartAfter(*close_delay_) : WaitForRequest(); });
+  }
+
+  void WriteOutput(Callback<> on_written) {
+    const auto is_written = http_.FlushOutput();
+    if (!is_written) return close_timer_->StartAfter({});
+    if (*is_written) return on_written();
+    close_timer_->StartAfter(kHttpIdleTimeout);
+    http_.connection().WaitWritable(
+        [this, on_written = std::move(on_written)]() mutable { WriteOutput(std::move(on_written)); });
+  }
+
+  EventLoop& loop_;
+  const HttpRouter& router_;
+  HttpConnection http_;
+  std::unique_ptr<HttpParser<true>> parser_;
+  bool is_head_request_ = false;
+  std::optional<Duration> close_delay_;  // Set if the connection ends after the current response.
+  std::unique_ptr<Timer> close_timer_;
+  Lifetime lifetime_;
+};
+
+class HttpServerImpl final : public HttpServer {
+ public:
+  Result<> StartListening(Runtime runtime, const std::string& address) {
+    auto listener = runtime.transport.Listen(address, [this, runtime](std::unique_ptr<Connection> connection) {
+      if (sessions_.size() >= kMaxHttpConnectionCount) return;
+      const uint64_t id = ++last_session_id_;
+      sessions_.try_emplace(id, runtime.loop, router_, std::move(connection), [this, id] { sessions_.erase(id); });
+    });
+    if (!listener) return ForwardError(listener);
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+  void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler) override {
+    router_.AddRoute(method, pattern, std::move(handler));
+  }
+
+  [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
+
+ private:
+  HttpRouter router_;
+  std::map<uint64_t, ServerSession> sessions_;
+  uint64_t last_session_id_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::Listen(Runtime runtime, const std::string& address) {
+  auto server = std::make_unique<HttpServerImpl>();
+  if (const auto started = server->StartListening(runtime, address); !started) return ForwardError(started);
+  return server;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,178 @@
+#include "io/http.h"
+
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "io/test_runtime.h"
+
+namespace stripecast {
+namespace {
+
+using testing::HasSubstr;
+
+class HttpTest : public SystemRuntimeTest {
+ protected:
+  void SetUp() override { Start(); }
+
+  void Start(const std::string& address = "127.0.0.1:0") {
+    server_.reset();
+    server_ = HttpServer::Listen(runtime(), address).value();
+    server_->AddRoute("POST", "/echo", [](const HttpRequest& request, HttpResponder respond) {
+      respond({.body = Buffer::CopyFrom(AsBytes(request.body))});
+    });
+    server_->AddRoute("GET", "/titles/{name}", [](HttpRequest request, HttpResponder respond) {
+      respond({200, {{"x-query", request.parameters["q"]}}, Buffer::CopyFrom(AsBytes(request.parameters["name"]))});
+    });
+    server_->AddRoute("GET", "/",
+                      [this](const HttpRequest&, HttpResponder respond) { responder_ = std::move(respond); });
+    if (!client_) client_ = HttpClient::Create(runtime());
+    address_ = server_->GetAddress();
+  }
+
+  Result<HttpResponse> Send(const HttpRequest& request, Duration timeout = 15s) {
+    return Await<HttpResponse>([&](auto done) { client_->Send(address_, request, timeout, done); });
+  }
+
+  // Returns what the server sends until it closes the connection.
+  std::string SendRaw(std::string_view request) {
+    const auto connection = runtime().transport.Connect(address_);
+    std::string response;
+    RunUntil([&] {
+      request.remove_prefix(connection->Write(std::array{AsBytes(request)}).value_or(0));
+      std::array<uint8_t, 4096> storage{};
+      const auto count = connection->Read(std::array{MutableByteSpan(storage)});
+      response += AsText(ByteSpan(storage).first(count.value_or(0)));
+      return !count;
+    });
+    return response;
+  }
+
+  void ExpectEcho(size_t length) {
+    std::string body(length, 0);
+    for (size_t i = 0; i < length; ++i) body[i] = static_cast<char>(MixHash(length, i));
+    const auto response = Send({.method = "POST", .target = "/echo", .body = body});
+    ASSERT_TRUE(response) << response.error().message;
+    EXPECT_TRUE(AsText(response->body.span()) == body);
+  }
+
+  std::unique_ptr<HttpServer> server_;
+  std::unique_ptr<HttpClient> client_;
+  std::string address_;
+  HttpResponder responder_;
+};
+
+TEST_F(HttpTest, EchoesBodiesUpToTheLimit) {
+  for (const size_t length : {size_t{0}, size_t{1}, size_t{65536}, kMaxHttpRequestBodyLength}) ExpectEcho(length);
+}
+
+TEST_F(HttpTest, DecodesPlaceholdersAndQuery) {
+  const std::string name = "../a b+\"映画\"\n%?";
+  auto response = Send({.target = "/titles/" + EncodeUrlComponent(name) + "?q=x+y%2Bz&name=ignored"}).value();
+  EXPECT_EQ(AsText(response.body.span()), name);
+  EXPECT_EQ(response.headers["x-query"], "x y+z");
+}
+
+TEST_F(HttpTest, HeadHasLengthButNoBody) {
+  auto response = Send({.method = "HEAD", .target = "/titles/dune"}).value();
+  EXPECT_EQ(response.headers["content-length"], "4");
+  EXPECT_TRUE(response.body.empty());
+  ExpectEcho(10);
+}
+
+TEST_F(HttpTest, RejectsInvalidRequests) {
+  EXPECT_EQ(Send({.target = "/missing"}).value().status, 404);
+  EXPECT_EQ(Send({.target = "/echo"}).value().status, 405);
+  EXPECT_EQ(Send({.target = "/titles/%zz"}).value().status, 400);
+  EXPECT_THAT(SendRaw("not HTTP\r\n\r\n"), HasSubstr("HTTP/1.1 400"));
+  EXPECT_THAT(SendRaw("POST /echo HTTP/1.1\r\ncontent-length: 999999999\r\n\r\n"), HasSubstr("HTTP/1.1 413"));
+  EXPECT_EQ(Send({.target = "/", .headers = {{"x", std::string(kMaxHttpHeaderLength, 'x')}}}).value().status, 413);
+}
+
+TEST_F(HttpTest, RefusesLineBreaksInHeaders) {
+  EXPECT_EQ(Send({.target = "/titles/a?q=%0D%0Aset-cookie:1"}).value().status, 500);
+  EXPECT_EQ(Send({.target = "/", .headers = {{"x", "a\r\nb: c"}}}).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(HttpTest, ServesPipelinedAndChunkedRequests) {
+  EXPECT_THAT(SendRaw("POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n2\r\nfi\r\n3\r\nrst\r\n0\r\n\r\n"
+                      "GET /titles/second HTTP/1.0\r\n\r\n"),
+              testing::AllOf(HasSubstr("\r\nfirstHTTP/1.1 200"), testing::EndsWith("\r\nsecond")));
+}
+
+TEST_F(HttpTest, ReplacesStaleConnection) {
+  ExpectEcho(1);
+  Start(address_);
+  ExpectEcho(1);
+  server_.reset();
+  EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("refused"));
+}
+
+TEST_F(HttpTest, TimesOutAndAllowsLateResponse) {
+  ExpectEcho(1);
+  EXPECT_EQ(Send({.target = "/"}, 20ms).error().code, ErrorCode::kTimeout);
+  RunUntil([&] { return responder_ != nullptr; });
+  server_.reset();
+  responder_({});
+}
+
+TEST_F(HttpTest, QueuesRequestsBeyondTheConnectionLimit) {
+  constexpr int kRequestCount = 1500;
+  int success_count = 0;
+  for (int i = 0; i < kRequestCount; ++i) {
+    client_->Send("http://" + address_, {.target = fmt::format("/titles/{}", i)}, 15s,
+                  [&, i](Result<HttpResponse> response) {
+                    if (AsText(response.value().body.span()) == std::to_string(i)) ++success_count;
+                  });
+  }
+  RunUntil([&] { return success_count == kRequestCount; });
+}
+
+class HttpsTest : public HttpTest {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directory(directory_);
+    const std::string command = fmt::format(
+        "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test -addext subjectAltName=IP:127.0.0.1,DNS:localhost "
+        "-out '{}' -keyout '{}' 2>/dev/null",
+        options_.certificate_file, options_.private_key_file);
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c, concurrency-mt-unsafe)
+  }
+
+  void StartWithTls(const std::string& address) {
+    system_ = SystemRuntime::Create(options_).value();
+    Start(address);
+  }
+
+  TlsOptions options_{"always", directory_ / "certificate.pem", directory_ / "certificate.pem", directory_ / "key.pem"};
+};
+
+TEST_F(HttpsTest, EchoesBodies) {
+  StartWithTls("127.0.0.1:0");
+  for (const size_t length : {size_t{1}, size_t{16384}, size_t{65536}, kMaxHttpRequestBodyLength}) ExpectEcho(length);
+}
+
+TEST_F(HttpsTest, ResolvesAndVerifiesHostName) {
+  StartWithTls("localhost:0");
+  ExpectEcho(1);
+}
+
+TEST_F(HttpsTest, RefusesCertificateOfAnotherHost) {
+  StartWithTls("127.0.0.2:0");
+  EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("IP address mismatch"));
+}
+
+TEST_F(HttpsTest, RefusesUntrustedCertificate) {
+  options_.ca_file.clear();
+  StartWithTls("127.0.0.1:0");
+  EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("self-signed certificate"));
+}
+
+TEST_F(HttpsTest, NamesTheInvalidSetting) {
+  EXPECT_THAT(HttpServer::Listen(runtime(), "0.0.0.0:0").error().message, HasSubstr("tls.certificate_file"));
+  EXPECT_THAT(SystemRuntime::Create({.mode = "on"}).error().message, HasSubstr("tls.mode"));
+  options_.private_key_file += ".missing";
+  EXPECT_THAT(SystemRuntime::Create(options_).error().message, HasSubstr("tls.private_key_file"));
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,77 @@
+#include "io/tls_context.h"
+
+#include <openssl/err.h>
+
+#include <system_error>
+
+namespace stripecast {
+namespace {
+
+// One system call reads several records.
+constexpr size_t kReadBufferLength = size_t{80} << 10;
+
+}  // namespace
+
+TlsContext::TlsContext(std::string mode) : mode_(std::move(mode)), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = context_.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadBufferLength);
+}
+
+Result<TlsContext> TlsContext::Create(const TlsOptions& options) {
+  if (options.mode != "auto" && options.mode != "always" && options.mode != "off") {
+    return MakeError(ErrorCode::kInvalidArgument, R"(invalid tls.mode "{}": expected "auto", "always" or "off")",
+                     options.mode);
+  }
+  const auto make_load_error = [](std::string_view key, const std::string& path) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot load tls.{} \"{}\": {}", key, path, TakeOpenSslError());
+  };
+  TlsContext tls(options.mode);
+  SSL_CTX* context = tls.context_.get();
+  if (options.ca_file.empty()) {
+    SSL_CTX_set_default_verify_dir(context);  // Unlike the bundle file, the directory is loaded on demand.
+  } else if (SSL_CTX_load_verify_file(context, options.ca_file.c_str()) != 1) {
+    return make_load_error("ca_file", options.ca_file);
+  }
+  if (options.certificate_file.empty() && options.private_key_file.empty()) return tls;
+  if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
+    return make_load_error("certificate_file", options.certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, options.private_key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_load_error("private_key_file", options.private_key_file);
+  }
+  return tls;
+}
+
+TlsSession TlsContext::CreateClientSession(const std::string& host) const {
+  TlsSession session(SSL_new(context_.get()), SSL_free);
+  SSL_set_connect_state(session.get());
+  SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session.get()), host.c_str()) != 1) {
+    SSL_set1_host(session.get(), host.c_str());
+    SSL_set_tlsext_host_name(session.get(), host.c_str());
+  }
+  return session;
+}
+
+TlsSession TlsContext::CreateServerSession() const {
+  TlsSession session(SSL_new(context_.get()), SSL_free);
+  SSL_set_accept_state(session.get());
+  return session;
+}
+
+std::string TakeOpenSslError() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown error";
+}
+
+}  // namespace stripecast

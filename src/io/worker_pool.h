@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "base/callback.h"
+
+namespace stripecast {
+
+// Runs blocking jobs. A job that finds no idle thread starts one, up to `max_thread_count`, and idle threads exit, so
+// an idle process has no workers. Destruction waits for all jobs.
+class WorkerPool {
+ public:
+  explicit WorkerPool(size_t max_thread_count);
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  ~WorkerPool();
+
+  void Submit(Callback<> job);
+
+ private:
+  struct State;
+  static void RunJobs(State& state);
+
+  size_t max_thread_count_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace stripecast
