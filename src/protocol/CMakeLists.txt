@@ -1,1 +1,2 @@
-stripecast_add_library(protocol DEPENDS stripecast_io stripecast_layout nlohmann_json::nlohmann_json)
+stripecast_add_library(protocol DEPENDS stripecast_io stripecast_layout nlohmann_json::nlohmann_json
+                       TEST_DEPENDS stripecast_simulation)

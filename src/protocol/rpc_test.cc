@@ -1,0 +1,98 @@
+#include "protocol/rpc.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/rpc.pb.h"
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+// The server echoes a Ticket and never answers an Empty.
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() { StartServer(); }
+
+  void StartServer() {
+    server_.reset();
+    server_ = RpcServer::Listen(server_process_.emplace(world_, "server").runtime(), "server:1", keys_).value();
+    server_->AddMethodWithPayload<proto::Ticket>(
+        Role::kIngest, [](auto request, auto payload, auto responder) { responder.Reply(request, payload); });
+    server_->AddMethod<proto::Empty>(Role::kIngest, [this](auto, auto responder) { responders_.push_back(responder); });
+  }
+
+  Result<RpcReply<proto::Ticket>> Call(const google::protobuf::MessageLite& request, const Buffer& payload = {}) {
+    return world_.Await<RpcReply<proto::Ticket>>(
+        [&](auto done) { client_->CallWithPayload<proto::Ticket>("server:1", request, payload, 60s, done); });
+  }
+
+  SimulatedWorld world_;
+  KeyRing keys_ = KeyRing::Generate();
+  std::string token_ = IssueToken(keys_, Role::kIngest);
+  std::optional<SimulatedProcess> server_process_;
+  SimulatedProcess client_process_{world_, "client"};
+  std::unique_ptr<RpcServer> server_;
+  std::unique_ptr<RpcClient> client_ = RpcClient::Create(client_process_.runtime(), [this] { return token_; });
+  std::vector<RpcResponder> responders_;
+};
+
+TEST_F(RpcTest, CarriesMessageAndPayloadOverSlowLink) {
+  client_process_.host().link_mbit = 1;
+  proto::Ticket request;
+  request.set_account("account");
+  const std::string payload(1 << 20, 'x');
+  const auto reply = Call(request, Buffer::CopyFrom(AsBytes(payload))).value();
+  EXPECT_EQ(reply.message.account(), "account");
+  EXPECT_TRUE(AsText(reply.payload.span()) == payload);
+}
+
+TEST_F(RpcTest, RejectsForeignTokenAndWrongRole) {
+  token_ = IssueToken(KeyRing::Generate(), Role::kServer);
+  EXPECT_EQ(Call(proto::Ticket()).error().code, ErrorCode::kUnauthenticated);
+  token_ = IssueToken(keys_, Role::kBackend);
+  EXPECT_EQ(Call(proto::Ticket()).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(RpcTest, TimesOutAndIgnoresLateReply) {
+  EXPECT_EQ(Call(proto::Empty()).error().code, ErrorCode::kTimeout);
+  responders_.at(0).Reply(proto::Empty());
+  EXPECT_TRUE(Call(proto::Ticket()));
+  server_.reset();
+  responders_.at(0).Reply(proto::Empty());
+}
+
+TEST_F(RpcTest, ReconnectsAfterPowerLoss) {
+  ASSERT_TRUE(Call(proto::Ticket()));
+  server_process_->CutPower();
+  StartServer();
+  EXPECT_EQ(Call(proto::Ticket()).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(Call(proto::Ticket()));
+}
+
+TEST_F(RpcTest, NotificationsResumeSoonAfterLongPartition) {
+  ASSERT_TRUE(Call(proto::Ticket()));
+  const auto notify_for = [&](Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      client_->Notify("server:1", proto::Empty());
+      world_.RunFor(100ms);
+    }
+  };
+  client_process_.host().blocked_destinations = {"server"};
+  notify_for(60s);
+  ASSERT_TRUE(responders_.empty());
+  client_process_.host().blocked_destinations.clear();
+  notify_for(3s);
+  EXPECT_FALSE(responders_.empty());
+}
+
+TEST_F(RpcTest, DestructionDropsPendingCompletions) {
+  bool is_completed = false;
+  client_->Call<proto::Empty>("server:1", proto::Empty(), 1s, [&](auto) { is_completed = true; });
+  world_.RunFor(10ms);
+  client_.reset();
+  world_.RunFor(10s);
+  EXPECT_FALSE(is_completed);
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,2 @@
+stripecast_add_library(simulation DEPENDS stripecast_io)
+target_include_directories(stripecast_simulation PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,81 @@
+#include "tests/simulation/runtime/simulated_disk.h"
+
+namespace stripecast {
+namespace {
+
+class SimulatedDisk final : public Disk {
+ public:
+  explicit SimulatedDisk(SimulatedLoop& loop) : loop_(loop), files_(loop.host().file_system) {}
+
+  void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) override {
+    Submit(length, std::move(done), [=, this]() -> Result<DiskRead> {
+      const auto data = files_.ReadFile(path);
+      if (!data) return ForwardError(data);
+      if (data->size() < offset + length) {
+        return MakeError(ErrorCode::kDataLoss, "cannot read \"{}\": it is shorter than {} bytes", path,
+                         offset + length);
+      }
+      const ByteSpan range = data->subspan(offset, length);
+      return DiskRead{{Buffer::CopyFrom(range), ComputeChecksum(range)}};
+    });
+  }
+
+  void ReadFile(const std::string& path, Completion<Buffer> done) override {
+    Submit(0, std::move(done), [=, this]() -> Result<Buffer> {
+      const auto data = files_.ReadFile(path);
+      if (!data) return ForwardError(data);
+      return Buffer::CopyFrom(*data);
+    });
+  }
+
+  void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
+    Submit(data.size(), std::move(done), [=, this] { return files_.Write(path, offset, data.span()); });
+  }
+  void SyncFile(const std::string& path, Completion<> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.SyncFile(path); });
+  }
+  void Rename(const std::string& old_path, const std::string& new_path, Completion<> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.Rename(old_path, new_path); });
+  }
+  void Remove(const std::string& path, Completion<> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.Remove(path); });
+  }
+  void CreateDirectory(const std::string& path, Completion<> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.CreateDirectory(path); });
+  }
+  void SyncDirectory(const std::string& path, Completion<> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.SyncDirectory(path); });
+  }
+  void ListDirectory(const std::string& path, Completion<std::vector<FileInfo>> done) override {
+    Submit(0, std::move(done), [=, this] { return files_.ListDirectory(path); });
+  }
+  void GetSpace(Completion<DiskSpace> done) override {
+    Submit(0, std::move(done), [this] { return files_.GetSpace(); });
+  }
+
+ private:
+  // Transfers share the disk's bandwidth in submission order.
+  template <typename T>
+  void Submit(size_t transfer_length, Completion<T> done, auto operation) {
+    const TimePoint now = loop_.world().Now();
+    idle_time_ = std::max(idle_time_, now) +
+                 FromSeconds(static_cast<double>(transfer_length) / (loop_.host().disk_mib_s * (1 << 20)));
+    loop_.PostAfter(
+        idle_time_ - now + DrawLatency(), [this, done = std::move(done), operation = std::move(operation)]() mutable {
+          loop_.PostAfter(DrawLatency(),
+                          [done = std::move(done), result = operation()]() mutable { done(std::move(result)); });
+        });
+  }
+
+  Duration DrawLatency() { return loop_.world().random().DrawDuration({}, loop_.host().max_disk_latency / 2); }
+
+  SimulatedLoop& loop_;
+  SimulatedFileSystem& files_;
+  TimePoint idle_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> CreateSimulatedDisk(SimulatedLoop& loop) { return std::make_unique<SimulatedDisk>(loop); }
+
+}  // namespace stripecast

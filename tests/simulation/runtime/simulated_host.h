@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "tests/simulation/runtime/file_system.h"
+#include "tests/simulation/runtime/simulator.h"
+
+namespace stripecast {
+
+class SimulatedSocket;
+
+// A machine: what outlives its processes. Change the fields at any time to inject a fault; the clock's fields apply to
+// processes that start later.
+struct SimulatedHost {
+  [[nodiscard]] bool CanSendTo(const SimulatedHost& other) const {
+    return is_powered && other.is_powered && !blocked_destinations.contains(other.name);
+  }
+
+  std::string name;
+  bool is_powered = true;
+
+  double clock_rate = 1;
+  Duration wall_clock_error{};
+
+  double link_mbit = 1000;  // In each direction.
+  // A packet's one-way delay is the sum of both hosts' delays, plus a random part of their jitters.
+  Duration network_delay = 50us;
+  Duration network_jitter = 50us;
+  std::multiset<std::string> blocked_destinations;  // Packets from this host to these hosts are dropped.
+
+  double disk_mib_s = 500;
+  Duration max_disk_latency = 1ms;
+  SimulatedFileSystem file_system;
+
+  // State of the network model.
+  TimePoint egress_idle_time;
+  TimePoint ingress_idle_time;
+  std::map<uint32_t, Callback<std::shared_ptr<SimulatedSocket>>> listeners;  // By port.
+};
+
+// A simulator with hosts. An address is "<host name>:<port>".
+class SimulatedWorld : public Simulator {
+ public:
+  using Simulator::Simulator;
+
+  // Creates the host on first use.
+  SimulatedHost& GetHost(const std::string& name) {
+    SimulatedHost& host = hosts_[name];
+    host.name = name;
+    return host;
+  }
+  std::map<std::string, SimulatedHost>& hosts() { return hosts_; }
+
+  std::string_view running_host_name;  // Of the process whose callback is running, for logs.
+
+ private:
+  std::map<std::string, SimulatedHost> hosts_;
+};
+
+}  // namespace stripecast
