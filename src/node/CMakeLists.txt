@@ -1,1 +1,1 @@
-stripecast_add_subdirectories(membership position storage delivery)
+stripecast_add_subdirectories(membership position storage scheduling reconstruction delivery)

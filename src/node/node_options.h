@@ -6,6 +6,20 @@
 
 namespace stripecast {
 
+struct DeliveryOptions {
+  uint32_t slice_kib = 256;       // Of units sent to viewers.
+  uint32_t chain_slice_kib = 64;  // Of partial XORs.
+  // Seeks, starts and rebuild go first only while every scheduled unit keeps this much slack. It must cover a failover:
+  // the viewer's silence timeout, a chain and a transfer.
+  double slack_guard_s = 1.5;
+
+  void VisitFields(auto&& visit) {
+    visit("slice_kib", slice_kib, 4, 32768);
+    visit("chain_slice_kib", chain_slice_kib, 4, 32768);
+    visit("slack_guard_s", slack_guard_s);
+  }
+};
+
 // The settings of a storage node. VisitFields names the keys of its configuration file.
 struct NodeOptions {
   std::string name;  // Stable across restarts and disk replacements; unique in the cluster.
@@ -21,6 +35,7 @@ struct NodeOptions {
   double disk_mib_s = 1000;           // The sustained read rate of the disk.
   uint32_t cache_mib = 128;           // The unit cache.
   int64_t process_id = 0;             // Set by the program, for status output.
+  DeliveryOptions delivery;
 
   void VisitFields(auto&& visit) {
     visit("name", name);
@@ -35,6 +50,7 @@ struct NodeOptions {
     visit("link_mbit", link_mbit);
     visit("disk_mib_s", disk_mib_s);
     visit("cache_mib", cache_mib);
+    visit("delivery", delivery);
   }
 };
 

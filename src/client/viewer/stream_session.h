@@ -53,7 +53,7 @@ enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
 class StreamSession {
  public:
   // `observer` must outlive the session.
-  static std::unique_ptr<StreamSession> Open(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant,
+  static std::unique_ptr<StreamSession> Open(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant,
                                              SessionOptions options, StreamObserver& observer);
   virtual ~StreamSession() = default;
 

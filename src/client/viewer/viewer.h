@@ -29,7 +29,7 @@ struct ViewerOptions {
 class Viewer {
  public:
   // `observer` must outlive the viewer.
-  static std::unique_ptr<Viewer> Start(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant,
+  static std::unique_ptr<Viewer> Start(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant,
                                        ViewerOptions options, ViewerObserver& observer);
   virtual ~Viewer() = default;
 

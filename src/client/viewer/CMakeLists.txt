@@ -1,0 +1,1 @@
+stripecast_add_library(viewer DEPENDS stripecast_protocol)

@@ -1,0 +1,188 @@
+#include "client/viewer/group_links.h"
+
+#include <bit>
+
+#include "protocol/rpc_limits.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 3s;
+constexpr Duration kReconnectDelay = 1s;
+// The least time between attempts while the stream lacks more slots than parity covers.
+constexpr Duration kUrgentReconnectInterval = 250ms;
+// TCP retransmits a lost SYN only after 1 s, which would look like a silent node. A handshake that takes this much
+// longer than twice the fastest one is therefore started again, once.
+constexpr Duration kEarlyRetryMargin = 250ms;
+
+}  // namespace
+
+Buffer GroupLinks::Link::AllocatePayload(ByteSpan bytes, size_t length) {
+  proto::NodeMessage message;
+  Buffer destination;
+  if (ParseMessage(bytes, message)) destination = owner.observer_.AllocateSlice(slot, message.slice(), length);
+  return destination.empty() ? Buffer::Allocate(length) : destination;
+}
+
+void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
+  proto::NodeMessage message;
+  if (!ParseMessage(bytes, message)) return OnClosed({ErrorCode::kInternal, "malformed message"});
+  const TimePoint now = channel->last_receive_time();
+  if (!payload.empty()) last_payload_time = now;
+  if (state == LinkState::kConnecting) {
+    state = LinkState::kAnswering;
+    owner.handshake_time_ = std::min(owner.handshake_time_, now - connect_time);
+  }
+
+  if (message.has_subscribed()) {
+    state = LinkState::kSubscribed;
+    owner.failed_slots_ &= ~GetSlotBit(slot);
+    owner.HandleView(*this, message.subscribed().view());
+  } else if (message.has_view()) {
+    owner.HandleView(*this, message.view());
+  } else if (message.has_not_ready()) {
+    owner.failed_slots_ |= GetSlotBit(slot);
+    failure_reason = message.not_ready().message();
+  } else if (message.has_rejection()) {
+    owner.Disconnect(slot, message.rejection().message());
+  } else {
+    return owner.observer_.OnNodeMessage(slot, message, payload);
+  }
+  owner.StartTimer();
+  owner.observer_.OnNodeMessage(slot, message, payload);
+  if (!owner.is_closed_) owner.observer_.OnHealthChanged();
+}
+
+void GroupLinks::Link::OnClosed(const Error& error) {
+  owner.Disconnect(slot, error.message);
+  owner.observer_.OnHealthChanged();
+}
+
+GroupLinks::GroupLinks(Runtime runtime, Observer& observer)
+    : runtime_(runtime),
+      observer_(observer),
+      handshake_time_(kHandshakeTimeout),
+      timer_(runtime.loop, [this] { OnTimerExpired(); }) {}
+
+void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_slots) {
+  links_.clear();
+  failed_slots_ = suspected_slots_ = 0;
+  config_version_ = config.version();
+  for (const auto& assignment : config.slots()) {
+    Link& link = links_.emplace_back(*this, group_size());
+    link.address = assignment.viewer_address();
+    if (HasSlot(unavailable_slots, link.slot)) {
+      Disconnect(link.slot, "reported unavailable at admission");
+    } else {
+      OpenLink(link, /*is_reconnection=*/false);
+    }
+  }
+  StartTimer();
+}
+
+void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
+  if (config.version() < config_version_ || std::cmp_not_equal(config.slots_size(), links_.size())) return;
+  const bool is_newer = std::exchange(config_version_, config.version()) < config.version();
+  for (Link& link : links_) {
+    const std::string& address = config.slots(static_cast<int>(link.slot)).viewer_address();
+    // Within one version, nodes may still disagree on the address of a peer that restarted.
+    if (address == link.address || (!is_newer && link.state == LinkState::kSubscribed)) continue;
+    link.address = address;
+    Disconnect(link.slot, "the slot has a new holder");
+  }
+}
+
+void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
+  if (!HasSlot(failed_slots_, slot)) {
+    for (Link& other : links_) other.may_retry_early = true;
+  }
+  Link& link = links_[slot];
+  link.channel.reset();
+  link.state = LinkState::kClosed;
+  link.close_time = runtime_.loop.Now();
+  link.failure_reason = std::move(reason);
+  failed_slots_ |= GetSlotBit(slot);
+  UpdateSuspectedSlots();
+  StartTimer();
+}
+
+void GroupLinks::Close() {
+  is_closed_ = true;
+  timer_.StartAt(TimePoint::max());
+  for (Link& link : links_) link.channel.reset();
+}
+
+void GroupLinks::Send(SlotIndex slot, const proto::ViewerMessage& message) {
+  if (links_[slot].channel) links_[slot].channel->Send(message);
+}
+
+std::string GroupLinks::GetFaultReason(SlotIndex slot) const {
+  return HasSlot(failed_slots_, slot) ? links_[slot].failure_reason : "suspected by its group";
+}
+
+SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
+  const Link& link = links_[slot];
+  if (!link.channel) return {.last_payload_time = link.last_payload_time};
+  const TimePoint receive_time = link.channel->last_receive_time();
+  return {receive_time, link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time};
+}
+
+void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
+  link.state = LinkState::kConnecting;
+  link.connect_time = runtime_.loop.Now();
+  link.channel = std::make_unique<Channel>(runtime_.loop, runtime_.transport.Connect(link.address));
+  link.channel->SetHandler(link, kRpcLimits);
+  link.channel->Send(observer_.MakeFirstMessage(is_reconnection));
+}
+
+void GroupLinks::HandleView(Link& link, const proto::GroupView& view) {
+  link.suspected_slots = view.suspected_slots();
+  UpdateSuspectedSlots();
+  if (view.has_config()) UpdateConfig(view.config());
+}
+
+void GroupLinks::UpdateSuspectedSlots() {
+  suspected_slots_ = 0;
+  for (SlotIndex slot = 0; slot < group_size(); ++slot) {
+    int vote_balance = 0;
+    for (const Link& link : links_) {
+      if (link.state != LinkState::kSubscribed || link.slot == slot) continue;
+      vote_balance += HasSlot(link.suspected_slots, slot) ? 1 : -1;
+    }
+    if (vote_balance > 0) suspected_slots_ |= GetSlotBit(slot);
+  }
+}
+
+TimePoint GroupLinks::GetActionTime(const Link& link) const {
+  if (link.state == LinkState::kSubscribed) return TimePoint::max();
+  if (link.state == LinkState::kClosed) {
+    if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + kUrgentReconnectInterval;
+    return HasSlot(suspected_slots_, link.slot) ? TimePoint::max() : link.close_time + kReconnectDelay;
+  }
+  const bool retries_early = link.state == LinkState::kConnecting && link.may_retry_early;
+  const Duration early_timeout = std::min(kHandshakeTimeout, (2 * handshake_time_) + kEarlyRetryMargin);
+  return link.channel->last_receive_time() + (retries_early ? early_timeout : kHandshakeTimeout);
+}
+
+void GroupLinks::StartTimer() {
+  if (is_closed_) return;
+  TimePoint action_time = TimePoint::max();
+  for (const Link& link : links_) action_time = std::min(action_time, GetActionTime(link));
+  timer_.StartAt(action_time);
+}
+
+void GroupLinks::OnTimerExpired() {
+  for (Link& link : links_) {
+    if (runtime_.loop.Now() < GetActionTime(link)) continue;
+    if (link.state == LinkState::kClosed ||
+        (link.state == LinkState::kConnecting && std::exchange(link.may_retry_early, false))) {
+      OpenLink(link, /*is_reconnection=*/true);
+    } else {
+      Disconnect(link.slot, "no answer to the subscription");
+    }
+  }
+  StartTimer();
+  observer_.OnHealthChanged();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "client/viewer/arrival_monitor.h"
+#include "io/runtime.h"
+#include "protocol/channel.h"
+#include "protocol/pause_tolerant_timer.h"
+#include "protocol/viewer.pb.h"
+
+namespace stripecast {
+
+// A viewer's connections to the nodes of its group. It follows changes of the slots' holders, reconnects after
+// failures, and tells which slots are faulty: those that most nodes suspect, and those whose connection has failed and
+// is not yet subscribed again. Not thread-safe.
+class GroupLinks {
+ public:
+  // No method may destroy the links.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual proto::ViewerMessage MakeFirstMessage(bool is_reconnection) = 0;
+    // Returns the destination of a slice, or an empty buffer if it has none.
+    virtual Buffer AllocateSlice(SlotIndex slot, const proto::UnitSlice& slice, size_t length) = 0;
+    virtual void OnNodeMessage(SlotIndex slot, const proto::NodeMessage& message, const Buffer& payload) = 0;
+    // Runs after anything but a call from the observer may have changed GetFaultySlots.
+    virtual void OnHealthChanged() = 0;
+  };
+
+  GroupLinks(Runtime runtime, Observer& observer);
+
+  // Replaces all connections. Those of `unavailable_slots` start out as failed.
+  void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots);
+  // Adopts the addresses of `config` unless it is outdated.
+  void UpdateConfig(const proto::GroupConfig& config);
+  // Closes the connection, which fences its node, and marks the slot as failed.
+  void Disconnect(SlotIndex slot, std::string reason);
+  // Closes all connections for good.
+  void Close();
+
+  // Does nothing if the slot has no connection.
+  void Send(SlotIndex slot, const proto::ViewerMessage& message);
+
+  [[nodiscard]] uint32_t group_size() const { return static_cast<uint32_t>(links_.size()); }
+  [[nodiscard]] uint64_t config_version() const { return config_version_; }
+  // The duration of the fastest subscription so far.
+  [[nodiscard]] Duration handshake_time() const { return handshake_time_; }
+  [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
+  [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
+  [[nodiscard]] std::string GetFaultReason(SlotIndex slot) const;
+  // Leaves `owed_since` unset.
+  [[nodiscard]] SlotActivity GetActivity(SlotIndex slot) const;
+
+ private:
+  enum class LinkState : uint8_t { kClosed, kConnecting, kAnswering, kSubscribed };
+
+  struct Link final : Channel::Handler {
+    Link(GroupLinks& links, SlotIndex link_slot) : owner(links), slot(link_slot) {}
+    Buffer AllocatePayload(ByteSpan bytes, size_t length) override;
+    void OnFrame(ByteSpan bytes, Buffer payload) override;
+    void OnClosed(const Error& error) override;
+
+    GroupLinks& owner;
+    SlotIndex slot;
+    std::string address;
+    std::unique_ptr<Channel> channel;
+    LinkState state = LinkState::kClosed;
+    TimePoint connect_time;
+    TimePoint close_time;
+    bool may_retry_early = true;
+    TimePoint last_payload_time;
+    SlotMask suspected_slots = 0;  // As this node reports them.
+    std::string failure_reason;
+  };
+
+  void OpenLink(Link& link, bool is_reconnection);
+  void HandleView(Link& link, const proto::GroupView& view);
+  void UpdateSuspectedSlots();
+  [[nodiscard]] TimePoint GetActionTime(const Link& link) const;
+  void StartTimer();
+  void OnTimerExpired();
+
+  Runtime runtime_;
+  Observer& observer_;
+  std::deque<Link> links_;
+  uint64_t config_version_ = 0;
+  SlotMask failed_slots_ = 0;
+  SlotMask suspected_slots_ = 0;
+  Duration handshake_time_;
+  bool is_closed_ = false;
+  PauseTolerantTimer timer_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,118 @@
+#include "client/viewer/stream_state.h"
+
+#include <bit>
+
+#include "protocol/quorum.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMaxAcceptableWait = 3s;
+
+}  // namespace
+
+void StreamState::SetReplica(const proto::Ticket& ticket, uint32_t group_size, UnitIndex next_unit) {
+  ticket_ = ticket;
+  map_.group_size = group_size;
+  map_.seed = ticket.seed();
+  acknowledging_slots_ = 0;
+  schedule_.set_first_unit(next_unit);
+  schedule_.set_exclusion_end_unit(0);
+  schedule_.set_mirror_level(ticket.mirror_level());
+  schedule_.set_mirror_change_unit(0);
+}
+
+void StreamState::SetTimeline(Timeline timeline) {
+  timeline_ = std::move(timeline);
+  map_.unit_count = timeline_.unit_count();
+}
+
+void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
+  unit = std::min(unit, timeline_.unit_count() - 1);
+  schedule_.set_generation(schedule_.generation() + 1);
+  schedule_.set_first_unit(needs_pre_roll ? timeline_.FindPreRollStart(unit) : unit);
+  schedule_.set_startup_end_unit(unit + 1);
+  schedule_.set_mirror_change_unit(0);
+  if (schedule_.exclusion_end_unit() != kMaxUnitCount) schedule_.set_exclusion_end_unit(0);
+  SetPlayback(timeline_.GetStartTime(unit), proto::Schedule::STARTING, now);
+}
+
+bool StreamState::ExtendStartup() {
+  const UnitIndex unit = schedule_.startup_end_unit();
+  if (unit == timeline_.unit_count() || timeline_.GetReleaseTime(unit) > Duration(schedule_.playhead_us()))
+    return false;
+  schedule_.set_startup_end_unit(unit + 1);
+  return true;
+}
+
+void StreamState::SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now) {
+  schedule_.set_state(state);
+  schedule_.set_playhead_us(std::clamp(playhead, Duration::zero(), timeline_.duration()).count());
+  schedule_.set_clock_epoch(schedule_.clock_epoch() + 1);
+  playhead_time_ = now;
+}
+
+void StreamState::SetPosition(UnitIndex unit, bool is_durable) {
+  position_.set_unit(unit);
+  position_.set_sequence(position_.sequence() + 1);
+  if (!is_durable) return;
+  position_.set_generation(position_.generation() + 1);
+  position_.set_needs_acknowledgement(true);
+  acknowledging_slots_ = 0;
+}
+
+bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
+  if (!position_.needs_acknowledgement() || generation != position_.generation()) return false;
+  acknowledging_slots_ |= GetSlotBit(slot);
+  position_.set_needs_acknowledgement(
+      std::cmp_less(std::popcount(acknowledging_slots_), GetWriteQuorum(map_.group_size)));
+  return !position_.needs_acknowledgement();
+}
+
+void StreamState::ExcludeSlot(SlotIndex slot) {
+  schedule_.set_excluded_slot(slot);
+  schedule_.set_exclusion_end_unit(kMaxUnitCount);
+}
+
+void StreamState::EndExclusion(bool is_immediate, TimePoint now) {
+  schedule_.set_exclusion_end_unit(is_immediate ? 0 : std::min(FindUnreleasedUnit(now), kMaxUnitCount - 1));
+}
+
+bool StreamState::RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now) {
+  if (level <= schedule_.mirror_level() || next_unit < schedule_.mirror_change_unit()) return false;
+  const StripeIndex first_stripe = map_.GetStripe(FindUnreleasedUnit(now) + map_.group_size - 2);
+  schedule_.set_previous_mirror_level(schedule_.mirror_level());
+  schedule_.set_mirror_level(level);
+  schedule_.set_mirror_change_unit(map_.GetCoveredUnits(PieceId::ForParity(first_stripe)).begin);
+  return true;
+}
+
+proto::ViewerMessage StreamState::MakeMessage(TimePoint now) const {
+  proto::ViewerMessage message;
+  *message.mutable_schedule() = schedule_;
+  message.mutable_schedule()->set_playhead_us(GetPlayhead(now).count());
+  if (position_.sequence() > 0) *message.mutable_position() = position_;
+  return message;
+}
+
+Duration StreamState::GetPlayhead(TimePoint now) const {
+  const Duration elapsed = schedule_.state() == proto::Schedule::PLAYING ? now - playhead_time_ : Duration::zero();
+  return std::min(Duration(schedule_.playhead_us()) + elapsed, timeline_.duration());
+}
+
+TimePoint StreamState::GetReleaseTime(UnitIndex unit) const {
+  if (unit >= timeline_.unit_count()) return TimePoint::max();
+  const Duration delay = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us()));
+  return delay == Duration::max() ? TimePoint::max() : playhead_time_ + std::max(delay, Duration::zero());
+}
+
+TimePoint StreamState::GetDeadline(UnitIndex unit) const {
+  const Duration lead_time = std::max(planner_.GetDeadline(unit) - Duration(schedule_.playhead_us()), Duration::zero());
+  return playhead_time_ + (lead_time > Duration::zero() ? lead_time : kMaxAcceptableWait);
+}
+
+UnitIndex StreamState::FindUnreleasedUnit(TimePoint now) const {
+  return schedule_.generation() == 0 ? 0 : timeline_.FindUnit(GetPlayhead(now) + kViewerBuffer) + 1;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "client/viewer/stream_session.h"
+#include "protocol/unit_plan.h"
+
+namespace stripecast {
+
+// The viewer's side of a stream's schedule and position: it applies each change, and describes the result to nodes.
+// It does no I/O. Not thread-safe.
+class StreamState {
+ public:
+  StreamState() : planner_(ticket_, map_, timeline_, schedule_) {}
+  StreamState(const StreamState&) = delete;
+  StreamState& operator=(const StreamState&) = delete;
+
+  // Switches to the replica of `ticket`, with no slot excluded. A stream that has started continues with `next_unit`.
+  void SetReplica(const proto::Ticket& ticket, uint32_t group_size, UnitIndex next_unit);
+  void SetTimeline(Timeline timeline);
+
+  // See StreamSession.
+  void Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now);
+  bool ExtendStartup();
+  void SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now);
+  void SetPosition(UnitIndex unit, bool is_durable);
+  // Returns true if this acknowledgement completes a quorum for the latest durable position.
+  bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
+
+  void ExcludeSlot(SlotIndex slot);
+  // The excluded slot sends its own units again: all of them if `is_immediate`, otherwise those not yet released.
+  void EndExclusion(bool is_immediate, TimePoint now);
+  // Uses `level` from the first stripe that is not yet released. Returns false if that changes nothing now.
+  bool RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now);
+
+  // Returns a message with the position and the schedule, apart from the units that have arrived.
+  [[nodiscard]] proto::ViewerMessage MakeMessage(TimePoint now) const;
+  [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
+  // Returns the earliest time at which the current schedule releases `unit`, or TimePoint::max() if it never does.
+  [[nodiscard]] TimePoint GetReleaseTime(UnitIndex unit) const;
+  // Returns when the viewer needs `unit`. For a start or a stall, that is when the wait becomes unacceptable.
+  [[nodiscard]] TimePoint GetDeadline(UnitIndex unit) const;
+
+  [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+  [[nodiscard]] const Timeline& timeline() const { return timeline_; }
+  [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] const UnitPlanner& planner() const { return planner_; }
+
+ private:
+  [[nodiscard]] UnitIndex FindUnreleasedUnit(TimePoint now) const;
+
+  proto::Ticket ticket_;
+  StripeMap map_;
+  Timeline timeline_;
+  proto::Schedule schedule_;
+  UnitPlanner planner_;
+  TimePoint playhead_time_;  // When the playhead was at schedule_.playhead_us().
+  proto::ViewerPosition position_;
+  SlotMask acknowledging_slots_ = 0;
+};
+
+}  // namespace stripecast

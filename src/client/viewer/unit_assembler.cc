@@ -1,0 +1,113 @@
+#include "client/viewer/unit_assembler.h"
+
+#include "base/xor.h"
+#include "layout/manifest.h"
+
+namespace stripecast {
+
+void UnitAssembler::Restart(UnitIndex first_unit) {
+  next_unit_ = first_unit;
+  transfers_.clear();
+  prefix_ = {};
+}
+
+Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now) {
+  const UnitIndex unit = slice.unit();
+  if (HasArrived(unit)) return {};
+  if (slice.offset() == 0) {
+    const UnitPlan plan = planner_.PlanUnit(unit);
+    const UnitRange xor_units{slice.xor_begin(), slice.xor_end()};
+    const bool is_usable = xor_units == plan.xor_units || xor_units == UnitRange{unit, unit + 1};
+    if (plan.sender != sender || !is_usable || slice.unit_length() < length || slice.unit_length() > kMaxUnitLength) {
+      return {};
+    }
+    Discard(unit);
+    transfers_[unit] = {.sender = sender,
+                        .xor_units = xor_units,
+                        .expected_checksum = slice.unit_checksum(),
+                        .data = Buffer::Allocate(slice.unit_length()),
+                        .start_time = now};
+  }
+  const auto entry = transfers_.find(unit);
+  if (entry == transfers_.end() || entry->second.sender != sender || entry->second.received_length != slice.offset() ||
+      length > entry->second.data.size() - slice.offset()) {
+    return {};
+  }
+  return entry->second.data.Slice(slice.offset(), length);
+}
+
+const UnitAssembler::Transfer* UnitAssembler::FinishSlice(const proto::UnitSlice& slice, const Buffer& payload,
+                                                          TimePoint now) {
+  const auto entry = transfers_.find(slice.unit());
+  if (entry == transfers_.end()) return nullptr;
+  Transfer& transfer = entry->second;
+  if (payload.span().data() != transfer.data.span().subspan(transfer.received_length).data()) return nullptr;
+  if (transfer.xor_units.end - transfer.xor_units.begin == 1) {
+    transfer.received_checksum = ComputeChecksum(payload.span(), transfer.received_checksum);
+  }
+  transfer.received_length += payload.size();
+  transfer.arrival_time = now;
+  return &transfer;
+}
+
+std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
+  if (!HasArrived(next_unit_)) return std::nullopt;
+  Transfer& transfer = transfers_.at(next_unit_);
+  const bool needs_prefix = transfer.xor_units.begin < next_unit_;
+  const bool needs_next_unit = transfer.xor_units.end > next_unit_ + 1;
+  if (needs_next_unit) {
+    if (!HasArrived(next_unit_ + 1)) return std::nullopt;
+    const Transfer& following = transfers_.at(next_unit_ + 1);
+    XorBytes(transfer.data.span(), following.data.span(), transfer.data.mutable_span());
+    transfer.arrival_time = std::max(transfer.arrival_time, following.arrival_time);
+  }
+  if (needs_prefix) XorBytes(transfer.data.span(), prefix_.span(), transfer.data.mutable_span());
+
+  ReceivedUnit unit{
+      .index = next_unit_,
+      .data = transfer.data,
+      .checksum = needs_prefix || needs_next_unit ? ComputeChecksum(transfer.data.span()) : transfer.received_checksum,
+      .arrival_time = transfer.arrival_time,
+      .is_reconstructed = planner_.PlanUnit(next_unit_).is_reconstructed};
+  if (unit.checksum != transfer.expected_checksum) {
+    if (needs_next_unit) Discard(next_unit_ + 1, /*is_corrupt=*/true);
+    Discard(next_unit_, /*is_corrupt=*/true);
+    return std::nullopt;
+  }
+  transfers_.erase(next_unit_++);
+  AddToPrefix(unit.index, unit.data);
+  return unit;
+}
+
+void UnitAssembler::Discard(UnitIndex unit, bool is_corrupt) {
+  if (const auto entry = transfers_.extract(unit)) on_discard_(unit, entry.mapped(), is_corrupt);
+}
+
+void UnitAssembler::DiscardAbandonedTransfers(SlotMask failed_slots) {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    const auto& [unit, transfer] = *next++;
+    if (transfer.IsComplete()) continue;
+    if (HasSlot(failed_slots, transfer.sender) || planner_.PlanUnit(unit).sender != transfer.sender) Discard(unit);
+  }
+}
+
+bool UnitAssembler::HasArrived(UnitIndex unit) const {
+  const auto entry = transfers_.find(unit);
+  return unit < next_unit_ || (entry != transfers_.end() && entry->second.IsComplete());
+}
+
+void UnitAssembler::AddToPrefix(UnitIndex unit, const Buffer& data) {
+  const UnitIndex prefix_begin = planner_.GetPrefixBegin(unit + 1);
+  if (prefix_begin >= unit) {
+    prefix_ = prefix_begin == unit ? data : Buffer();
+    is_prefix_shared_ = true;
+    return;
+  }
+  const bool can_update_in_place = !is_prefix_shared_ && prefix_.size() >= data.size();
+  Buffer sum = can_update_in_place ? prefix_ : Buffer::Allocate(std::max(prefix_.size(), data.size()));
+  XorBytes(prefix_.span(), data.span(), sum.mutable_span());
+  prefix_ = std::move(sum);
+  is_prefix_shared_ = false;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "client/viewer/stream_session.h"
+#include "protocol/unit_plan.h"
+
+namespace stripecast {
+
+// Turns slices into verified units, in order.
+//
+// It keeps the XOR of the units of the current segment that it has already produced. A reconstruction then needs only
+// the segment's remaining pieces, and the viewer acts as the last hop. It does no I/O. Not thread-safe.
+class UnitAssembler {
+ public:
+  // The part of a unit that has arrived from one sender.
+  struct Transfer {
+    [[nodiscard]] bool IsComplete() const { return received_length == data.size(); }
+
+    SlotIndex sender = 0;
+    UnitRange xor_units;
+    Checksum expected_checksum = 0;
+    Buffer data;
+    size_t received_length = 0;
+    Checksum received_checksum = 0;  // Computed only if xor_units is a single unit.
+    TimePoint start_time;
+    TimePoint arrival_time;
+  };
+
+  // Reports bytes that arrived but are of no use.
+  using DiscardHandler = Callback<UnitIndex, const Transfer&, bool /*is_corrupt*/>;
+
+  // `planner` must outlive the assembler.
+  UnitAssembler(const UnitPlanner& planner, DiscardHandler on_discard)
+      : planner_(planner), on_discard_(std::move(on_discard)) {}
+
+  // Forgets everything, and continues with `first_unit`.
+  void Restart(UnitIndex first_unit);
+
+  // Returns the memory for the `length` bytes of `slice`, or an empty buffer if the slice is not expected.
+  Buffer BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now);
+  // Records that `payload` is filled. Returns the unit's transfer if `payload` came from BeginSlice and still belongs
+  // to it.
+  const Transfer* FinishSlice(const proto::UnitSlice& slice, const Buffer& payload, TimePoint now);
+
+  // Returns the next unit, if it is complete and correct.
+  std::optional<ReceivedUnit> PopUnit();
+
+  void Discard(UnitIndex unit, bool is_corrupt = false);
+  // Discards the incomplete transfers whose sender is in `failed_slots` or is no longer the planned one.
+  void DiscardAbandonedTransfers(SlotMask failed_slots);
+
+  [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
+  [[nodiscard]] const std::map<UnitIndex, Transfer>& transfers() const { return transfers_; }
+  [[nodiscard]] bool HasArrived(UnitIndex unit) const;
+
+ private:
+  void AddToPrefix(UnitIndex unit, const Buffer& data);
+
+  const UnitPlanner& planner_;
+  DiscardHandler on_discard_;
+  UnitIndex next_unit_ = 0;
+  std::map<UnitIndex, Transfer> transfers_;
+  Buffer prefix_;                  // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
+  bool is_prefix_shared_ = false;  // It is a unit that was handed out, so it must not change.
+};
+
+}  // namespace stripecast

@@ -1,0 +1,115 @@
+#include "client/viewer/unit_assembler.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <numeric>
+#include <random>
+
+#include "base/xor.h"
+#include "client/viewer/stream_state.h"
+
+namespace stripecast {
+namespace {
+
+constexpr UnitIndex kUnitCount = 30;
+
+// Plays the part of the nodes: it computes each payload from the stored pieces that the plan names.
+class StreamFixture {
+ public:
+  StreamFixture(const proto::Ticket& ticket, uint32_t group_size, UnitIndex first_unit)
+      : map_{group_size, ticket.seed(), kUnitCount} {
+    std::mt19937_64 random(ticket.seed());
+    Timeline timeline;
+    for (UnitIndex unit = 0; unit < kUnitCount; ++unit) {
+      timeline.AddUnit(2s, true);
+      for (uint8_t& byte : units.emplace_back(Buffer::Allocate(2 + (random() % 200))).mutable_span()) byte = random();
+    }
+    state.SetReplica(ticket, group_size, 0);
+    state.SetTimeline(timeline);
+    state.Seek(first_unit, false, {});
+    state.SetPlayback(timeline.GetStartTime(first_unit), proto::Schedule::PLAYING, {});
+    assembler.Restart(first_unit);
+  }
+
+  void SendUnit(UnitIndex unit, bool is_corrupt = false) {
+    const UnitPlan plan = state.planner().PlanUnit(unit);
+    Buffer payload = Buffer::CopyFrom(units[unit].span());
+    if (plan.is_reconstructed) {
+      std::ranges::fill(payload.mutable_span(), 0);
+      for (const PieceId piece :
+           state.planner().ListInputPieces(unit, plan.xor_units, state.planner().GetMirrorLevel(unit))) {
+        for (UnitIndex input = map_.GetCoveredUnits(piece).begin; input < map_.GetCoveredUnits(piece).end; ++input) {
+          XorBytes(payload.span(), units[input].span(), payload.mutable_span());
+        }
+      }
+    }
+    if (is_corrupt) payload.mutable_span()[0] ^= 1;
+
+    proto::UnitSlice slice;
+    slice.set_unit(unit);
+    slice.set_unit_length(payload.size());
+    slice.set_unit_checksum(ComputeChecksum(units[unit].span()));
+    slice.set_xor_begin(plan.is_reconstructed ? plan.xor_units.begin : unit);
+    slice.set_xor_end(plan.is_reconstructed ? plan.xor_units.end : unit + 1);
+    for (const size_t length : {size_t{1}, payload.size() - 1}) {
+      Buffer destination = assembler.BeginSlice(plan.sender, slice, length, {});
+      std::ranges::copy(payload.span().subspan(slice.offset(), length), destination.mutable_span().begin());
+      assembler.FinishSlice(slice, destination, {});
+      slice.set_offset(length);
+    }
+  }
+
+  std::vector<Buffer> units;
+  std::vector<UnitIndex> corrupt_units;
+  StreamState state;
+  UnitAssembler assembler{state.planner(), [this](UnitIndex unit, const auto& /*transfer*/, bool is_corrupt) {
+                            if (is_corrupt) corrupt_units.push_back(unit);
+                          }};
+
+ private:
+  StripeMap map_;
+};
+
+TEST(UnitAssemblerTest, ProducesExactUnitsInOrderForAnyPlanAndArrivalOrder) {
+  EXPECT_TRUE(rc::check([](uint64_t seed, bool has_prefix_xor, bool has_look_ahead) {
+    const uint32_t group_size = *rc::gen::inRange(3U, 13U);
+    const UnitIndex first_unit = *rc::gen::inRange(0U, 10U);
+    proto::Ticket ticket;
+    ticket.set_seed(seed);
+    ticket.set_has_prefix_xor(has_prefix_xor);
+    ticket.set_has_look_ahead(has_look_ahead);
+    ticket.set_mirror_level(*rc::gen::inRange(0U, 2U));
+    StreamFixture stream(ticket, group_size, first_unit);
+    stream.state.ExcludeSlot(*rc::gen::inRange(0U, group_size));
+    stream.state.RaiseMirrorLevel(*rc::gen::inRange(0U, group_size - 1), first_unit, {});
+
+    std::vector<UnitIndex> order(kUnitCount - first_unit);
+    std::iota(order.begin(), order.end(), first_unit);
+    std::ranges::shuffle(order, std::mt19937_64(seed));
+    std::vector<ReceivedUnit> received;
+    for (const UnitIndex unit : order) {
+      stream.SendUnit(unit);
+      while (auto next = stream.assembler.PopUnit()) received.push_back(*next);
+    }
+    RC_ASSERT(received.size() == order.size());
+    for (UnitIndex i = 0; i < received.size(); ++i) {
+      RC_ASSERT(received[i].index == first_unit + i);
+      RC_ASSERT(std::ranges::equal(received[i].data.span(), stream.units[first_unit + i].span()));
+    }
+  }));
+}
+
+TEST(UnitAssemblerTest, DiscardsACorruptUnitAndAcceptsItsRetransmission) {
+  StreamFixture stream({}, 8, 0);
+  stream.SendUnit(0, /*is_corrupt=*/true);
+  stream.SendUnit(1);
+  EXPECT_FALSE(stream.assembler.PopUnit());
+  EXPECT_EQ(stream.corrupt_units, std::vector<UnitIndex>{0});
+  stream.SendUnit(0);
+  EXPECT_TRUE(stream.assembler.PopUnit());
+  EXPECT_TRUE(stream.assembler.PopUnit());
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,70 @@
+#include "node/delivery/push_schedule.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// Units are released this much late, so that a pause message with some jitter still arrives first.
+constexpr Duration kReleaseMargin = 20ms;
+// The viewer's clock is assumed to run at most 1/kDriftDivisor slower than the node's.
+constexpr int kDriftDivisor = 100;
+// A seek overtakes the starts that came up to this much earlier.
+constexpr Duration kStartDelay = 100ms;
+
+}  // namespace
+
+PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot)
+    : timeline_(replica.manifest.timeline), own_slot_(own_slot), planner_(ticket, replica.map, timeline_, schedule_) {}
+
+Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
+  Duration playhead(schedule.playhead_us());
+  if (schedule.generation() < schedule_.generation() || playhead < Duration::zero() ||
+      playhead > timeline_.duration()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument, "invalid schedule: generation {} after {}, playhead {} s in a title of {} s",
+        schedule.generation(), schedule_.generation(), ToSeconds(playhead), ToSeconds(timeline_.duration()));
+  }
+  // A report that was delayed in the network must not delay the pushes, so it can correct only for clock drift.
+  if (schedule.clock_epoch() == schedule_.clock_epoch() && schedule_.state() == proto::Schedule::PLAYING) {
+    playhead = std::max(playhead, GetPlayhead(now) - ((now - update_time_) / kDriftDivisor));
+  }
+  schedule_ = schedule;
+  playhead_ = playhead;
+  update_time_ = now;
+  return {};
+}
+
+std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) const {
+  const Duration playhead = GetPlayhead(now);
+  for (UnitIndex unit = std::max(first_unit, schedule_.next_unit()); unit < timeline_.unit_count(); ++unit) {
+    const Duration delay = planner_.GetReleaseDelay(unit, playhead);
+    if (delay == Duration::max()) break;
+    const UnitPlan plan = planner_.PlanUnit(unit);
+    if (plan.sender != own_slot_ || IsReceived(unit)) continue;
+
+    const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
+    Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
+    if (schedule_.state() == proto::Schedule::STARTING) {
+      push.priority = {WorkClass::kStartup, schedule_.generation() > 1 ? now : now + kStartDelay};
+    } else {
+      push.priority = {WorkClass::kScheduled, now + planner_.GetDeadline(unit) - playhead};
+    }
+    return push;
+  }
+  return std::nullopt;
+}
+
+bool PushSchedule::IsExpected(const Push& push) const {
+  return !IsReceived(push.unit) && planner_.PlanUnit(push.unit) == push.plan;
+}
+
+Duration PushSchedule::GetPlayhead(TimePoint now) const {
+  return schedule_.state() == proto::Schedule::PLAYING ? playhead_ + (now - update_time_) : playhead_;
+}
+
+bool PushSchedule::IsReceived(UnitIndex unit) const {
+  return unit < schedule_.next_unit() || std::ranges::count(schedule_.received_units(), unit) > 0;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "node/scheduling/work_queue.h"
+#include "node/storage/replica_store.h"
+#include "protocol/unit_plan.h"
+
+namespace stripecast {
+
+// A unit that this node sends to a viewer.
+struct Push {
+  UnitIndex unit = 0;
+  UnitPlan plan;
+  TimePoint release_time;
+  Priority priority;
+};
+
+// Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.
+class PushSchedule {
+ public:
+  // `ticket` and `replica` must outlive the schedule.
+  PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot);
+  PushSchedule(const PushSchedule&) = delete;
+  PushSchedule& operator=(const PushSchedule&) = delete;
+
+  // Applies a schedule that arrived at `now`.
+  Result<> Update(const proto::Schedule& schedule, TimePoint now);
+
+  // Returns the first push of a unit from `first_unit` on, or nullopt if this schedule releases none.
+  [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
+  // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
+  [[nodiscard]] bool IsExpected(const Push& push) const;
+
+  [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] const UnitPlanner& planner() const { return planner_; }
+
+ private:
+  [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
+  [[nodiscard]] bool IsReceived(UnitIndex unit) const;
+
+  const Timeline& timeline_;
+  SlotIndex own_slot_;
+  proto::Schedule schedule_;
+  UnitPlanner planner_;
+  TimePoint update_time_;
+  Duration playhead_{};  // At update_time_.
+};
+
+}  // namespace stripecast

@@ -1,0 +1,79 @@
+#include "node/delivery/push_schedule.h"
+
+#include <gtest/gtest.h>
+
+#include "node/delivery/stream_rate_limiter.h"
+
+namespace stripecast {
+namespace {
+
+constexpr TimePoint kStart{100s};
+constexpr UnitIndex kOwnUnit = 5;  // Plays from 10 s to 12 s, so it fits in the buffer from 6 s on.
+
+class PushScheduleTest : public testing::Test {
+ protected:
+  PushScheduleTest() {
+    for (int unit = 0; unit < 7; ++unit) replica_.manifest.AddUnit(100, 0, 2s, true);
+    message_.set_generation(1);
+    message_.set_clock_epoch(1);
+    message_.set_state(proto::Schedule::PLAYING);
+    EXPECT_TRUE(schedule_.Update(message_, kStart));
+  }
+
+  double GetReleaseSeconds(TimePoint now) {
+    return ToSeconds(schedule_.FindPush(0, now).value_or(Push{}).release_time - kStart);
+  }
+
+  ReplicaLayout replica_{.map = {.group_size = 8, .seed = 1, .unit_count = 7}};
+  proto::Ticket ticket_;
+  proto::Schedule message_;
+  PushSchedule schedule_{ticket_, replica_, replica_.map.GetSlot(PieceId::ForUnit(kOwnUnit))};
+};
+
+TEST_F(PushScheduleTest, ReleasesAUnitWhenItFitsInTheBuffer) {
+  const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
+  EXPECT_EQ(push.unit, kOwnUnit);
+  EXPECT_EQ(push.priority, (Priority{WorkClass::kScheduled, kStart + 10s}));
+  EXPECT_NEAR(GetReleaseSeconds(kStart), 6.025, 0.025);
+}
+
+TEST_F(PushScheduleTest, ADelayedReportDoesNotDelayPushes) {
+  message_.set_playhead_us(Duration(2s).count());
+  ASSERT_TRUE(schedule_.Update(message_, kStart + 3s));
+  EXPECT_NEAR(GetReleaseSeconds(kStart + 3s), 6.05, 0.05);
+}
+
+TEST_F(PushScheduleTest, APauseStopsPushes) {
+  message_.set_state(proto::Schedule::PAUSED);
+  message_.set_clock_epoch(2);
+  ASSERT_TRUE(schedule_.Update(message_, kStart + 1s));
+  EXPECT_FALSE(schedule_.FindPush(0, kStart + 1h));
+}
+
+TEST_F(PushScheduleTest, AnExcludedSlotSendsNothing) {
+  const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
+  message_.set_excluded_slot(push.plan.sender);
+  message_.set_exclusion_end_unit(kMaxUnitCount);
+  ASSERT_TRUE(schedule_.Update(message_, kStart));
+  EXPECT_FALSE(schedule_.IsExpected(push));
+  EXPECT_FALSE(schedule_.FindPush(0, kStart));
+}
+
+TEST_F(PushScheduleTest, RejectsAPlayheadOutsideTheTitle) {
+  message_.set_playhead_us(Duration(15s).count());
+  EXPECT_FALSE(schedule_.Update(message_, kStart));
+}
+
+TEST(StreamRateLimiterTest, DelaysASeekLoopButNeitherItsPlaybackNorOtherStreams) {
+  StreamRateLimiter limiter;
+  int granted_count = 0;
+  while (granted_count < 100 && limiter.TryAcquire({StreamId{1}, 8, 2s, true}, kStart) == 0s) ++granted_count;
+  EXPECT_LT(granted_count, 12);
+  EXPECT_EQ(limiter.TryAcquire({StreamId{2}, 8, 2s, true}, kStart), 0s);
+  for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
+    for (int unit = 0; unit < 2; ++unit) ASSERT_EQ(limiter.TryAcquire({StreamId{1}, 8, 2s, false}, now), 0s);
+  }
+}
+
+}  // namespace
+}  // namespace stripecast

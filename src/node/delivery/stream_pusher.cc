@@ -1,0 +1,73 @@
+#include "node/delivery/stream_pusher.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// Bounds on what a viewer that does not read, or does not confirm, can make a node hold.
+constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
+constexpr size_t kMaxDeliveryCount = 256;
+
+}  // namespace
+
+StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
+                           SlotIndex own_slot, Channel& channel)
+    : loop_(context.node.runtime.loop),
+      schedule_(ticket, *replica, own_slot),
+      stream_{context, ticket, replica, schedule_, channel},
+      timer_(loop_, [this] { OnTimerExpired(); }) {}
+
+Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
+  if (message.schedule().generation() != schedule_.schedule().generation()) deliveries_.clear();
+  if (auto updated = schedule_.Update(message.schedule(), loop_.Now()); !updated) return updated;
+  for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
+  std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
+  StartPushes();
+  return {};
+}
+
+void StreamPusher::OnTimerExpired() {
+  if (loop_.Now() >= announcement_time_) {
+    announcement_time_ = TimePoint::max();
+    if (!stream_.channel.IsBlocked()) stream_.channel.Send(proto::NodeMessage());
+    for (auto& [unit, delivery] : deliveries_) delivery.CheckLateness();
+  }
+  StartPushes();
+}
+
+void StreamPusher::StartPushes() {
+  const TimePoint now = loop_.Now();
+  auto unfinished_count =
+      std::ranges::count_if(deliveries_, [](const auto& entry) { return !entry.second.is_finished(); });
+  bool is_rate_limited = false;
+  TimePoint next_push_time = TimePoint::max();
+
+  for (auto push = schedule_.FindPush(0, now); push; push = schedule_.FindPush(push->unit + 1, now)) {
+    if (deliveries_.contains(push->unit)) continue;
+    if (unfinished_count == kMaxUnfinishedDeliveryCount || deliveries_.size() == kMaxDeliveryCount) break;
+    if (push->release_time > now) {
+      next_push_time = push->release_time;
+      break;
+    }
+    const Duration delay =
+        stream_.context.rate_limiter.TryAcquire({.stream = StreamId{stream_.ticket.stream_id()},
+                                                 .group_size = stream_.replica->map.group_size,
+                                                 .unit_duration = timeline().GetDuration(push->unit),
+                                                 .is_startup = push->priority.work_class == WorkClass::kStartup},
+                                                now);
+    is_rate_limited = delay > Duration::zero();
+    if (is_rate_limited) {
+      next_push_time = now + delay;
+      break;
+    }
+    deliveries_.try_emplace(push->unit, stream_, *push, [this] { StartPushes(); });
+    ++unfinished_count;
+  }
+
+  const bool owes_unit = unfinished_count > 0 || is_rate_limited;
+  announcement_time_ = owes_unit ? std::min(announcement_time_, now + kAnnouncementInterval) : TimePoint::max();
+  timer_.StartAt(std::min(next_push_time, announcement_time_));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,29 @@
+#include "node/delivery/stream_rate_limiter.h"
+
+namespace stripecast {
+namespace {
+
+// Of each stripe, a node sends at most its own unit and the reconstructed one.
+constexpr double kMaxUnitsPerStripe = 2;
+constexpr double kBurstSeconds = 16;
+// Scheduled units may borrow this much, so that the playback after a delayed seek does not stall.
+constexpr double kScheduledDebtSeconds = 16;
+// A longer unit is a single frame.
+constexpr double kMaxChargeSeconds = 3;
+constexpr Duration kCleanupInterval = 30s;
+
+}  // namespace
+
+Duration StreamRateLimiter::TryAcquire(const Request& request, TimePoint now) {
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + kCleanupInterval;
+    std::erase_if(buckets_, [now](const auto& entry) { return entry.second.GetBalance(now) >= kBurstSeconds; });
+  }
+  const double rate = kMaxUnitsPerStripe / (request.group_size - 1);
+  TokenBucket& bucket = buckets_.try_emplace(request.stream, rate, kBurstSeconds, now).first->second;
+  const Duration delay = bucket.GetDelay(request.is_startup ? 0 : -kScheduledDebtSeconds, now);
+  if (delay == Duration::zero()) bucket.Consume(std::min(ToSeconds(request.unit_duration), kMaxChargeSeconds), now);
+  return delay;
+}
+
+}  // namespace stripecast

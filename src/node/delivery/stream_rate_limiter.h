@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/token_bucket.h"
+
+namespace stripecast {
+
+// Bounds the media time that one node sends to one stream, across its connections, so that a viewer which seeks in a
+// loop or reports a false playhead delays only itself. Real-time playback never reaches the bound, even straight after
+// such a loop. Not thread-safe.
+class StreamRateLimiter {
+ public:
+  struct Request {
+    StreamId stream{};
+    uint32_t group_size = 0;
+    Duration unit_duration{};
+    bool is_startup = false;
+  };
+
+  // Charges the unit and returns zero, or returns the time after which to ask again.
+  Duration TryAcquire(const Request& request, TimePoint now);
+
+ private:
+  std::map<StreamId, TokenBucket> buckets_;  // In seconds of media.
+  TimePoint next_cleanup_time_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,171 @@
+#include "node/delivery/subscription.h"
+
+#include "protocol/error_info.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+// A viewer writes to each of its nodes at least every 10 s. Pushes stop when its messages do.
+constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kActivationRetryInterval = 1s;
+constexpr double kMaxMessagesPerSecond = 100;
+constexpr double kMaxMessageBurst = 500;
+constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
+
+}  // namespace
+
+Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
+                           std::unique_ptr<Connection> connection)
+    : context_(context),
+      owner_(owner),
+      id_(id),
+      channel_(context.node.runtime.loop, std::move(connection)),
+      message_budget_(kMaxMessagesPerSecond, kMaxMessageBurst, context.node.runtime.loop.Now()),
+      idle_timer_(context.node.runtime.loop.CreateTimer([this] { End(); })),
+      activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
+  channel_.SetHandler(*this, {.max_message_length = 8192});
+  idle_timer_->StartAfter(kHandshakeTimeout);
+}
+
+void Subscription::Notify(const proto::NodeMessage& message) {
+  if (pusher_) channel_.Send(message);
+}
+
+void Subscription::Reject(const Error& error) {
+  proto::NodeMessage message;
+  EncodeError(error, *message.mutable_rejection());
+  channel_.Send(message);
+  End();
+}
+
+void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
+  const TimePoint now = channel_.last_receive_time();
+  message_budget_.Consume(1, now);
+  if (message_budget_.GetBalance(now) < 0 || channel_.queued_byte_count() > kMaxOutputBacklog) {
+    return Reject(
+        {ErrorCode::kResourceExhausted,
+         fmt::format("the viewer sends over {} messages a second or reads no replies", kMaxMessagesPerSecond)});
+  }
+  proto::ViewerMessage message;
+  if (!ParseMessage(bytes, message)) return Reject({ErrorCode::kInvalidArgument, "malformed message"});
+  idle_timer_->StartAt(now + kIdleTimeout);
+  if (pusher_) return ApplyMessage(message);
+
+  deferred_message_ = std::move(message);
+  if (is_authenticated_) return;
+  if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
+  TryActivate();
+}
+
+void Subscription::OnClosed(const Error& /*error*/) { End(); }
+
+Result<> Subscription::Authenticate(const proto::Subscribe& request) {
+  if (auto valid = CheckProtocolVersion(request.protocol_version()); !valid) return valid;
+  auto ticket = VerifyTicket(context_.node.keys, request.ticket(), context_.node.runtime.loop.GetWallTime());
+  if (!ticket) return ForwardError(ticket);
+  ticket_ = std::move(*ticket);
+  request_ = request;
+  is_authenticated_ = true;
+  return {};
+}
+
+void Subscription::TryActivate() {
+  const std::optional<SlotIndex> slot = context_.membership.GetSlot();
+  if (!slot || context_.membership.GetGroupConfig().group() != ticket_.group()) {
+    return Reject({ErrorCode::kUnavailable, fmt::format("this node holds no slot of group {}", ticket_.group())});
+  }
+  if (!is_attached_) {
+    const auto attached = context_.positions.AttachViewer(ticket_);
+    if (!attached) return HandleActivationError(attached.error());
+    is_attached_ = true;
+    owner_.OnAttached(*this);
+  }
+  is_loading_ = true;
+  activation_timer_->StartAfter(kAnnouncementInterval);
+  context_.store.LoadReplica(ReplicaId{ticket_.replica_id()},
+                             lifetime_.Bind([this, own_slot = *slot](Result<ReplicaHandle> replica) {
+                               is_loading_ = false;
+                               if (!replica) return HandleActivationError(replica.error());
+                               Activate(*replica, own_slot);
+                             }));
+}
+
+void Subscription::HandleActivationError(const Error& error) {
+  if (error.code != ErrorCode::kUnavailable) return Reject(error);
+  proto::NodeMessage message;
+  EncodeError(error, *message.mutable_not_ready());
+  channel_.Send(message);
+  activation_timer_->StartAfter(kActivationRetryInterval);
+}
+
+void Subscription::OnActivationTimerExpired() {
+  if (!is_loading_) return TryActivate();
+  channel_.Send(proto::NodeMessage());
+  activation_timer_->StartAfter(kAnnouncementInterval);
+}
+
+void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
+  activation_timer_.reset();
+  proto::NodeMessage message;
+  proto::Subscribed& subscribed = *message.mutable_subscribed();
+  if (request_.needs_timeline()) replica->manifest.timeline.ToProto(*subscribed.mutable_timeline());
+  if (request_.needs_media_description()) {
+    subscribed.set_media_description(replica->manifest.media_description);
+  }
+  if (request_.config_version() < context_.membership.GetGroupConfig().version()) {
+    *subscribed.mutable_view()->mutable_config() = context_.membership.GetGroupConfig();
+  }
+  subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
+  channel_.Send(message);
+
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_);
+  ApplyMessage(std::exchange(deferred_message_, {}));
+}
+
+void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
+  const proto::Schedule& schedule = message.schedule();
+  if (message.has_position() && message.position().unit() < pusher_->timeline().unit_count()) RecordPosition(message);
+  if (schedule.state() == proto::Schedule::CLOSED) return End();
+  if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
+
+  const uint32_t available_level = context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()});
+  if (ticket_.has_prefix_xor() && available_level > schedule.mirror_level()) {
+    proto::NodeMessage notification;
+    notification.set_available_mirror_level(available_level);
+    channel_.Send(notification);
+  }
+}
+
+void Subscription::RecordPosition(const proto::ViewerMessage& message) {
+  const proto::Schedule& schedule = message.schedule();
+  const proto::ViewerPosition& position = message.position();
+  Completion<> on_durable;
+  if (position.needs_acknowledgement()) {
+    on_durable = lifetime_.Bind([this, generation = position.generation()](const Result<>& result) {
+      proto::NodeMessage acknowledgement;
+      acknowledgement.set_durable_position_generation(generation);
+      if (result) channel_.Send(acknowledgement);
+    });
+  }
+  const uint32_t stored_level =
+      std::max(ticket_.mirror_level(), context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()}));
+  const uint32_t used_level =
+      schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
+  context_.positions.RecordPosition(ticket_,
+                                    {.generation = position.generation(),
+                                     .sequence = position.sequence(),
+                                     .unit = position.unit(),
+                                     .media_time = pusher_->timeline().GetStartTime(position.unit()),
+                                     .is_paused = schedule.state() == proto::Schedule::PAUSED,
+                                     .is_closed = schedule.state() == proto::Schedule::CLOSED,
+                                     .mirror_level = std::min(used_level, stored_level)},
+                                    std::move(on_durable));
+}
+
+void Subscription::End() {
+  if (is_attached_) context_.positions.DetachViewer(ticket_);
+  owner_.OnEnded(*this);
+}
+
+}  // namespace stripecast

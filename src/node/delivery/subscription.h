@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "node/delivery/stream_pusher.h"
+
+namespace stripecast {
+
+// One viewer's connection to this node: checks its ticket, logs its positions and feeds its schedules to a
+// StreamPusher. Not thread-safe.
+class Subscription final : private Channel::Handler {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The ticket is valid and was accepted.
+    virtual void OnAttached(Subscription& subscription) = 0;
+    // Must destroy the subscription.
+    virtual void OnEnded(Subscription& subscription) = 0;
+  };
+
+  Subscription(const DeliveryContext& context, Owner& owner, uint64_t id, std::unique_ptr<Connection> connection);
+
+  // Sends a message that may be dropped if the viewer is not subscribed.
+  void Notify(const proto::NodeMessage& message);
+  // Tells the viewer why, and ends the subscription.
+  void Reject(const Error& error);
+
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+
+ private:
+  void OnFrame(ByteSpan bytes, Buffer payload) override;
+  void OnClosed(const Error& error) override;
+
+  Result<> Authenticate(const proto::Subscribe& request);
+  // Attaches the ticket and loads the replica; repeated until this node can serve the stream.
+  void TryActivate();
+  void HandleActivationError(const Error& error);
+  void Activate(const ReplicaHandle& replica, SlotIndex own_slot);
+  void OnActivationTimerExpired();
+  void ApplyMessage(const proto::ViewerMessage& message);
+  void RecordPosition(const proto::ViewerMessage& message);
+  void End();
+
+  const DeliveryContext& context_;
+  Owner& owner_;
+  uint64_t id_;
+  Channel channel_;
+  TokenBucket message_budget_;
+  std::unique_ptr<Timer> idle_timer_;
+
+  bool is_authenticated_ = false;
+  proto::Subscribe request_;
+  proto::Ticket ticket_;
+  bool is_attached_ = false;
+  bool is_loading_ = false;
+  std::unique_ptr<Timer> activation_timer_;
+  proto::ViewerMessage deferred_message_;  // The latest message before activation.
+  std::unique_ptr<StreamPusher> pusher_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

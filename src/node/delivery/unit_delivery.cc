@@ -1,0 +1,93 @@
+#include "node/delivery/unit_delivery.h"
+
+#include "protocol/error_info.h"
+
+namespace stripecast {
+
+UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished)
+    : stream_(stream),
+      push_(push),
+      on_finished_(std::move(on_finished)),
+      start_time_(stream.context.node.runtime.loop.Now()),
+      is_outcome_pending_(push.priority.work_class == WorkClass::kScheduled && !push.plan.is_reconstructed) {
+  const uint32_t mirror_level = stream.schedule.planner().GetMirrorLevel(push.unit);
+  if (push.plan.is_reconstructed) {
+    Reconstruct(mirror_level);
+    return;
+  }
+  stream.context.data_path.piece_reader().Read({stream.replica, PieceId::ForUnit(push.unit), push.priority}, lifetime_,
+                                               [this, mirror_level](Result<ChecksummedBuffer> data) {
+                                                 if (!data) return Reconstruct(mirror_level);
+                                                 StartTransfer(std::move(data->buffer), {push_.unit, push_.unit + 1});
+                                               });
+}
+
+void UnitDelivery::CheckLateness() {
+  const bool is_late = stream_.context.node.runtime.loop.Now() - start_time_ >= LoadMonitor::kLateThreshold;
+  if ((is_late || is_finished_) && std::exchange(is_outcome_pending_, false)) {
+    stream_.context.load_monitor.RecordOutcome(is_late);
+  }
+}
+
+void UnitDelivery::Reconstruct(uint32_t mirror_level) {
+  stream_.context.data_path.chain_executor().ComputeXor(
+      {.replica = stream_.replica,
+       .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
+       .length = stream_.replica->manifest.unit_lengths[push_.unit],
+       .priority = push_.priority,
+       .first_unplayed_unit = push_.unit + 1,
+       .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
+      lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
+        if (data) return StartTransfer(std::move(data->buffer), push_.plan.xor_units);
+        // Mirror layers only save traffic: the stripe itself may still be whole.
+        if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
+
+        proto::NodeMessage message;
+        message.mutable_unit_failure()->set_generation(stream_.schedule.schedule().generation());
+        message.mutable_unit_failure()->set_unit(push_.unit);
+        EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
+        stream_.channel.Send(message);
+        Finish();
+      }));
+}
+
+void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
+  data_ = std::move(data);
+  proto::UnitSlice& slice = *slice_message_.mutable_slice();
+  slice.set_generation(stream_.schedule.schedule().generation());
+  slice.set_unit(push_.unit);
+  slice.set_unit_length(data_.size());
+  slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
+  slice.set_xor_begin(xor_units.begin);
+  slice.set_xor_end(xor_units.end);
+
+  EgressScheduler& egress = stream_.context.data_path.egress();
+  const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
+  transfer_.emplace(egress, EgressScheduler::TransferOptions{
+                                .priority = push_.priority,
+                                .channel = &stream_.channel,
+                                .slice_length = slice_length,
+                                .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
+                            });
+  transfer_->AddBytes(data_.size());
+}
+
+void UnitDelivery::SendSlice(size_t offset, size_t length) {
+  slice_message_.mutable_slice()->set_offset(offset);
+  stream_.channel.Send(slice_message_, data_.Slice(offset, length));
+  if (offset + length < data_.size()) return;
+  if (push_.priority.work_class == WorkClass::kScheduled) {
+    stream_.context.load_monitor.RecordSlack(push_.priority.deadline - stream_.context.node.runtime.loop.Now());
+  }
+  Finish();
+}
+
+void UnitDelivery::Finish() {
+  is_finished_ = true;
+  transfer_.reset();
+  data_ = {};
+  CheckLateness();
+  on_finished_();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/delivery/subscription.h"
+
+namespace stripecast {
+
+// Holds a node's subscriptions: at most one for each stream. It passes changes of the group on to the viewers, and ends
+// every subscription when the node loses its slot. Not thread-safe.
+class ViewerService final : private Subscription::Owner {
+ public:
+  // Connections beyond this count are closed at once.
+  static constexpr size_t kMaxConnectionCount = 100'000;
+
+  ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store, PositionService& positions,
+                DataPath& data_path);
+
+  void AddConnection(std::unique_ptr<Connection> connection);
+  [[nodiscard]] proto::DeliveryStatus GetStatus() const;
+
+ private:
+  void OnAttached(Subscription& subscription) override;
+  void OnEnded(Subscription& subscription) override;
+  void OnMembershipChanged();
+
+  LoadMonitor load_monitor_;
+  StreamRateLimiter rate_limiter_;
+  DeliveryContext context_;
+  std::map<uint64_t, Subscription> subscriptions_;
+  std::map<StreamId, Subscription*> attached_subscriptions_;
+  uint64_t last_subscription_id_ = 0;
+  std::optional<SlotIndex> slot_;
+  std::string announced_config_;  // Serialized.
+  prometheus::Gauge& subscription_count_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

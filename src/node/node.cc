@@ -1,0 +1,108 @@
+#include "node/node.h"
+
+#include "io/http.h"
+#include "node/delivery/viewer_service.h"
+#include "node/storage/storage_service.h"
+
+namespace stripecast {
+namespace {
+
+class NodeImpl final : public Node {
+ public:
+  NodeImpl(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options, Callback<Error> on_fatal_error)
+      : runtime_(runtime),
+        disk_(disk),
+        keys_(keys),
+        options_(std::move(options)),
+        on_fatal_error_(std::move(on_fatal_error)),
+        rpc_client_(RpcClient::Create(runtime, [&keys] { return IssueToken(keys, Role::kServer); })) {}
+
+  Result<> BindListeners() {
+    auto rpc_server = RpcServer::Listen(runtime_, options_.listen, keys_);
+    if (!rpc_server) return ForwardError(rpc_server);
+    rpc_server_ = std::move(*rpc_server);
+
+    auto viewer_listener =
+        runtime_.transport.Listen(options_.viewer_listen, [this](std::unique_ptr<Connection> viewer) {
+          if (viewer_service_) viewer_service_->AddConnection(std::move(viewer));
+        });
+    if (!viewer_listener) return ForwardError(viewer_listener);
+    viewer_listener_ = std::move(*viewer_listener);
+
+    auto http_server = HttpServer::Listen(runtime_, options_.http_listen);
+    if (!http_server) return ForwardError(http_server);
+    http_server_ = std::move(*http_server);
+    AddMonitoringRoutes(*http_server_, runtime_, [this] { return viewer_service_ != nullptr; });
+    return {};
+  }
+
+  void OpenMembership() {
+    Membership::Open(GetContext(), viewer_listener_->GetAddress(), http_server_->GetAddress(),
+                     MakeOpenCompletion(membership_, &NodeImpl::OpenStore));
+  }
+
+ private:
+  void OpenStore() {
+    ReplicaStore::Open(GetContext(), *membership_, MakeOpenCompletion(store_, &NodeImpl::OpenPositions));
+  }
+
+  void OpenPositions() {
+    PositionService::Open(GetContext(), *membership_, MakeOpenCompletion(positions_, &NodeImpl::StartServices));
+  }
+
+  void StartServices() {
+    data_path_ = std::make_unique<DataPath>(GetContext(), *membership_, *store_);
+    storage_service_ = StorageService::Start(GetContext(), *membership_, *store_, *data_path_);
+    viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
+    membership_->Start([this] {
+      proto::NodeStatus status;
+      *status.mutable_delivery() = viewer_service_->GetStatus();
+      *status.mutable_storage() = storage_service_->GetStatus();
+      return status;
+    });
+  }
+
+  // Returns a completion that stores an opened component in `destination` and continues with `next_step`.
+  template <typename Component>
+  Completion<std::unique_ptr<Component>> MakeOpenCompletion(std::unique_ptr<Component>& destination,
+                                                            void (NodeImpl::*next_step)()) {
+    return lifetime_.Bind([this, &destination, next_step](Result<std::unique_ptr<Component>> component) {
+      if (!component) return on_fatal_error_(component.error());
+      destination = std::move(*component);
+      (this->*next_step)();
+    });
+  }
+
+  NodeContext GetContext() { return {runtime_, disk_, options_, keys_, *rpc_server_, *rpc_client_}; }
+
+  Runtime runtime_;
+  Disk& disk_;
+  const KeyRing& keys_;
+  NodeOptions options_;
+  Callback<Error> on_fatal_error_;
+
+  // Each component may use those above it.
+  std::unique_ptr<RpcClient> rpc_client_;
+  std::unique_ptr<RpcServer> rpc_server_;
+  std::unique_ptr<Listener> viewer_listener_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<ReplicaStore> store_;
+  std::unique_ptr<PositionService> positions_;
+  std::unique_ptr<DataPath> data_path_;
+  std::unique_ptr<StorageService> storage_service_;
+  std::unique_ptr<ViewerService> viewer_service_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Start(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options,
+                                          Callback<Error> on_fatal_error) {
+  auto node = std::make_unique<NodeImpl>(runtime, disk, keys, std::move(options), std::move(on_fatal_error));
+  if (const auto bound = node->BindListeners(); !bound) return ForwardError(bound);
+  node->OpenMembership();
+  return node;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,215 @@
+#include "node/reconstruction/chain_executor.h"
+
+#include "node/reconstruction/chain_plan.h"
+#include "protocol/error_info.h"
+
+namespace stripecast {
+namespace {
+
+// Failures are reported explicitly; these timeouts only release what a lost message leaves behind.
+constexpr Duration kHopTimeout = 60s;
+constexpr Duration kTaskArrivalTimeout = 3s;
+// Partials are due this long before the result, which still has to reach the viewer.
+constexpr Duration kPartialLeadTime = 200ms;
+
+}  // namespace
+
+ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store,
+                             PieceReader& piece_reader, EgressScheduler& egress)
+    : loop_(context.runtime.loop),
+      membership_(membership),
+      store_(store),
+      piece_reader_(piece_reader),
+      egress_(egress),
+      slice_length_(egress.LimitSliceLength(size_t{context.options.delivery.chain_slice_kib} << 10)),
+      links_(context, membership, *this),
+      completed_chains_(
+          GetCounter(context.runtime.metrics, "reconstructions_total", "Chains completed with this node as last hop.")),
+      failed_chains_(GetCounter(context.runtime.metrics, "reconstruction_failures_total",
+                                "Chains that failed with this node as last hop.")),
+      chain_seconds_(GetCounter(context.runtime.metrics, "reconstruction_seconds_total",
+                                "The time from request to verified result, over all completed chains.")),
+      max_ingress_ratio_(GetGauge(context.runtime.metrics, "max_reconstruction_ingress_ratio",
+                                  "The most payload received for one reconstruction, over the result's length.")) {
+  membership.AddObserver(lifetime_.Bind([this] { links_.DropStaleLinks(); }));
+}
+
+void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
+  const std::optional<SlotIndex> own_slot = membership_.GetSlot();
+  if (!own_slot) return PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
+
+  ResultKey key{request.replica->id, request.length, request.pieces};
+  if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
+    Hop& hop = hops_.at(shareable->second);
+    if (hop.priority.work_class == request.priority.work_class && hop.priority <= request.priority) {
+      return hop.completions.push_back(std::move(done));
+    }
+  }
+  Hop& hop = GetOrCreateHop(loop_.GenerateRandom());
+  shareable_chains_[key] = hop.id;
+  hop.result_key = std::move(key);
+  hop.completions.push_back(std::move(done));
+
+  proto::HopTask common_task;
+  common_task.set_replica_id(std::to_underlying(request.replica->id));
+  common_task.set_length(request.length);
+  common_task.set_slice_length(slice_length_);
+  common_task.set_work_class(std::to_underlying(request.priority.work_class));
+  common_task.set_time_to_deadline_us((request.priority.deadline - kPartialLeadTime - loop_.Now()).count());
+  common_task.set_first_unplayed_unit(request.first_unplayed_unit);
+  const auto tasks =
+      PlanChain(request.replica->map, request.pieces, {*own_slot, hop.id, request.is_collector}, common_task);
+
+  proto::ChainMessage message;
+  message.set_chain_id(hop.id);
+  for (const auto& [slot, task] : tasks) {
+    if (slot == *own_slot) continue;
+    *message.mutable_task() = task;
+    links_.Send(slot, message);
+    hop.required_peers |= GetSlotBit(slot);
+  }
+  hop.failure_recipients = hop.required_peers;
+  StartHop(hop, tasks.at(*own_slot));
+}
+
+void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer payload) {
+  if (message.has_failure()) {
+    const auto hop = hops_.find(message.chain_id());
+    if (hop == hops_.end()) return;
+    hop->second.failure_recipients &= ~GetSlotBit(message.sender_slot());
+    return FailHop(hop->second, DecodeError(message.failure()));
+  }
+  Hop& hop = GetOrCreateHop(message.chain_id());
+  if (message.has_task() && !hop.partial) return StartForwardingHop(hop, message);
+  if (!message.has_slice()) return;
+  hop.received_byte_count += payload.size();
+  hop.new_slices.push_back(
+      {message.sender_slot(), message.slice().offset(), std::move(payload), message.slice().checksum()});
+  AdvanceHop(hop);
+}
+
+void ChainExecutor::OnPeerFailure(SlotIndex slot, const Error& error) {
+  for (auto next = hops_.begin(); next != hops_.end();) {
+    Hop& hop = next++->second;
+    if (!HasSlot(hop.required_peers, slot)) continue;
+    hop.failure_recipients &= ~GetSlotBit(slot);  // That peer sees the failure at its own end of the connection.
+    FailHop(hop, error);
+  }
+}
+
+ChainExecutor::Hop& ChainExecutor::GetOrCreateHop(ChainId id) {
+  const auto [entry, is_new] = hops_.try_emplace(id);
+  Hop& hop = entry->second;
+  if (is_new) {
+    hop.id = id;
+    hop.start_time = loop_.Now();
+    hop.timer = loop_.CreateTimer([this, &hop] { FailHop(hop, {ErrorCode::kUnavailable, "the chain timed out"}); });
+    hop.timer->StartAfter(kTaskArrivalTimeout);
+  }
+  return hop;
+}
+
+void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& message) {
+  const proto::HopTask& task = message.task();
+  hop.failure_recipients = GetSlotBit(message.sender_slot());
+  if (task.length() == 0 || task.length() > kMaxUnitLength || task.slice_length() == 0 || task.pieces().empty() ||
+      task.work_class() > std::to_underlying(WorkClass::kIdle) ||
+      std::cmp_greater_equal(task.downstream_slot(), membership_.GetGroupConfig().slots_size())) {
+    return FailHop(hop, {ErrorCode::kInvalidArgument, "invalid hop task: " + task.ShortDebugString()});
+  }
+  hop.required_peers = GetSlotBit(message.sender_slot()) | GetSlotBit(task.downstream_slot());
+  StartHop(hop, task);
+  hop.transfer.emplace(egress_,
+                       EgressScheduler::TransferOptions{
+                           .priority = hop.priority,
+                           .channel = &links_.GetChannel(task.downstream_slot()),
+                           .slice_length = task.slice_length(),
+                           .send_slice = [this, &hop](size_t offset, size_t length) { SendSlice(hop, offset, length); },
+                       });
+}
+
+void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
+  hop.task = task;
+  hop.priority = {static_cast<WorkClass>(task.work_class()), loop_.Now() + Duration(task.time_to_deadline_us())};
+  hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(),
+                                             std::span(task.upstream_slots().data(), task.upstream_slots_size()));
+  for (const SlotIndex slot : task.upstream_slots()) hop.required_peers |= GetSlotBit(slot % kMaxGroupSize);
+  hop.timer->StartAfter(kHopTimeout);
+  if (task.pieces().empty()) return;
+  store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
+    if (!replica) return FailHop(hop, replica.error());
+    ReadLocalPieces(hop, *replica);
+  }));
+}
+
+void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
+  const UnitIndex first_unplayed_unit = hop.task.first_unplayed_unit();
+  for (const uint64_t code : hop.task.pieces()) {
+    const PieceId piece = PieceId::Decode(code);
+    if (!replica->map.IsValidPiece(piece)) {
+      return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the replica has no piece {}", code)});
+    }
+    const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity && piece.index >= first_unplayed_unit;
+    piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime,
+                       [this, &hop](Result<ChecksummedBuffer> data) {
+                         if (!data) return FailHop(hop, {ErrorCode::kDataLoss, data.error().message});
+                         hop.partial->AddLocalPiece(*data);
+                         AdvanceHop(hop);
+                       });
+  }
+}
+
+void ChainExecutor::AdvanceHop(Hop& hop) {
+  if (!hop.partial) return;
+  for (PartialSlice& slice : std::exchange(hop.new_slices, {})) {
+    if (const auto added = hop.partial->AddUpstreamSlice(std::move(slice)); !added) return FailHop(hop, added.error());
+  }
+  const ByteSpan new_output = hop.partial->Advance();
+  if (new_output.empty()) return;
+  if (hop.transfer) return hop.transfer->AddBytes(new_output.size());
+
+  hop.output_checksum = ComputeChecksum(new_output, hop.output_checksum);
+  if (!hop.partial->IsComplete()) return;
+  if (hop.output_checksum != hop.partial->GetExpectedChecksum()) {
+    return FailHop(hop, {ErrorCode::kUnavailable, "a partial XOR was corrupted in transit"});
+  }
+  completed_chains_.Increment();
+  chain_seconds_.Increment(ToSeconds(loop_.Now() - hop.start_time));
+  FinishHop(hop, ChecksummedBuffer{hop.partial->output(), hop.output_checksum});
+}
+
+void ChainExecutor::SendSlice(Hop& hop, size_t offset, size_t length) {
+  const bool is_last = offset + length == hop.task.length();
+  proto::ChainMessage message;
+  message.set_chain_id(hop.id);
+  message.mutable_slice()->set_offset(offset);
+  if (is_last) message.mutable_slice()->set_checksum(hop.partial->GetExpectedChecksum());
+  links_.Send(hop.task.downstream_slot(), message, hop.partial->output().Slice(offset, length));
+  if (is_last) FinishHop(hop, {});
+}
+
+void ChainExecutor::FailHop(Hop& hop, const Error& error) {
+  proto::ChainMessage message;
+  message.set_chain_id(hop.id);
+  EncodeError(error, *message.mutable_failure());
+  for (SlotIndex slot = 0; membership_.GetSlot() && slot < kMaxGroupSize; ++slot) {
+    if (HasSlot(hop.failure_recipients, slot)) links_.Send(slot, message);
+  }
+  if (!hop.completions.empty()) failed_chains_.Increment();
+  FinishHop(hop, std::unexpected(error));
+}
+
+void ChainExecutor::FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result) {
+  if (hop.partial) {
+    const double ingress_ratio = static_cast<double>(hop.received_byte_count) / hop.task.length();
+    max_ingress_ratio_.Set(std::max(max_ingress_ratio_.Value(), ingress_ratio));
+  }
+  const auto shareable = shareable_chains_.find(hop.result_key);
+  if (shareable != shareable_chains_.end() && shareable->second == hop.id) shareable_chains_.erase(shareable);
+  for (auto& completion : hop.completions) {
+    PostResult(loop_, Completion<ChecksummedBuffer>(lifetime_.Bind(std::move(completion))), result);
+  }
+  hops_.erase(ChainId{hop.id});
+}
+
+}  // namespace stripecast

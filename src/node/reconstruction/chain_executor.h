@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "node/reconstruction/partial_xor.h"
+#include "node/reconstruction/peer_links.h"
+#include "node/reconstruction/piece_reader.h"
+#include "node/scheduling/egress_scheduler.h"
+
+namespace stripecast {
+
+// Computes the XOR of pieces that are spread over a group, for failover, repair, mirrors and rebuild alike.
+//
+// The node that needs the result is the last hop. It sends a task to every other slot with an input; all hops read
+// their disks in parallel, and each XORs its pieces into the partial from the hop before it, slice by slice. No node
+// receives more than one partial. The last hop verifies the result against the checksum that the hops combined from
+// their verified inputs. Not thread-safe.
+class ChainExecutor : private PeerLinks::Observer {
+ public:
+  struct Request {
+    ReplicaHandle replica;  // Need not be stored on this node.
+    std::vector<PieceId> pieces;
+    uint32_t length = 0;
+    Priority priority;
+    UnitIndex first_unplayed_unit = 0;  // See HopTask.
+    // Every input goes directly to this node: the baseline of journal/reconstruction-topology.md.
+    bool is_collector = false;
+  };
+
+  ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,
+                EgressScheduler& egress);
+
+  // Requests for the same result share one chain. Fails with kDataLoss if an input is corrupt or missing.
+  void ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
+
+  [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
+  [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
+
+ private:
+  using ChainId = uint64_t;
+  using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<PieceId>>;
+
+  // This node's part in one chain.
+  struct Hop {
+    ChainId id = 0;
+    TimePoint start_time;
+    std::unique_ptr<Timer> timer;
+    std::vector<PartialSlice> new_slices;  // They can overtake the task, which uses another connection.
+    size_t received_byte_count = 0;
+
+    proto::HopTask task;
+    Priority priority;
+    SlotMask required_peers = 0;  // The hop fails if the connection with one of them does.
+    SlotMask failure_recipients = 0;
+    std::unique_ptr<PartialXor> partial;                // Absent until the task has arrived.
+    std::optional<EgressScheduler::Transfer> transfer;  // Absent in the last hop.
+
+    ResultKey result_key;  // The rest is for the last hop only.
+    Checksum output_checksum = 0;
+    std::vector<Completion<ChecksummedBuffer>> completions;
+    Lifetime lifetime;
+  };
+
+  void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) override;
+  void OnPeerFailure(SlotIndex slot, const Error& error) override;
+
+  Hop& GetOrCreateHop(ChainId id);
+  void StartForwardingHop(Hop& hop, const proto::ChainMessage& message);
+  void StartHop(Hop& hop, const proto::HopTask& task);
+  void ReadLocalPieces(Hop& hop, const ReplicaHandle& replica);
+  void AdvanceHop(Hop& hop);
+  void SendSlice(Hop& hop, size_t offset, size_t length);
+  void FailHop(Hop& hop, const Error& error);
+  void FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result);
+
+  EventLoop& loop_;
+  const Membership& membership_;
+  ReplicaStore& store_;
+  PieceReader& piece_reader_;
+  EgressScheduler& egress_;
+  uint32_t slice_length_;
+  PeerLinks links_;
+  std::map<ChainId, Hop> hops_;
+  std::map<ResultKey, ChainId> shareable_chains_;
+  prometheus::Counter& completed_chains_;
+  prometheus::Counter& failed_chains_;
+  prometheus::Counter& chain_seconds_;
+  prometheus::Gauge& max_ingress_ratio_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "layout/stripe_map.h"
+#include "protocol/chain.pb.h"
+
+namespace stripecast {
+
+struct ChainShape {
+  SlotIndex last_slot = 0;  // It gets a task even if it holds no piece.
+  uint64_t rotation = 0;    // Selects the first hop.
+  bool is_collector = false;
+};
+
+// Returns each slot's task: `common_task` with the slot's pieces and neighbors.
+std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<const PieceId> pieces, ChainShape shape,
+                                              const proto::HopTask& common_task);
+
+}  // namespace stripecast

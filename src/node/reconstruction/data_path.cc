@@ -1,0 +1,54 @@
+#include "node/reconstruction/data_path.h"
+
+#include "layout/piece_info.h"
+#include "layout/reconstruction_plan.h"
+
+namespace stripecast {
+
+DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaStore& store)
+    : loop_(context.runtime.loop),
+      egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s)),
+      disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
+                      FromSeconds(context.options.delivery.slack_guard_s)),
+      piece_reader_(context, store, disk_scheduler_),
+      chain_executor_(context, membership, store, piece_reader_, egress_) {}
+
+void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) {
+  piece_reader_.Read({std::move(replica), piece, GetPriority(priority)}, lifetime_,
+                     [done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
+                       if (!data) return done(ForwardError(data));
+                       done(std::move(data->buffer));
+                     });
+}
+
+void DataPath::ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
+                                Completion<Buffer> done) {
+  chain_executor_.ComputeXor(
+      {.replica = replica,
+       .pieces = PlanPieceReconstruction(replica->map, piece),
+       .length = GetPieceLength(replica->manifest, replica->map, piece),
+       .priority = GetPriority(priority)},
+      [replica, piece, done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
+        if (!data) return done(ForwardError(data));
+        if (data->checksum != GetPieceChecksum(replica->manifest, replica->map, piece)) {
+          return done(MakeError(ErrorCode::kDataLoss,
+                                "reconstructed piece {} of replica {} does not match its manifest", piece.Encode(),
+                                FormatId(replica->id)));
+        }
+        done(std::move(data->buffer));
+      });
+}
+
+void DataPath::AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) {
+  egress_.Acquire(byte_count, GetPriority(priority), std::move(on_granted));
+}
+
+void DataPath::AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) {
+  disk_scheduler_.Acquire(byte_count, GetPriority(priority), std::move(on_granted));
+}
+
+Priority DataPath::GetPriority(BackgroundClass background_class) const {
+  return {background_class == BackgroundClass::kRebuild ? WorkClass::kRebuild : WorkClass::kIdle, loop_.Now()};
+}
+
+}  // namespace stripecast

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "node/reconstruction/chain_executor.h"
+#include "node/storage/background_io.h"
+
+namespace stripecast {
+
+// The components through which all of a node's bulk data flows, for viewers and for background work.
+class DataPath final : public BackgroundIo {
+ public:
+  DataPath(const NodeContext& context, Membership& membership, ReplicaStore& store);
+
+  EgressScheduler& egress() { return egress_; }
+  DiskScheduler& disk_scheduler() { return disk_scheduler_; }
+  PieceReader& piece_reader() { return piece_reader_; }
+  ChainExecutor& chain_executor() { return chain_executor_; }
+
+  void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
+  void ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
+                        Completion<Buffer> done) override;
+  void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
+  void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
+
+ private:
+  [[nodiscard]] Priority GetPriority(BackgroundClass background_class) const;
+
+  EventLoop& loop_;
+  EgressScheduler egress_;
+  DiskScheduler disk_scheduler_;
+  PieceReader piece_reader_;
+  ChainExecutor chain_executor_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,77 @@
+#include "node/reconstruction/partial_xor.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "node/reconstruction/chain_plan.h"
+
+namespace stripecast {
+namespace {
+
+ChecksummedBuffer GenerateBytes(size_t length) {
+  const auto bytes = *rc::gen::container<std::vector<uint8_t>>(length, rc::gen::arbitrary<uint8_t>());
+  return {Buffer::CopyFrom(bytes), ComputeChecksum(bytes)};
+}
+
+TEST(PartialXorTest, CombinesInputsOfAnyLengthAndTheirChecksums) {
+  EXPECT_TRUE(rc::check([] {
+    const size_t length = *rc::gen::inRange(1, 300);
+    const size_t piece_count = *rc::gen::inRange(1, 3);
+    std::vector<SlotIndex> upstream_slots{2, 5};
+    upstream_slots.resize(*rc::gen::inRange(0, 3));
+    PartialXor partial(length, piece_count, upstream_slots);
+    std::vector<uint8_t> expected(length);
+    const auto add_to_expected = [&](const Buffer& input) {
+      for (size_t i = 0; i < std::min(length, input.size()); ++i) expected[i] ^= input.span()[i];
+    };
+
+    for (size_t i = 0; i < piece_count; ++i) {
+      RC_ASSERT(partial.Advance().empty());
+      const ChecksummedBuffer piece = GenerateBytes(*rc::gen::inRange(1, 400));
+      partial.AddLocalPiece(piece);
+      add_to_expected(piece.buffer);
+    }
+    size_t output_length = partial.Advance().size();
+    for (const SlotIndex slot : upstream_slots) {
+      const ChecksummedBuffer input = GenerateBytes(length);
+      add_to_expected(input.buffer);
+      for (size_t offset = 0; offset < length;) {
+        const size_t slice_length = *rc::gen::inRange<size_t>(1, length - offset + 1);
+        RC_ASSERT(partial.AddUpstreamSlice({slot, offset, input.buffer.Slice(offset, slice_length), input.checksum})
+                      .has_value());
+        output_length += partial.Advance().size();
+        offset += slice_length;
+      }
+    }
+    RC_ASSERT(output_length == length);
+    RC_ASSERT(std::ranges::equal(partial.output().span(), expected));
+    RC_ASSERT(partial.GetExpectedChecksum() == ComputeChecksum(expected));
+  }));
+}
+
+TEST(PartialXorTest, RejectsSlicesOutOfOrderOrFromAnotherSlot) {
+  const std::vector<SlotIndex> upstream_slots{1};
+  PartialXor partial(10, 0, upstream_slots);
+  EXPECT_FALSE(partial.AddUpstreamSlice({2, 0, Buffer::Allocate(5)}));
+  EXPECT_FALSE(partial.AddUpstreamSlice({1, 5, Buffer::Allocate(5)}));
+  EXPECT_FALSE(partial.AddUpstreamSlice({1, 0, Buffer::Allocate(11)}));
+  EXPECT_TRUE(partial.AddUpstreamSlice({1, 0, Buffer::Allocate(5)}));
+}
+
+TEST(ChainPlanTest, OnlyACollectorHasSeveralInputs) {
+  const StripeMap map{.group_size = 8, .seed = 3, .unit_count = 7};
+  std::vector<PieceId> pieces{PieceId::ForParity(0)};
+  for (UnitIndex unit = 1; unit < 7; ++unit) pieces.push_back(PieceId::ForUnit(unit));
+  const SlotIndex last_slot = map.GetSlot(pieces[2]);
+
+  int input_count = 0;
+  for (const auto& [slot, task] : PlanChain(map, pieces, {last_slot, 4, false}, {})) {
+    EXPECT_LE(task.upstream_slots_size(), 1);
+    input_count += task.upstream_slots_size();
+  }
+  EXPECT_EQ(input_count, 6);
+  EXPECT_EQ(PlanChain(map, pieces, {last_slot, 4, true}, {}).at(last_slot).upstream_slots_size(), 6);
+}
+
+}  // namespace
+}  // namespace stripecast

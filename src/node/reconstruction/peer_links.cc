@@ -1,0 +1,98 @@
+#include "node/reconstruction/peer_links.h"
+
+#include "layout/manifest.h"
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kServiceName = "chain";
+constexpr Duration kKeepaliveInterval = 200ms;
+// Silence is counted in timer expiries, so that a pause of this process is not mistaken for a failure of its peers.
+constexpr int kMaxSilentTickCount = 4;
+// Longer than any reconstruction may take.
+constexpr Duration kIdleTimeout = 120s;
+
+}  // namespace
+
+PeerLinks::Link::Link(PeerLinks& links, std::unique_ptr<Channel> link_channel)
+    : owner(links), channel(std::move(link_channel)) {
+  channel->SetHandler(*this, {.max_payload_length = kMaxUnitLength});
+}
+
+void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
+  silent_tick_count = 0;
+  if (!address.empty()) return;
+  proto::ChainMessage message;
+  if (!ParseMessage(bytes, message) || !owner.membership_.GetSlot() ||
+      std::cmp_greater_equal(message.sender_slot(), owner.membership_.GetGroupConfig().slots_size())) {
+    return owner.CloseLink(*this, "the message is malformed or for another group");
+  }
+  slot = message.sender_slot();
+  owner.observer_.OnPeerMessage(message, std::move(payload));
+}
+
+PeerLinks::PeerLinks(const NodeContext& context, const Membership& membership, Observer& observer)
+    : context_(context),
+      membership_(membership),
+      observer_(observer),
+      keepalive_timer_(context.runtime.loop.CreateTimer([this] { CheckLinks(); })) {
+  context.rpc_server.AddChannelService(kServiceName,
+                                       [this](std::unique_ptr<Channel> channel) { AddLink(std::move(channel)); });
+}
+
+Channel& PeerLinks::GetChannel(SlotIndex slot) {
+  Link*& link = outgoing_links_[slot];
+  if (link == nullptr) {
+    const std::string& address = membership_.GetGroupConfig().slots(static_cast<int>(slot)).internal_address();
+    link = &AddLink(context_.rpc_client.OpenChannel(address, kServiceName));
+    link->slot = slot;
+    link->address = address;
+  }
+  link->last_use_time = context_.runtime.loop.Now();
+  return *link->channel;
+}
+
+void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload) {
+  message.set_sender_slot(membership_.GetSlot().value_or(0));
+  GetChannel(slot).Send(message, std::move(payload));
+}
+
+void PeerLinks::DropStaleLinks() {
+  for (const auto& [slot, link] : std::map(outgoing_links_)) {
+    const auto& slots = membership_.GetGroupConfig().slots();
+    if (!membership_.GetSlot() || std::cmp_greater_equal(slot, slots.size()) ||
+        slots[static_cast<int>(slot)].internal_address() != link->address) {
+      CloseLink(*link, "the group's assignments have changed");
+    }
+  }
+}
+
+PeerLinks::Link& PeerLinks::AddLink(std::unique_ptr<Channel> channel) {
+  if (!keepalive_timer_->IsRunning()) keepalive_timer_->StartAfter(kKeepaliveInterval);
+  return links_.emplace_back(*this, std::move(channel));
+}
+
+void PeerLinks::CloseLink(Link& link, std::string_view cause) {
+  if (link.slot) {
+    if (!link.address.empty()) outgoing_links_.erase(*link.slot);
+    observer_.OnPeerFailure(*link.slot, {ErrorCode::kUnavailable,
+                                         fmt::format("the connection with slot {} failed: {}", *link.slot, cause)});
+  }
+  links_.remove_if([&link](const Link& candidate) { return &candidate == &link; });
+}
+
+void PeerLinks::CheckLinks() {
+  for (auto next = links_.begin(); next != links_.end();) {
+    Link& link = *next++;
+    if (link.address.empty()) {
+      if (!link.channel->IsBlocked()) link.channel->Send(proto::ChainMessage());
+    } else if (++link.silent_tick_count > kMaxSilentTickCount) {
+      CloseLink(link, "no keepalive");
+    } else if (context_.runtime.loop.Now() - link.last_use_time > kIdleTimeout) {
+      CloseLink(link, "idle");
+    }
+  }
+  if (!links_.empty()) keepalive_timer_->StartAfter(kKeepaliveInterval);
+}
+
+}  // namespace stripecast

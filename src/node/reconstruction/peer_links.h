@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "node/membership/membership.h"
+#include "protocol/chain.pb.h"
+#include "protocol/channel.h"
+
+namespace stripecast {
+
+// The connections that carry partial XORs between the nodes of a group: one in each direction for each pair, opened on
+// demand. The receiving end sends keepalives, so a cut between just two nodes is noticed in under a second.
+// Not thread-safe.
+class PeerLinks {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) = 0;
+    // Messages to or from `slot` may be lost. The channel to `slot` may be destroyed after this call.
+    virtual void OnPeerFailure(SlotIndex slot, const Error& error) = 0;
+  };
+
+  PeerLinks(const NodeContext& context, const Membership& membership, Observer& observer);
+
+  // Both require that this node holds a slot, and that `slot` is one of its group.
+  Channel& GetChannel(SlotIndex slot);
+  void Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload = {});
+
+  // Fails the links to nodes that no longer hold their slot, and all links if this node holds none.
+  void DropStaleLinks();
+
+ private:
+  struct Link final : Channel::Handler {
+    Link(PeerLinks& links, std::unique_ptr<Channel> link_channel);
+    void OnFrame(ByteSpan bytes, Buffer payload) override;
+    void OnClosed(const Error& error) override { owner.CloseLink(*this, error.message); }
+
+    PeerLinks& owner;
+    std::unique_ptr<Channel> channel;
+    std::optional<SlotIndex> slot;  // Of an incoming link, known from its first message.
+    std::string address;            // Empty for an incoming link.
+    int silent_tick_count = 0;
+    TimePoint last_use_time;
+  };
+
+  Link& AddLink(std::unique_ptr<Channel> channel);
+  void CloseLink(Link& link, std::string_view cause);
+  void CheckLinks();
+
+  NodeContext context_;
+  const Membership& membership_;
+  Observer& observer_;
+  std::list<Link> links_;
+  std::map<SlotIndex, Link*> outgoing_links_;
+  std::unique_ptr<Timer> keepalive_timer_;
+};
+
+}  // namespace stripecast

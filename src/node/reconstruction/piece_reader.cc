@@ -1,0 +1,67 @@
+#include "node/reconstruction/piece_reader.h"
+
+#include "layout/piece_info.h"
+
+namespace stripecast {
+
+PieceReader::PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler)
+    : loop_(context.runtime.loop),
+      store_(store),
+      disk_scheduler_(disk_scheduler),
+      cache_capacity_(context.options.cache_mib * 0x1p20),
+      cached_bytes_(GetGauge(context.runtime.metrics, "unit_cache_bytes", "The size of the unit cache.")),
+      cache_hits_(GetCounter(context.runtime.metrics, "unit_cache_hits_total", "Reads served by the unit cache.")),
+      read_failures_(GetCounter(context.runtime.metrics, "piece_read_failures_total",
+                                "Pieces that were unreadable or failed their checksum.")) {}
+
+void PieceReader::Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done) {
+  const ReplicaLayout& replica = *request.replica;
+  done = owner.Bind(std::move(done));
+  auto location = store_.LocatePiece(replica, request.piece);
+  if (!location) return PostResult(loop_, std::move(done), ForwardError(location));
+
+  // Scrub must see the disk, so idle work bypasses the cache.
+  const auto cached = cache_index_.find({replica.id, request.piece});
+  if (cached != cache_index_.end() && request.priority.work_class != WorkClass::kIdle) {
+    cache_hits_.Increment();
+    PostResult(loop_, std::move(done), cached->second->second);
+    if (!request.is_needed_again) RemoveFromCache(cached->second);
+    return;
+  }
+  disk_scheduler_.Read({.path = std::move(location->path),
+                        .offset = location->offset,
+                        .length = GetPieceLength(replica.manifest, replica.map, request.piece),
+                        .priority = request.priority,
+                        .owner = owner.GetToken()},
+                       [this, request, done = std::move(done)](Result<DiskRead> read) mutable {
+                         done(VerifyRead(request, std::move(read)));
+                       });
+}
+
+Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result<DiskRead> read) {
+  const ReplicaLayout& replica = *request.replica;
+  if (!read || read->data.checksum != GetPieceChecksum(replica.manifest, replica.map, request.piece)) {
+    read_failures_.Increment();
+    store_.ReportDamage(replica.id, request.piece);
+    return MakeError(ErrorCode::kDataLoss, "cannot read {} {} of replica {}: {}",
+                     request.piece.is_parity ? "a parity of stripe" : "unit", request.piece.index, FormatId(replica.id),
+                     read ? "checksum mismatch" : read.error().message);
+  }
+  if (request.is_needed_again && !read->was_cached) AddToCache({replica.id, request.piece}, read->data);
+  return std::move(read->data);
+}
+
+void PieceReader::AddToCache(const CacheKey& key, const ChecksummedBuffer& data) {
+  if (cache_index_.contains(key)) return;
+  cache_index_[key] = cache_entries_.emplace(cache_entries_.end(), key, data);
+  cached_bytes_.Increment(static_cast<double>(data.buffer.size()));
+  while (cached_bytes_.Value() > cache_capacity_) RemoveFromCache(cache_entries_.begin());
+}
+
+void PieceReader::RemoveFromCache(CacheEntries::iterator entry) {
+  cached_bytes_.Decrement(static_cast<double>(entry->second.buffer.size()));
+  cache_index_.erase(entry->first);
+  cache_entries_.erase(entry);
+}
+
+}  // namespace stripecast

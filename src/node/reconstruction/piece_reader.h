@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "node/scheduling/disk_scheduler.h"
+#include "node/storage/replica_store.h"
+
+namespace stripecast {
+
+// Reads this node's pieces into private memory and verifies them against the checksums taken at ingest. Everything that
+// a node sends comes through here.
+//
+// A degraded stream needs a surviving unit twice: for a partial XOR, and a few seconds later to play it. The unit cache
+// holds it in between, unless the page cache had it anyway. Not thread-safe.
+class PieceReader {
+ public:
+  struct Request {
+    ReplicaHandle replica;
+    PieceId piece;
+    Priority priority;
+    bool is_needed_again = false;
+  };
+
+  PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler);
+
+  // The read and `done` are dropped if `owner` ends first.
+  void Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done);
+
+ private:
+  using CacheKey = std::pair<ReplicaId, PieceId>;
+  using CacheEntries = std::list<std::pair<CacheKey, ChecksummedBuffer>>;
+
+  Result<ChecksummedBuffer> VerifyRead(const Request& request, Result<DiskRead> read);
+  void AddToCache(const CacheKey& key, const ChecksummedBuffer& data);
+  void RemoveFromCache(CacheEntries::iterator entry);
+
+  EventLoop& loop_;
+  ReplicaStore& store_;
+  DiskScheduler& disk_scheduler_;
+  double cache_capacity_;
+  CacheEntries cache_entries_;  // Oldest first.
+  std::map<CacheKey, CacheEntries::iterator> cache_index_;
+  prometheus::Gauge& cached_bytes_;
+  prometheus::Counter& cache_hits_;
+  prometheus::Counter& read_failures_;
+};
+
+}  // namespace stripecast

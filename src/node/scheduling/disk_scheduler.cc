@@ -1,0 +1,59 @@
+#include "node/scheduling/disk_scheduler.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kMaxActiveReadCount = 6;
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard)
+    : loop_(runtime.loop),
+      disk_(disk),
+      bytes_per_second_(disk_mib_s * (1 << 20)),
+      queue_(bytes_per_second_, slack_guard, loop_.Now()),
+      device_read_bytes_(
+          GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {}
+
+void DiskScheduler::Read(ReadRequest request, Completion<DiskRead> done) {
+  const Priority priority = request.priority;
+  const size_t length = request.length;
+  Enqueue(priority, length, [this, request = std::move(request), done = std::move(done)]() mutable {
+    if (request.owner.expired()) return;
+    ++active_read_count_;
+    disk_.Read(request.path, request.offset, request.length,
+               lifetime_.Bind([this, owner = request.owner, done = std::move(done)](Result<DiskRead> read) mutable {
+                 --active_read_count_;
+                 if (read && !read->was_cached) {
+                   device_read_bytes_.Increment(static_cast<double>(read->data.buffer.size()));
+                 }
+                 if (!owner.expired()) done(std::move(read));
+                 StartOperations();
+               }));
+  });
+}
+
+void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
+  Enqueue(priority, byte_count,
+          [this, on_granted = std::move(on_granted)]() mutable { loop_.Post(lifetime_.Bind(std::move(on_granted))); });
+}
+
+void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
+  auto operation = std::make_unique<Operation>(WorkQueue::Job{priority, byte_count}, std::move(start));
+  queue_.Insert(*operation);
+  const uint64_t sequence = operation->sequence;
+  operations_.emplace(sequence, std::move(operation));
+  StartOperations();
+}
+
+void DiskScheduler::StartOperations() {
+  while (active_read_count_ < kMaxActiveReadCount) {
+    const WorkQueue::Job* const job = queue_.SelectJob(loop_.Now());
+    if (job == nullptr) return;
+    queue_.Remove(*job);
+    queue_.RecordService(*job, job->remaining_bytes, loop_.Now());
+    operations_.extract(job->sequence).mapped()->start();
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "node/scheduling/work_queue.h"
+
+namespace stripecast {
+
+// Orders a node's disk operations by WorkQueue. Few are in flight at once, so that an urgent read never waits behind a
+// long queue in the kernel. Not thread-safe.
+class DiskScheduler {
+ public:
+  struct ReadRequest {
+    std::string path;
+    uint64_t offset = 0;
+    size_t length = 0;
+    Priority priority;
+    std::weak_ptr<void> owner;  // The read is dropped once this expires.
+  };
+
+  DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard);
+
+  void Read(ReadRequest request, Completion<DiskRead> done);
+  // Runs `on_granted` when a write of `byte_count` bytes, which the caller performs itself, has its turn.
+  void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
+
+  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] double GetDeviceReadByteCount() const { return device_read_bytes_.Value(); }
+
+ private:
+  struct Operation : WorkQueue::Job {
+    Callback<> start;
+  };
+
+  void Enqueue(Priority priority, size_t byte_count, Callback<> start);
+  void StartOperations();
+
+  EventLoop& loop_;
+  Disk& disk_;
+  double bytes_per_second_;
+  WorkQueue queue_;
+  std::map<uint64_t, std::unique_ptr<Operation>> operations_;  // By sequence.
+  int active_read_count_ = 0;
+  prometheus::Counter& device_read_bytes_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

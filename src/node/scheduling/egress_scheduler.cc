@@ -1,0 +1,95 @@
+#include "node/scheduling/egress_scheduler.h"
+
+#include <bit>
+
+#include "protocol/capacity.h"
+
+namespace stripecast {
+namespace {
+
+// How far the scheduler may run ahead of the link. It must stay well below the queue of a switch port or shaper.
+constexpr double kBurstSeconds = 0.008;
+constexpr size_t kMinSliceLength = 4096;
+
+}  // namespace
+
+EgressScheduler::Transfer::Transfer(EgressScheduler& scheduler, TransferOptions options)
+    : Job{.priority = options.priority}, scheduler_(scheduler), options_(std::move(options)) {}
+
+EgressScheduler::Transfer::~Transfer() {
+  scheduler_.queue_.Remove(*this);
+  const auto [begin, end] = scheduler_.blocked_transfers_.equal_range(options_.channel);
+  const auto entry = std::find_if(begin, end, [this](const auto& candidate) { return candidate.second == this; });
+  if (entry != end) scheduler_.blocked_transfers_.erase(entry);
+}
+
+void EgressScheduler::Transfer::AddBytes(size_t byte_count) {
+  const bool was_idle = remaining_bytes == 0;
+  remaining_bytes += byte_count;
+  if (was_idle) scheduler_.Enqueue(*this);
+}
+
+EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard)
+    : loop_(runtime.loop),
+      bytes_per_second_(link_mbit * 1e6 / 8 * kLinkGoodputShare),
+      link_bytes_(bytes_per_second_, bytes_per_second_ * kBurstSeconds, loop_.Now()),
+      queue_(bytes_per_second_, slack_guard, loop_.Now()),
+      pacing_timer_(loop_.CreateTimer([this] { SendSlices(); })),
+      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
+
+void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
+  const uint64_t id = ++last_grant_id_;
+  const auto count_slice = [this, id, byte_count](size_t offset, size_t length) {
+    if (offset + length == byte_count) grants_.extract(id).mapped().second();
+  };
+  auto transfer = std::make_unique<Transfer>(
+      *this,
+      TransferOptions{.priority = priority, .slice_length = LimitSliceLength(byte_count), .send_slice = count_slice});
+  transfer->AddBytes(byte_count);
+  grants_.try_emplace(id, std::move(transfer), std::move(on_granted));
+}
+
+size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
+  const auto half_burst = static_cast<size_t>(bytes_per_second_ * kBurstSeconds / 2);
+  return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(half_burst)));
+}
+
+void EgressScheduler::Enqueue(Transfer& transfer) {
+  queue_.Insert(transfer);
+  if (!std::exchange(is_send_pending_, true)) loop_.Post(lifetime_.Bind([this] { SendSlices(); }));
+}
+
+void EgressScheduler::SendSlices() {
+  // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
+  const TimePoint now = loop_.Now();
+  while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
+    if (link_bytes_.GetBalance(now) <= 0) {
+      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(bytes_per_second_ * kBurstSeconds / 4, now));
+    }
+    auto& transfer = static_cast<Transfer&>(*job);
+    if (transfer.options_.channel != nullptr && transfer.options_.channel->IsBlocked()) {
+      WaitForChannel(transfer);
+      continue;
+    }
+    const size_t length = std::min(transfer.remaining_bytes, transfer.options_.slice_length);
+    link_bytes_.Consume(static_cast<double>(length), now);
+    queue_.RecordService(transfer, length, now);
+    sent_bytes_.Increment(static_cast<double>(length));
+    transfer.remaining_bytes -= length;
+    if (transfer.remaining_bytes == 0) queue_.Remove(transfer);
+    const auto send_slice = transfer.options_.send_slice;  // A copy, since the call may destroy the transfer.
+    send_slice(std::exchange(transfer.offset_, transfer.offset_ + length), length);
+  }
+  is_send_pending_ = false;
+}
+
+void EgressScheduler::WaitForChannel(Transfer& transfer) {
+  Channel* const channel = transfer.options_.channel;
+  queue_.Remove(transfer);
+  blocked_transfers_.emplace(channel, &transfer);
+  channel->WaitUnblocked([this, channel] {
+    while (const auto entry = blocked_transfers_.extract(channel)) Enqueue(*entry.mapped());
+  });
+}
+
+}  // namespace stripecast

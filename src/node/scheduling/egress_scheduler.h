@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "io/runtime.h"
+#include "node/scheduling/work_queue.h"
+#include "protocol/channel.h"
+
+namespace stripecast {
+
+// Paces all of a node's bulk traffic to its link, one slice at a time in WorkQueue order. The queue stays here instead
+// of in socket buffers: a transfer whose channel is blocked is skipped until the channel drains. Not thread-safe.
+class EgressScheduler {
+ public:
+  struct TransferOptions {
+    Priority priority;
+    Channel* channel = nullptr;  // If set, it must outlive the transfer.
+    size_t slice_length = 0;
+    // Sends the given range. It may destroy the transfer.
+    std::function<void(size_t offset, size_t length)> send_slice;
+  };
+
+  // Bytes that are sent in order as they become available. Destruction cancels the rest.
+  class Transfer : private WorkQueue::Job {
+   public:
+    // `scheduler` must outlive the transfer.
+    Transfer(EgressScheduler& scheduler, TransferOptions options);
+    Transfer(const Transfer&) = delete;
+    Transfer& operator=(const Transfer&) = delete;
+    ~Transfer();
+
+    // Makes `byte_count` more bytes available. Nothing is sent inside this call.
+    void AddBytes(size_t byte_count);
+
+   private:
+    friend class EgressScheduler;
+
+    EgressScheduler& scheduler_;
+    TransferOptions options_;
+    size_t offset_ = 0;
+  };
+
+  EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard);
+
+  // Runs `on_granted` once `byte_count` bytes, which the caller sends itself, have had their turn.
+  void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
+
+  // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
+  [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
+
+  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
+
+ private:
+  void Enqueue(Transfer& transfer);
+  void SendSlices();
+  void WaitForChannel(Transfer& transfer);
+
+  EventLoop& loop_;
+  double bytes_per_second_;
+  TokenBucket link_bytes_;
+  WorkQueue queue_;
+  std::multimap<const Channel*, Transfer*> blocked_transfers_;
+  std::unique_ptr<Timer> pacing_timer_;
+  bool is_send_pending_ = false;
+  prometheus::Counter& sent_bytes_;
+  uint64_t last_grant_id_ = 0;
+  std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> grants_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "layout/stripe_map.h"
+#include "layout/timeline.h"
+#include "protocol/ticket.pb.h"
+#include "protocol/viewer.pb.h"
+
+namespace stripecast {
+
+// Who sends a unit, and in what form.
+struct UnitPlan {
+  SlotIndex sender = 0;
+  bool is_reconstructed = false;
+  // A reconstruction yields the XOR of these units, of which the viewer holds all but the planned one.
+  UnitRange xor_units;
+  auto operator<=>(const UnitPlan&) const = default;
+};
+
+// Derives each unit's plan from a stream's schedule. The viewer and every node run this same function on the same
+// schedule, so each unit has one sender without any coordination between nodes. It only refers to its arguments.
+class UnitPlanner {
+ public:
+  UnitPlanner(const proto::Ticket& ticket, const StripeMap& map, const Timeline& timeline,
+              const proto::Schedule& schedule)
+      : ticket_(ticket), map_(map), timeline_(timeline), schedule_(schedule) {}
+
+  [[nodiscard]] UnitPlan PlanUnit(UnitIndex unit) const;
+
+  // Returns the first unit of the XOR that the viewer holds when `unit` is next; `unit` itself if it holds none.
+  [[nodiscard]] UnitIndex GetPrefixBegin(UnitIndex unit) const;
+  [[nodiscard]] uint32_t GetMirrorLevel(UnitIndex unit) const;
+  // Returns the playhead at which the viewer needs `unit`: to play it, or to complete the unit before it.
+  [[nodiscard]] Duration GetDeadline(UnitIndex unit) const;
+  // Returns how far the playhead must advance from `playhead` until `unit` may be sent: zero or less if it may be sent
+  // now, and Duration::max() if that needs a new schedule.
+  [[nodiscard]] Duration GetReleaseDelay(UnitIndex unit, Duration playhead) const;
+
+  // Returns the stored pieces whose XOR is the XOR of `xor_units`, without the slot of `unit`.
+  [[nodiscard]] std::vector<PieceId> ListInputPieces(UnitIndex unit, UnitRange xor_units, uint32_t mirror_level) const;
+
+ private:
+  [[nodiscard]] bool CanLookAhead(UnitIndex unit) const;
+
+  const proto::Ticket& ticket_;
+  const StripeMap& map_;
+  const Timeline& timeline_;
+  const proto::Schedule& schedule_;
+};
+
+}  // namespace stripecast
