@@ -22,6 +22,7 @@ pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 enable_testing()
 include(cmake/targets.cmake)
+include(cmake/web.cmake)
 
 stripecast_add_subdirectories(src/base src/io src/layout src/protocol src/media src/metadata src/node src/headend
                               src/client src/gateway src/cli tools/load tools/bench tests/simulation tests/fuzz)
