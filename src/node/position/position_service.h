@@ -25,12 +25,13 @@ struct PositionReport {
 // group's owner derives reservations.
 class PositionService {
  public:
-  static void Open(NodeContext context, Membership& membership, Completion<std::unique_ptr<PositionService>> done);
+  // Starts recovery. Viewers may be attached once `done` has succeeded.
+  static std::unique_ptr<PositionService> Open(NodeContext context, Membership& membership, Completion<> done);
   virtual ~PositionService() = default;
 
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
-  // revoked or resumed by another viewer, which is final; with kFailedPrecondition if the ticket needs renewal (a
-  // deposed owner, an expired reservation); and with kUnavailable if the node cannot tell yet.
+  // revoked or resumed by another viewer, which is final, and with kFailedPrecondition if its reservation has ended,
+  // so that the ticket needs renewal.
   virtual Result<> AttachViewer(const proto::Ticket& ticket) = 0;
   // Called once for each successful AttachViewer.
   virtual void DetachViewer(const proto::Ticket& ticket) = 0;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "node/position/position_frame.pb.h"
+
+namespace stripecast {
+
+constexpr const char* kPositionDirectory = "positions";
+
+// Returns `frame` with its format version, length and checksum.
+std::string EncodePositionFrame(proto::PositionFrame frame);
+
+// Decodes the frame at the start of `bytes` and removes it from `bytes`. Fails with kDataLoss if it is torn or corrupt,
+// and with kFailedPrecondition if a later version wrote it.
+Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes);
+
+}  // namespace stripecast

@@ -1,0 +1,55 @@
+#include "node/position/position_importer.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kPageTimeout = 10s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr double kLinkShare = 0.02;  // For each source.
+
+}  // namespace
+
+PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_done)
+    : context_(context), store_(store), plan_(std::move(plan)), on_done_(std::move(on_done)) {
+  for (SlotIndex slot = 0; std::cmp_less(slot, plan_.get_source_config().slots_size()); ++slot) {
+    if (HasSlot(plan_.skipped_slots, slot)) continue;
+    sources_[slot].timer = context_.runtime.loop.CreateTimer([this, slot] { RequestPage(slot); });
+    RequestPage(slot);
+  }
+}
+
+void PositionImporter::RequestPage(SlotIndex slot) {
+  const proto::GroupConfig& config = plan_.get_source_config();
+  proto::ScanStreams request;
+  request.set_group_id(config.group_id());
+  request.set_cursor(sources_[slot].cursor);
+  request.set_max_age_ms(plan_.max_age / 1ms);
+  context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
+                                              kPageTimeout,
+                                              lifetime_.Bind([this, slot](const Result<proto::StreamPage>& page) {
+                                                if (!page) return RetrySource(slot);
+                                                ImportPage(slot, *page);
+                                              }));
+}
+
+void PositionImporter::ImportPage(SlotIndex slot, const proto::StreamPage& page) {
+  const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
+  const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
+  store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
+    if (!imported) return RetrySource(slot);
+    if (cursor == 0) return FinishSource(slot);
+    sources_[slot].cursor = cursor;
+    sources_[slot].timer->StartAfter(delay);
+  }));
+}
+
+void PositionImporter::FinishSource(SlotIndex slot) {
+  store_.log().Sync(lifetime_.Bind([this, slot](const Result<>& synced) {
+    if (!synced) return RetrySource(slot);
+    if (++finished_source_count_ == plan_.required_source_count) std::exchange(on_done_, nullptr)();
+  }));
+}
+
+void PositionImporter::RetrySource(SlotIndex slot) { sources_[slot].timer->StartAfter(kRetryDelay); }
+
+}  // namespace stripecast

@@ -1,0 +1,146 @@
+#include "node/position/position_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "node/position/position_frame.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMinFileSize = size_t{256} << 10;
+
+std::string GetLogPath(size_t file_index) { return fmt::format("{}/log-{}", kPositionDirectory, file_index); }
+
+}  // namespace
+
+PositionLog::PositionLog(EventLoop& loop, Disk& disk)
+    : loop_(loop), disk_(disk), commit_timer_(loop.CreateTimer([this] { StartCommit(); })) {}
+
+void PositionLog::Recover(Completion<> done) { RecoverFile(0, std::move(done)); }
+
+void PositionLog::RecoverFile(size_t file_index, Completion<> done) {
+  if (file_index == file_sizes_.size()) {
+    StartCommit();
+    return done({});
+  }
+  disk_.ReadFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<Buffer>& file) mutable {
+                   if (!file && file.error().code != ErrorCode::kNotFound) return done(ForwardError(file));
+                   const Result<> replayed = file ? ReplayFile(file_index, file->span()) : Result<>();
+                   if (!replayed) return done(replayed);
+                   RecoverFile(file_index + 1, std::move(done));
+                 }));
+}
+
+Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
+  file_sizes_[file_index] = bytes.size();
+  auto frame = ConsumePositionFrame(bytes);
+  if (!frame && frame.error().code != ErrorCode::kDataLoss) return ForwardError(frame);
+  if (!frame || frame->checkpoint_number() < checkpoint_number_) return {};
+  checkpoint_number_ = frame->checkpoint_number();
+  records_.clear();
+  for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
+    for (const auto& record : frame->records()) MergeStreamRecord(record, records_[GetStreamId(record)]);
+    catch_up_mark_ = frame->catch_up_mark();
+  }
+  return {};
+}
+
+const proto::StreamRecord* PositionLog::FindRecord(StreamId id) const {
+  const auto entry = records_.find(id);
+  return entry == records_.end() ? nullptr : &entry->second;
+}
+
+void PositionLog::MergeRecord(const proto::StreamRecord& record) {
+  if (!MergeStreamRecord(record, records_[GetStreamId(record)])) return;
+  changed_ids_.insert(GetStreamId(record));
+  ScheduleCommit();
+}
+
+void PositionLog::EraseRecord(StreamId id) {
+  records_.erase(id);
+  changed_ids_.erase(id);
+}
+
+void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {
+  catch_up_mark_ = mark;
+  ScheduleCommit();
+}
+
+void PositionLog::Sync(Completion<> done) {
+  sync_completions_.push_back(std::move(done));
+  if (sync_completions_.size() == 1) loop_.Post(lifetime_.Bind([this] { StartCommit(); }));
+}
+
+void PositionLog::ScheduleCommit() {
+  if (!commit_timer_->IsRunning()) commit_timer_->StartAfter(kCommitInterval);
+}
+
+void PositionLog::StartCommit() {
+  if (is_committing_) {
+    is_commit_due_ = true;
+    return;
+  }
+  is_committing_ = true;
+  commit_timer_->Cancel();
+
+  proto::PositionFrame frame;
+  *frame.mutable_catch_up_mark() = catch_up_mark_;
+  // A frame is no longer than a checkpoint, which is at most a quarter of its file.
+  const bool is_checkpoint = needs_checkpoint_ || append_offset_ > file_sizes_[checkpoint_number_ % 2] * 3 / 4;
+  if (is_checkpoint) {
+    for (const auto& [id, record] : records_) *frame.add_records() = record;
+  } else {
+    for (const StreamId id : changed_ids_) *frame.add_records() = records_.at(id);
+  }
+  changed_ids_.clear();
+  const uint64_t checkpoint_number = checkpoint_number_ + (is_checkpoint ? 1 : 0);
+  frame.set_checkpoint_number(checkpoint_number);
+  std::string bytes = EncodePositionFrame(std::move(frame));
+
+  const size_t file_index = checkpoint_number % 2;
+  const uint64_t offset = is_checkpoint ? 0 : append_offset_;
+  const uint64_t end_offset = offset + bytes.size();
+  const size_t file_size = std::max(kMinFileSize, std::bit_ceil(4 * bytes.size()));
+  if (is_checkpoint && file_size > file_sizes_[file_index]) bytes.resize(file_size);
+
+  WriteDurably(file_index, offset, bytes,
+               [this, checkpoint_number, end_offset,
+                completions = std::exchange(sync_completions_, {})](const Result<>& written) mutable {
+                 if (written) {
+                   checkpoint_number_ = checkpoint_number;
+                   append_offset_ = end_offset;
+                 } else if (!needs_checkpoint_) {
+                   spdlog::error("cannot write the position log: {}", written.error().message);
+                 }
+                 // The second file is created early too, while the disk has space.
+                 needs_checkpoint_ = !written || file_sizes_[0] == 0;
+                 if (needs_checkpoint_) ScheduleCommit();
+                 for (Completion<>& done : completions) {
+                   PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), written);
+                 }
+                 is_committing_ = false;
+                 if (std::exchange(is_commit_due_, false)) StartCommit();
+               });
+}
+
+void PositionLog::WriteDurably(size_t file_index, uint64_t offset, const std::string& bytes, Completion<> done) {
+  auto finish = [this, file_index, end_offset = offset + bytes.size(),
+                 done = std::move(done)](Result<> synced) mutable {
+    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], end_offset);
+    done(std::move(synced));
+  };
+  auto sync_name = [this, offset, finish = std::move(finish)](Result<> synced) mutable {
+    if (!synced || offset != 0) return finish(std::move(synced));
+    disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
+  };
+  disk_.Write(GetLogPath(file_index), offset, Buffer::CopyFrom(AsBytes(bytes)),
+              lifetime_.Bind([this, file_index, sync_name = std::move(sync_name)](Result<> written) mutable {
+                if (!written) return sync_name(std::move(written));
+                disk_.SyncFile(GetLogPath(file_index), lifetime_.Bind(std::move(sync_name)));
+              }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <vector>
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "node/position/position_frame.pb.h"
+#include "protocol/stream_record.h"
+
+namespace stripecast {
+
+// The records of recent streams in memory, and the write-ahead log that makes them durable.
+//
+// The log alternates between two preallocated files, so a sync needs no file system metadata and no free space. A file
+// starts with a checkpoint of all records, followed by one frame of changed records for each group commit. A torn
+// checkpoint leaves the other file in effect. Not thread-safe.
+class PositionLog {
+ public:
+  PositionLog(EventLoop& loop, Disk& disk);
+
+  // Call once, before any other method.
+  void Recover(Completion<> done);
+
+  [[nodiscard]] const StreamRecordMap& records() const { return records_; }
+  // Returns null if the record is not in memory.
+  [[nodiscard]] const proto::StreamRecord* FindRecord(StreamId id) const;
+  // A commit of the merged record starts within kCommitInterval.
+  void MergeRecord(const proto::StreamRecord& record);
+  // The record may reappear after a restart, until the next checkpoint.
+  void EraseRecord(StreamId id);
+
+  [[nodiscard]] const proto::CatchUpMark& catch_up_mark() const { return catch_up_mark_; }
+  void SetCatchUpMark(const proto::CatchUpMark& mark);
+
+  // Completes when all earlier changes are on disk.
+  void Sync(Completion<> done);
+
+  static constexpr Duration kCommitInterval = 400ms;
+
+ private:
+  void RecoverFile(size_t file_index, Completion<> done);
+  Result<> ReplayFile(size_t file_index, ByteSpan bytes);
+  void ScheduleCommit();
+  void StartCommit();
+  void WriteDurably(size_t file_index, uint64_t offset, const std::string& bytes, Completion<> done);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  StreamRecordMap records_;
+  proto::CatchUpMark catch_up_mark_;
+
+  std::set<StreamId> changed_ids_;
+  std::vector<Completion<>> sync_completions_;
+  bool is_committing_ = false;
+  bool is_commit_due_ = false;
+  std::unique_ptr<Timer> commit_timer_;
+
+  uint64_t checkpoint_number_ = 0;  // Its parity selects the current file.
+  bool needs_checkpoint_ = true;
+  uint64_t append_offset_ = 0;
+  std::array<uint64_t, 2> file_sizes_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,149 @@
+#include "node/position/position_replica.h"
+
+#include "protocol/quorum.h"
+#include "protocol/rpc.pb.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMarkInterval = 5min;
+constexpr Duration kClockSkewMargin = 30min;
+
+Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder) {
+  return [responder](const Result<proto::StreamPage>& page) {
+    if (!page) return responder.Fail(ForwardError(page));
+    responder.Reply(*page);
+  };
+}
+
+}  // namespace
+
+PositionReplica::PositionReplica(NodeContext context, Membership& membership, Callback<StreamId> on_written)
+    : context_(context),
+      membership_(membership),
+      on_written_(std::move(on_written)),
+      store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
+      mark_timer_(context.runtime.loop.CreateTimer([this] { AdvanceCatchUpMark(); })) {}
+
+void PositionReplica::Open(Completion<> done) {
+  store_.Open([this, done = std::move(done)](Result<> opened) mutable {
+    if (opened) {
+      AddMethods();
+      membership_.AddObserver(lifetime_.Bind([this] { HandleMembershipChange(); }));
+      HandleMembershipChange();
+    }
+    done(std::move(opened));
+  });
+}
+
+void PositionReplica::AddMethods() {
+  RpcServer& server = context_.rpc_server;
+  server.AddMethod<proto::WriteStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleWrite, this));
+  server.AddMethod<proto::ReadStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleRead, this));
+  server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
+  server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
+}
+
+Result<> PositionReplica::CheckOwner(const proto::OwnerFence& fence) const {
+  if (!membership_.GetSlot() || membership_.GetGroupConfig().group() != fence.group()) {
+    return MakeError(ErrorCode::kUnavailable, "the node holds no slot of group {}", fence.group());
+  }
+  const uint64_t term = membership_.GetGroupConfig().owner().term();
+  if (fence.term() >= term) return {};
+  return MakeError(ErrorCode::kUnavailable, "term {} of group {} was succeeded by term {}", fence.term(), fence.group(),
+                   term);
+}
+
+void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
+  if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  for (const proto::StreamRecord& record : request.records()) {
+    store_.log().MergeRecord(record);
+    on_written_(GetStreamId(record));
+  }
+  if (!request.needs_sync()) return responder.Reply(proto::Empty());
+  store_.log().Sync([responder](const Result<>& synced) {
+    if (!synced) return responder.Fail(ForwardError(synced));
+    responder.Reply(proto::Empty());
+  });
+}
+
+void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
+  if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  // Until the node has the reader's term, it could still accept a write of the previous owner after this read.
+  if (catch_up_ || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
+  }
+  std::vector<StreamId> ids;
+  for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
+  if (request.includes_reserved()) {
+    for (const auto& [id, record] : store_.log().records()) {
+      if (HasReservation(record, request.fence().group())) ids.push_back(id);
+    }
+  }
+  store_.ReadRecords(ids, ReplyWithPage(responder));
+}
+
+// A node that is catching up answers too, since all nodes do so after a power loss.
+void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcResponder& responder) {
+  if (!assignment_ || assignment_->first != request.group_id()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
+  }
+  store_.ScanRecords(request.cursor(), std::chrono::milliseconds(request.max_age_ms()), ReplyWithPage(responder));
+}
+
+void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
+  const uint64_t group_id = request.source().group_id();
+  PositionImporter::Plan plan{.get_source_config = [source = request.source()]() -> const auto& { return source; },
+                              .required_source_count = GetReadQuorum(request.source().slots_size()),
+                              .max_age = std::chrono::milliseconds(request.max_age_ms())};
+  imports_.erase(group_id);
+  imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
+    imports_.erase(group_id);
+    responder.Reply(proto::Empty());
+  });
+}
+
+void PositionReplica::HandleMembershipChange() {
+  const auto previous_assignment = std::exchange(assignment_, std::nullopt);
+  if (const auto slot = membership_.GetSlot()) {
+    const proto::GroupConfig& config = membership_.GetGroupConfig();
+    assignment_.emplace(config.group_id(), config.slots(static_cast<int>(*slot)).epoch());
+  }
+  if (assignment_ != previous_assignment) StartCatchUp();
+}
+
+void PositionReplica::HandleDataLoss() {
+  store_.log().SetCatchUpMark({});
+  StartCatchUp();
+}
+
+void PositionReplica::StartCatchUp() {
+  mark_timer_->Cancel();
+  catch_up_.reset();
+  if (!assignment_) return;
+  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  // A write that this node has lost is on GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers intersect.
+  PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
+                              .skipped_slots = GetSlotBit(*membership_.GetSlot()),
+                              .required_source_count = GetReadQuorum(group_size)};
+  if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); mark.group_id() == assignment_->first) {
+    const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
+    plan.max_age = mark_age + kClockSkewMargin;
+    // A group of three must be able to restart with one node dead.
+    plan.required_source_count = std::min(plan.required_source_count, group_size - 2);
+  }
+  catch_up_ = std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] {
+    catch_up_.reset();
+    AdvanceCatchUpMark();
+  });
+}
+
+void PositionReplica::AdvanceCatchUpMark() {
+  proto::CatchUpMark mark;
+  mark.set_group_id(assignment_->first);
+  mark.set_unix_ms(context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms);
+  store_.log().SetCatchUpMark(mark);
+  mark_timer_->StartAfter(kMarkInterval);
+}
+
+}  // namespace stripecast

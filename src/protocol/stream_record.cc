@@ -1,0 +1,64 @@
+#include "protocol/stream_record.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace stripecast {
+namespace {
+
+auto GetVersion(const proto::StreamRecord& record) {
+  // The last three only break ties, which a repeated write of one resume epoch can cause.
+  return std::tuple(record.ticket().resume_epoch(), record.generation(), record.sequence(), record.position_us(),
+                    record.ticket().replica_id(), record.ticket().mirror_level());
+}
+
+auto GetMonotonicFields(const proto::StreamRecord& record) {
+  return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms());
+}
+
+}  // namespace
+
+WallTime GetUpdateTime(const proto::StreamRecord& record) {
+  return WallTime(std::chrono::milliseconds(record.update_unix_ms()));
+}
+
+void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
+  record.set_update_unix_ms(time.time_since_epoch() / 1ms);
+}
+
+bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
+  return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
+         !record.is_revoked();
+}
+
+bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
+  const bool is_newer = !target.has_ticket() || GetVersion(source) > GetVersion(target);
+  if (is_newer) {
+    *target.mutable_ticket() = source.ticket();
+    target.set_generation(source.generation());
+    target.set_sequence(source.sequence());
+    target.set_position_us(source.position_us());
+    target.set_is_paused(source.is_paused());
+  }
+  const auto previous_fields = GetMonotonicFields(target);
+  target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
+  target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
+  target.set_is_revoked(target.is_revoked() || source.is_revoked());
+  target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));
+  return is_newer || GetMonotonicFields(target) != previous_fields;
+}
+
+Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {
+  if (!record.is_revoked() && resume_epoch >= record.viewer_epoch()) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "stream {} was {}", FormatId(GetStreamId(record)),
+                   record.is_revoked() ? "revoked" : "resumed by another viewer");
+}
+
+Result<> CheckTicketEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {
+  if (auto checked = CheckViewerEpoch(record, resume_epoch); !checked) return checked;
+  if (resume_epoch >= record.ticket().resume_epoch() && resume_epoch > record.released_epoch()) return {};
+  return MakeError(ErrorCode::kFailedPrecondition, "the ticket of stream {} with epoch {} has no reservation; renew it",
+                   FormatId(GetStreamId(record)), resume_epoch);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/position.pb.h"
+
+namespace stripecast {
+
+// The promised 30 days, and slack for clock skew and for a stream that plays on after its last resume.
+constexpr Duration kPositionRetention = std::chrono::days(32);
+
+using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
+
+inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId{record.ticket().stream_id()}; }
+WallTime GetUpdateTime(const proto::StreamRecord& record);
+void SetUpdateTime(WallTime time, proto::StreamRecord& record);
+
+// Returns true if the stream's latest ticket is for `group` and has not been closed, released or revoked.
+bool HasReservation(const proto::StreamRecord& record, GroupIndex group);
+
+// Combines two copies of one stream's record; `target` may be empty. The result does not depend on the order or the
+// repetition of merges. Returns true if `target` has changed.
+bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target);
+
+// Fails with kPermissionDenied if the viewer that holds a ticket of `resume_epoch` has lost the stream for good.
+Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch);
+// Also fails, with kFailedPrecondition, if that ticket needs renewal.
+Result<> CheckTicketEpoch(const proto::StreamRecord& record, uint64_t resume_epoch);
+
+}  // namespace stripecast
