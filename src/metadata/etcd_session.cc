@@ -1,0 +1,102 @@
+#include "metadata/etcd_session.h"
+
+#include <spdlog/spdlog.h>
+
+namespace stripecast {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kReadTimeout = 2s;
+constexpr Duration kWriteTimeout = 5s;
+
+// The body of an error is {"code": gRPC status, "message": text}.
+Result<json> ParseResponse(const std::string& endpoint, const Result<HttpResponse>& response) {
+  constexpr int kGrpcOutOfRange = 11;
+  constexpr int kGrpcUnauthenticated = 16;
+  if (!response) return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", endpoint, response.error().message);
+  json body = json::parse(AsText(response->body.span()), nullptr, /*allow_exceptions=*/false);
+  if (response->status == 200 && body.is_object()) return body;
+  if (!body.is_object() || !body["message"].is_string()) {
+    return MakeError(ErrorCode::kUnavailable, "{} is not an etcd v3 JSON API (HTTP status {})", endpoint,
+                     response->status);
+  }
+  const std::string message = body["message"];
+  ErrorCode code = ErrorCode::kUnavailable;
+  if (body["code"] == kGrpcOutOfRange || message.ends_with("authentication is not enabled")) {
+    code = ErrorCode::kFailedPrecondition;
+  } else if (body["code"] == kGrpcUnauthenticated) {
+    code = ErrorCode::kUnauthenticated;
+  }
+  return MakeError(code, "etcd at {}: {}", endpoint, message);
+}
+
+}  // namespace
+
+void EtcdSession::StartAttempt(PendingCall call) {
+  if (!options_.password.empty() && token_.empty()) {
+    unauthenticated_calls_.push_back(std::move(call));
+    if (unauthenticated_calls_.size() == 1) Authenticate(options_.user == "root");
+    return;
+  }
+  const EtcdRequest request = call.request;
+  SendRequest(request, [this, call = std::move(call)](Result<json> response) mutable {
+    if (response || response.error().code == ErrorCode::kFailedPrecondition) return call.done(std::move(response));
+    const bool may_retry = call.request.is_read_only || response.error().code == ErrorCode::kUnauthenticated;
+    FailAttempt(std::move(call), response.error(), may_retry);
+  });
+}
+
+void EtcdSession::FailAttempt(PendingCall call, const Error& error, bool may_retry) {
+  if (may_retry && ++call.failure_count <= options_.endpoints.size()) return StartAttempt(std::move(call));
+  call.done(MakeError(ErrorCode::kUnavailable, "{}", error.message));
+}
+
+void EtcdSession::Authenticate(bool may_enable_authentication) {
+  const json credentials = {{"name", options_.user}, {"password", options_.password}};
+  SendRequest({"/v3/auth/authenticate", credentials}, [this, may_enable_authentication](Result<json> response) {
+    if (!response && response.error().code == ErrorCode::kFailedPrecondition && may_enable_authentication) {
+      return EnableAuthentication();
+    }
+    if (response && (*response)["token"].is_string()) token_ = (*response)["token"];
+    const Error error = response ? Error{ErrorCode::kUnavailable, "etcd returned no token"} : response.error();
+    for (PendingCall& call : std::exchange(unauthenticated_calls_, {})) {
+      if (token_.empty()) {
+        FailAttempt(std::move(call), error, true);
+      } else {
+        StartAttempt(std::move(call));
+      }
+    }
+  });
+}
+
+// Other head-ends may run the same steps concurrently, so only the final authentication decides on success.
+void EtcdSession::EnableAuthentication() {
+  spdlog::info("enabling authentication in etcd");
+  SendRequest({"/v3/auth/user/add", {{"name", "root"}, {"password", options_.password}}}, [this](const auto&) {
+    SendRequest({"/v3/auth/user/grant", {{"user", "root"}, {"role", "root"}}}, [this](const auto&) {
+      SendRequest({"/v3/auth/enable", json::object()}, [this](const auto&) { Authenticate(false); });
+    });
+  });
+}
+
+void EtcdSession::SendRequest(const EtcdRequest& request, Completion<json> done) {
+  HttpRequest http_request{.method = "POST", .target = request.path, .body = request.body.dump()};
+  if (!token_.empty()) http_request.headers["authorization"] = token_;
+  // A member without a leader then fails the request at once.
+  http_request.headers["grpc-metadata-hasleader"] = "true";
+  http_->Send(options_.endpoints[endpoint_index_], std::move(http_request),
+              request.is_read_only ? kReadTimeout : kWriteTimeout,
+              [this, index = endpoint_index_, token = token_,
+               done = std::move(done)](const Result<HttpResponse>& response) mutable {
+                Result<json> body = ParseResponse(options_.endpoints[index], response);
+                if (!body && body.error().code != ErrorCode::kFailedPrecondition) {
+                  // A restarted etcd has lost its tokens, and a wiped one its authentication too.
+                  if (token == token_) token_.clear();
+                  if (index == endpoint_index_) endpoint_index_ = (index + 1) % options_.endpoints.size();
+                }
+                done(std::move(body));
+              });
+}
+
+}  // namespace stripecast

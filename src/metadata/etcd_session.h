@@ -1,0 +1,47 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "io/http.h"
+#include "metadata/etcd_store.h"
+
+namespace stripecast {
+
+struct EtcdRequest {
+  std::string path;
+  nlohmann::json body;
+  bool is_read_only = false;  // Other requests are sent again only if they are known not to have been applied.
+};
+
+// Sends requests to one etcd member at a time, and authenticates when needed. Destruction drops pending completions.
+class EtcdSession {
+ public:
+  EtcdSession(Runtime runtime, EtcdOptions options)
+      : http_(HttpClient::Create(runtime)), options_(std::move(options)) {}
+
+  // Fails with kFailedPrecondition for a compacted or future revision, and otherwise with kUnavailable.
+  void Call(EtcdRequest request, Completion<nlohmann::json> done) {
+    StartAttempt({std::move(request), std::move(done)});
+  }
+
+ private:
+  struct PendingCall {
+    EtcdRequest request;
+    Completion<nlohmann::json> done;
+    size_t failure_count = 0;
+  };
+
+  void StartAttempt(PendingCall call);
+  void FailAttempt(PendingCall call, const Error& error, bool may_retry);
+  void Authenticate(bool may_enable_authentication);
+  void EnableAuthentication();
+  void SendRequest(const EtcdRequest& request, Completion<nlohmann::json> done);
+
+  std::unique_ptr<HttpClient> http_;
+  EtcdOptions options_;
+  size_t endpoint_index_ = 0;
+  std::string token_;
+  std::vector<PendingCall> unauthenticated_calls_;
+};
+
+}  // namespace stripecast

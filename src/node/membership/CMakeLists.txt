@@ -1,0 +1,1 @@
+stripecast_add_library(node_membership DEPENDS stripecast_protocol)

@@ -1,0 +1,98 @@
+#include "node/membership/failure_detector.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kSilenceIntervalCount = 4;
+
+}  // namespace
+
+template <typename Predicate>
+SlotMask FailureDetector::SelectSlots(Predicate predicate) const {
+  SlotMask mask = 0;
+  for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
+    if (predicate(slot)) mask |= GetSlotBit(slot);
+  }
+  return mask;
+}
+
+void FailureDetector::RecordHeartbeat(SlotIndex slot, const PeerHealth& health) {
+  peers_[slot].missed_interval_count = 0;
+  peers_[slot].health = health;
+}
+
+void FailureDetector::AdvanceInterval() {
+  for (Peer& peer : peers_) {
+    peer.missed_interval_count = std::min(peer.missed_interval_count + 1, kSilenceIntervalCount);
+    if (peer.missed_interval_count == kSilenceIntervalCount) peer.health.reset();
+  }
+}
+
+void FailureDetector::ResetSlot(SlotIndex slot) {
+  peers_[slot] = {};
+  for (Peer& peer : peers_) {
+    if (peer.health) peer.health->silent_slots &= ~GetSlotBit(slot);
+  }
+}
+
+int FailureDetector::CountFailedLinks(SlotIndex slot, SlotMask own_silent_slots) const {
+  const auto finds_silent = [&](SlotIndex receiver, SlotIndex sender) {
+    const auto& health = peers_[receiver].health;
+    return receiver == own_slot_ ? HasSlot(own_silent_slots, sender) : health && HasSlot(health->silent_slots, sender);
+  };
+  return std::popcount(SelectSlots([&](SlotIndex voter) {
+    return !HasSlot(own_silent_slots, voter) && (finds_silent(voter, slot) || finds_silent(slot, voter));
+  }));
+}
+
+bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging) {
+  const SlotMask silent_slots = GetSilentSlots();
+  const int majority = GetMajority(static_cast<int>(peers_.size()));
+  const SlotMask suspected_slots =
+      GetLaggingPeers() | SelectSlots([&](SlotIndex slot) {
+        return (slot == own_slot_ && is_own_slot_lagging) || CountFailedLinks(slot, silent_slots) >= majority;
+      });
+  for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
+    auto& start_time = peers_[slot].suspicion_start_time;
+    start_time = HasSlot(suspected_slots, slot) ? std::optional(start_time.value_or(now)) : std::nullopt;
+  }
+  return std::exchange(suspected_slots_, suspected_slots) != suspected_slots;
+}
+
+std::vector<Duration> FailureDetector::GetSuspicionDurations(TimePoint now) const {
+  std::vector<Duration> durations;
+  for (const Peer& peer : peers_) {
+    durations.push_back(peer.suspicion_start_time ? std::max<Duration>(now - *peer.suspicion_start_time, 1ms) : 0us);
+  }
+  return durations;
+}
+
+SlotMask FailureDetector::GetSilentSlots() const {
+  return SelectSlots([this](SlotIndex slot) {
+    return slot != own_slot_ && peers_[slot].missed_interval_count == kSilenceIntervalCount;
+  });
+}
+
+SlotMask FailureDetector::GetConnectedSlots() const {
+  return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); });
+}
+
+SlotMask FailureDetector::GetLaggingPeers() const {
+  return SelectSlots([this](SlotIndex slot) { return peers_[slot].health && peers_[slot].health->is_lagging; });
+}
+
+double FailureDetector::GetMedianLateShare() const {
+  std::vector<double> shares;
+  for (const Peer& peer : peers_) {
+    if (peer.health) shares.push_back(peer.health->late_share);
+  }
+  std::ranges::sort(shares);
+  return shares.empty() ? 0 : shares[shares.size() / 2];
+}
+
+}  // namespace stripecast

@@ -1,0 +1,241 @@
+#include "node/membership/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "node/membership/failure_detector.h"
+#include "node/membership/membership_files.h"
+#include "node/membership/registration.h"
+#include "protocol/address.h"
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+proto::NodeProperties MakeProperties(const NodeContext& context, const std::string& viewer_address,
+                                     const std::string& http_address) {
+  const NodeOptions& options = context.options;
+  const auto& viewer_host =
+      options.viewer_advertise_host.empty() ? options.advertise_host : options.viewer_advertise_host;
+  proto::NodeProperties properties;
+  properties.set_name(options.name);
+  properties.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
+  properties.set_internal_address(AdvertiseAddress(context.rpc_server.GetAddress(), options.advertise_host));
+  properties.set_viewer_address(AdvertiseAddress(viewer_address, viewer_host));
+  properties.set_http_address(AdvertiseAddress(http_address, options.advertise_host));
+  properties.set_link_mbit(options.link_mbit);
+  properties.set_disk_mib_s(options.disk_mib_s);
+  properties.set_cache_mib(options.cache_mib);
+  properties.set_process_id(options.process_id);
+  properties.set_data_directory(options.data_directory);
+  return properties;
+}
+
+// Returns whether the addresses of `slot` have changed.
+bool CopyAddresses(const auto& source, proto::SlotAssignment& slot) {
+  if (slot.internal_address() == source.internal_address() && slot.viewer_address() == source.viewer_address()) {
+    return false;
+  }
+  slot.set_internal_address(source.internal_address());
+  slot.set_viewer_address(source.viewer_address());
+  return true;
+}
+
+class MembershipImpl final : public Membership {
+ public:
+  MembershipImpl(NodeContext context, proto::NodeProperties properties, proto::GroupConfig config)
+      : context_(context),
+        loop_(context.runtime.loop),
+        properties_(std::move(properties)),
+        writer_(loop_, context.disk),
+        heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatInterval(); })) {
+    InstallConfig(std::move(config));
+  }
+
+  void Start(std::function<proto::NodeStatus()> get_status) override {
+    get_status_ = std::move(get_status);
+    registration_.emplace(context_, properties_);
+    context_.rpc_server.AddMethod<proto::PeerHeartbeat>(
+        Role::kServer, lifetime_.Bind([this](const proto::PeerHeartbeat& heartbeat, const RpcResponder&) {
+          HandleHeartbeat(heartbeat);
+        }));
+    context_.rpc_server.AddMethod<proto::PollNode>(Role::kServer,
+                                                   lifetime_.Bind(std::bind_front(&MembershipImpl::HandlePoll, this)));
+    SendHeartbeats();
+    heartbeat_timer_->StartAfter(kHeartbeatInterval);
+  }
+
+  [[nodiscard]] NodeId GetNodeId() const override { return NodeId{properties_.node_id()}; }
+  [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot_; }
+  [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config_; }
+  [[nodiscard]] SlotMask GetSuspectedSlots() const override { return detector_.GetSuspectedSlots(); }
+  [[nodiscard]] std::string GetOwnerAddress() const override { return slot_ ? config_.owner().rpc_address() : ""; }
+  void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
+  void SetLateShare(double late_share) override { late_share_ = late_share; }
+  [[nodiscard]] double GetPeerLateShare() const override { return detector_.GetMedianLateShare(); }
+
+  void SetLagging(bool is_lagging) override {
+    if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+    SendHeartbeats();
+    loop_.Post(lifetime_.Bind([this] { PublishChanges(false); }));
+  }
+
+ private:
+  [[nodiscard]] bool IsSpare() const { return !IsGroupMember(config_, GetNodeId()); }
+
+  // A node leaves a group only through a later configuration of that group, so no head-end can make it drop its data.
+  void OfferConfig(const proto::GroupConfig& config) {
+    const bool is_accepted = config.group_id() == config_.group_id() ? config.version() > config_.version()
+                                                                     : IsSpare() && IsGroupMember(config, GetNodeId());
+    if (!is_accepted) return;
+    const auto previous_slot = slot_;
+    InstallConfig(config);
+    if (slot_ != previous_slot) {
+      spdlog::info("{} slot {} of group {} at version {}", slot_ ? "assigned to" : "removed from",
+                   slot_ ? *slot_ : *previous_slot, config_.group(), config_.version());
+      SendHeartbeats();
+    }
+    PublishChanges(true);
+  }
+
+  void InstallConfig(proto::GroupConfig config) {
+    const proto::GroupConfig previous = std::exchange(config_, std::move(config));
+    const auto previous_slot = std::exchange(slot_, FindSlot(config_, GetNodeId()));
+    if (slot_) CopyAddresses(properties_, *config_.mutable_slots(static_cast<int>(*slot_)));
+    if (previous.group_id() != config_.group_id() || previous.slots_size() != config_.slots_size() ||
+        previous_slot != slot_) {
+      detector_ = FailureDetector(config_.slots_size(), slot_);
+      return;
+    }
+    for (int slot = 0; slot < config_.slots_size(); ++slot) {
+      if (previous.slots(slot).epoch() != config_.slots(slot).epoch()) detector_.ResetSlot(slot);
+      // Heartbeats are more recent than the owner's records.
+      if (HasSlot(detector_.GetConnectedSlots(), slot))
+        CopyAddresses(previous.slots(slot), *config_.mutable_slots(slot));
+    }
+  }
+
+  void PublishChanges(bool has_config_changed) {
+    if (has_config_changed) writer_.SaveConfig(config_);
+    if (!detector_.UpdateSuspicion(loop_.Now(), is_lagging_) && !has_config_changed) return;
+    for (auto& observer : observers_) observer();
+  }
+
+  void RunHeartbeatInterval() {
+    heartbeat_timer_->StartAfter(kHeartbeatInterval);
+    detector_.AdvanceInterval();
+    SendHeartbeats();
+    PublishChanges(false);
+  }
+
+  [[nodiscard]] proto::PeerHeartbeat MakeHeartbeat() const {
+    proto::PeerHeartbeat heartbeat;
+    heartbeat.set_node_id(properties_.node_id());
+    heartbeat.set_group_id(config_.group_id());
+    heartbeat.set_config_version(config_.version());
+    heartbeat.set_internal_address(properties_.internal_address());
+    heartbeat.set_viewer_address(properties_.viewer_address());
+    heartbeat.set_silent_slots(detector_.GetSilentSlots());
+    heartbeat.set_is_lagging(is_lagging_);
+    heartbeat.set_late_share(static_cast<float>(late_share_));
+    return heartbeat;
+  }
+
+  void SendHeartbeats() {
+    if (IsSpare()) return;
+    const proto::PeerHeartbeat heartbeat = MakeHeartbeat();
+    for (const auto& slot : config_.slots()) {
+      if (slot.node_id() != properties_.node_id()) context_.rpc_client.Notify(slot.internal_address(), heartbeat);
+    }
+  }
+
+  void HandleHeartbeat(const proto::PeerHeartbeat& heartbeat) {
+    if (heartbeat.group_id() != config_.group_id() || heartbeat.node_id() == properties_.node_id()) return;
+    if (heartbeat.has_config()) OfferConfig(heartbeat.config());
+
+    // An answer fences a replaced node, and shows a former holder which peers it can reach.
+    const auto sender_slot = FindSlot(config_, NodeId{heartbeat.node_id()});
+    const bool is_outdated = heartbeat.config_version() < config_.version();
+    if (is_outdated || (slot_ && !sender_slot)) {
+      proto::PeerHeartbeat answer = MakeHeartbeat();
+      if (is_outdated) *answer.mutable_config() = config_;
+      context_.rpc_client.Notify(heartbeat.internal_address(), answer);
+    }
+    if (!sender_slot) return;
+
+    PeerHealth health{heartbeat.silent_slots(), heartbeat.is_lagging(), heartbeat.late_share()};
+    for (int slot = 0; slot < config_.slots_size(); ++slot) {
+      const bool is_about_former_holder = config_.slots(slot).epoch() > heartbeat.config_version();
+      if (is_about_former_holder) health.silent_slots &= ~GetSlotBit(slot);
+    }
+    detector_.RecordHeartbeat(*sender_slot, health);
+    PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
+  }
+
+  void HandlePoll(const proto::PollNode& poll, const RpcResponder& responder) {
+    if (poll.node_id() != properties_.node_id()) {
+      return responder.Fail(MakeError(ErrorCode::kNotFound, "this is node {}, not {}", FormatId(GetNodeId()),
+                                      FormatId(NodeId{poll.node_id()})));
+    }
+    registration_->RecordPoll(poll.needs_registration());
+    if (poll.has_config()) OfferConfig(poll.config());
+    responder.Reply(MakeReport(poll.known_version()));
+  }
+
+  [[nodiscard]] proto::NodeReport MakeReport(uint64_t known_version) const {
+    proto::NodeReport report;
+    report.set_node_id(properties_.node_id());
+    *report.mutable_status() = get_status_();
+    report.set_is_spare(IsSpare());
+    if (report.is_spare()) return report;
+    report.set_group(config_.group());
+    report.set_group_id(config_.group_id());
+    report.set_config_version(config_.version());
+    if (config_.version() > known_version) *report.mutable_config() = config_;
+    for (const Duration duration : detector_.GetSuspicionDurations(loop_.Now()))
+      report.add_suspicion_ms(duration / 1ms);
+    report.set_lagging_slots(detector_.GetLaggingPeers());
+    report.set_connected_slots(detector_.GetConnectedSlots());
+    return report;
+  }
+
+  NodeContext context_;
+  EventLoop& loop_;
+  proto::NodeProperties properties_;
+  proto::GroupConfig config_;  // A spare keeps that of its last group, to reject older versions.
+  std::optional<SlotIndex> slot_;
+  FailureDetector detector_;
+  double late_share_ = 0;
+  bool is_lagging_ = false;
+
+  GroupConfigWriter writer_;
+  std::optional<Registration> registration_;
+  std::unique_ptr<Timer> heartbeat_timer_;
+  std::function<proto::NodeStatus()> get_status_;
+  std::vector<Callback<>> observers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+void Membership::Open(NodeContext context, std::string viewer_address, std::string http_address,
+                      Completion<std::unique_ptr<Membership>> done) {
+  proto::NodeProperties properties = MakeProperties(context, viewer_address, http_address);
+  for (const auto& address : {properties.internal_address(), properties.viewer_address()}) {
+    const auto valid = ValidateServerIdentity(properties.name(), address);
+    if (!valid) return PostResult(context.runtime.loop, std::move(done), ForwardError(valid));
+  }
+  const NodeId new_id{std::max<uint64_t>(context.runtime.loop.GenerateRandom(), 1)};
+  LoadIdentity(context.disk, context.keys.cluster_id, new_id,
+               [context, properties, done = std::move(done)](const Result<NodeId>& id) mutable {
+                 if (!id) return done(ForwardError(id));
+                 properties.set_node_id(std::to_underlying(*id));
+                 LoadGroupConfig(
+                     context.disk, [context, properties, done = std::move(done)](proto::GroupConfig config) mutable {
+                       done(std::make_unique<MembershipImpl>(context, std::move(properties), std::move(config)));
+                     });
+               });
+}
+
+}  // namespace stripecast
