@@ -1,0 +1,124 @@
+#include "headend/cluster/cluster_controller.h"
+
+#include "headend/cluster/cluster_status.h"
+#include "headend/cluster/node_registry.h"
+#include "headend/cluster/ownership_policy.h"
+#include "headend/cluster/spare_policy.h"
+#include "protocol/rpc.pb.h"
+
+namespace stripecast {
+namespace {
+
+// A head-end takes groups from live ones only after this many successful rounds, which a crash loop does not reach.
+constexpr uint64_t kRebalanceRoundCount = 6;
+
+}  // namespace
+
+ClusterController::ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay)
+    : context_(context),
+      loop_(context.runtime.loop),
+      spare_delay_(spare_delay),
+      state_{.self = std::move(self)},
+      store_(context.store, state_.self.name(), state_.records),
+      view_(loop_, state_, events_),
+      node_poller_(context, state_, [this] { view_.ScheduleRefresh(); }),
+      headend_poller_(context, state_, events_, [this] { view_.ScheduleRefresh(); }),
+      round_timer_(loop_.CreateTimer([this] { StartRound(); })) {
+  context.rpc_server.AddMethod<proto::RegisterNode>(
+      Role::kServer, lifetime_.Bind(std::bind_front(&ClusterController::RegisterNode, this)));
+  round_timer_->StartAfter(0s);
+}
+
+void ClusterController::StartRound() {
+  store_.ReadChanges([this](const Result<>& read) {
+    if (!read) return FinishRound(read);
+    if (state_.records.read_count == 1) headend_poller_.PollHeadends();
+    PropagateRecords();
+    WriteHeartbeat();
+  });
+}
+
+void ClusterController::WriteHeartbeat() {
+  const std::string& name = state_.self.name();
+  if (has_written_heartbeat_ && state_.IsHeadendLive(name, loop_.Now())) {
+    const proto::HeadendRecord& recorded = state_.records.headends.at(name).value;
+    if (recorded.instance_id() != state_.self.instance_id()) {
+      return FinishRound(MakeError(ErrorCode::kAlreadyExists, "the head-end at {} is also named \"{}\"; rename one",
+                                   recorded.rpc_address(), name));
+    }
+  }
+  const std::vector<GroupIndex> unreachable_groups = node_poller_.GetUnreachableGroups();
+  state_.self.mutable_unreachable_groups()->Assign(unreachable_groups.begin(), unreachable_groups.end());
+  store_.CommitUpdate({.headends = {state_.self}}, [this](const Result<>& written) { FinishRound(written); });
+}
+
+void ClusterController::FinishRound(const Result<>& result) {
+  round_timer_->StartAfter(kControlInterval);
+  state_.is_metadata_available = result.has_value();
+  consecutive_round_count_ = result ? consecutive_round_count_ + 1 : 0;
+  if (std::exchange(has_logged_failure_, !result) != !result) {
+    view_.RecordEvent(result ? "metadata_available" : "metadata_unavailable",
+                      fmt::format("{}: {}", state_.self.name(), result ? "etcd is reachable" : result.error().message));
+  }
+  view_.RefreshView();
+  UpdateClusterMetrics(state_, view_, loop_.Now(), context_.runtime.metrics);
+  if (!result) return;
+  has_written_heartbeat_ = true;
+  ApplyPolicies();
+}
+
+void ClusterController::ApplyPolicies() {
+  const TimePoint now = loop_.Now();
+  std::vector<GroupChange> changes = PlanAdoptions(state_, now);
+  std::ranges::move(PlanTakeovers(state_, now, consecutive_round_count_ >= kRebalanceRoundCount),
+                    std::back_inserter(changes));
+  SparePolicy spare_policy(state_, spare_delay_, now, loop_.GetWallTime());
+  for (const auto& [index, group] : view_.GetGroups()) {
+    if (!group.is_owned) continue;
+    if (auto change = spare_policy.PlanChange(group)) changes.push_back(std::move(*change));
+  }
+  // A failed commit needs no handling: the next round decides again.
+  for (const GroupChange& change : changes) {
+    const GroupIndex group = change.config.group();
+    if (!groups_with_pending_commit_.insert(group).second) continue;
+    CommitChange(change, [this, group](const Result<>&) { groups_with_pending_commit_.erase(group); });
+  }
+}
+
+void ClusterController::RegisterNode(const proto::RegisterNode& request, const RpcResponder& responder) {
+  if (!state_.is_metadata_available) return responder.Fail(MakeError(ErrorCode::kUnavailable, "etcd is unavailable"));
+  const auto update = PlanRegistration(state_, request.properties(), loop_.Now());
+  if (!update) return responder.Fail(ForwardError(update));
+  if (update->nodes.empty()) return responder.Reply(proto::Empty());
+  store_.CommitUpdate(*update, [this, node = request.properties(), responder](const Result<>& committed) {
+    if (!committed) return responder.Fail(ForwardError(committed));
+    view_.RecordEvent("node_registered",
+                      fmt::format("{} has registered from {}", node.name(), node.internal_address()));
+    node_poller_.MarkNodeChanged(NodeId{node.node_id()});
+    PropagateRecords();
+    responder.Reply(proto::Empty());
+  });
+}
+
+void ClusterController::CommitChange(const GroupChange& change, Completion<> done) {
+  CommitUpdate({.nodes = change.claimed_nodes, .groups = {change.config}},
+               [this, type = change.event_type, message = change.event_message,
+                done = std::move(done)](Result<> committed) mutable {
+                 if (committed) view_.RecordEvent(type, message);
+                 done(std::move(committed));
+               });
+}
+
+void ClusterController::CommitUpdate(const ClusterUpdate& update, Completion<> done) {
+  store_.CommitUpdate(update, [this, done = std::move(done)](Result<> committed) mutable {
+    if (committed) PropagateRecords();
+    done(std::move(committed));
+  });
+}
+
+void ClusterController::PropagateRecords() {
+  node_poller_.PollChangedNodes();
+  view_.ScheduleRefresh();
+}
+
+}  // namespace stripecast

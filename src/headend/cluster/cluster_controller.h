@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+
+#include "headend/cluster/group_change.h"
+#include "headend/cluster/headend_poller.h"
+#include "headend/cluster/node_poller.h"
+#include "headend/cluster/view_publisher.h"
+
+namespace stripecast {
+
+// One head-end's control loop. In each kControlInterval it reads etcd, writes its heartbeat and commits what the
+// ownership and spare policies decide. Every write is a compare-and-swap, so a decision on stale records has no effect.
+class ClusterController {
+ public:
+  ClusterController(HeadendContext context, proto::HeadendRecord self, Duration spare_delay);
+
+  [[nodiscard]] const ClusterState& state() const { return state_; }
+  [[nodiscard]] const EventLog& events() const { return events_; }
+  [[nodiscard]] ViewPublisher& view() { return view_; }
+
+  // Each writes to etcd and then sends any new configuration to the nodes.
+  void CommitChange(const GroupChange& change, Completion<> done);
+  void CommitUpdate(const ClusterUpdate& update, Completion<> done);
+
+ private:
+  void StartRound();
+  void WriteHeartbeat();
+  void FinishRound(const Result<>& result);
+  void ApplyPolicies();
+  void RegisterNode(const proto::RegisterNode& request, const RpcResponder& responder);
+  void PropagateRecords();
+
+  HeadendContext context_;
+  EventLoop& loop_;
+  Duration spare_delay_;
+  ClusterState state_;
+  EventLog events_;
+  ClusterStore store_;
+  ViewPublisher view_;
+  NodePoller node_poller_;
+  HeadendPoller headend_poller_;
+
+  std::unique_ptr<Timer> round_timer_;
+  uint64_t consecutive_round_count_ = 0;
+  bool has_written_heartbeat_ = false;
+  bool has_logged_failure_ = false;
+  std::set<GroupIndex> groups_with_pending_commit_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

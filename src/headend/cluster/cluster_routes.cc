@@ -1,0 +1,152 @@
+#include "headend/cluster/cluster_routes.h"
+
+#include <absl/strings/numbers.h>
+
+#include "headend/cluster/cluster_status.h"
+#include "headend/cluster/group_formation.h"
+#include "headend/cluster/node_registry.h"
+#include "headend/cluster/operator_requests.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMaxMaintenanceDuration = 7 * 24h;
+
+// A lost compare-and-swap becomes kUnavailable, which clients retry.
+void FailCommit(const ApiCall& call, const Error& error) {
+  call.Fail(MakeError(ErrorCode::kUnavailable, "cannot commit the change: {}; retry", error.message));
+}
+
+Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message) {
+  return [call, message](const Result<>& committed) {
+    if (!committed) return FailCommit(call, committed.error());
+    call.Reply({{"message", message}});
+  };
+}
+
+}  // namespace
+
+ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size)
+    : context_(context), loop_(context.runtime.loop), controller_(controller), group_size_(group_size) {
+  AddRoute("GET", "/v1/status", std::bind_front(&ClusterRoutes::ReplyWithStatus, this));
+  AddRoute("POST", "/v1/groups", std::bind_front(&ClusterRoutes::FormGroups, this));
+  AddRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
+  AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
+
+  AddGroupRoute("PUT", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, true); });
+  AddGroupRoute("DELETE", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, false); });
+  AddGroupRoute("DELETE", "/v1/groups/{group}", [this](const GroupView& group) -> Result<GroupChange> {
+    const GroupIndex index = group.config.group();
+    if (!group.config.is_draining()) {
+      return MakeError(ErrorCode::kFailedPrecondition, "cannot remove group {}: drain it first", index);
+    }
+    if (const auto empty = controller_.view().RunRemovalChecks(index); !empty) return ForwardError(empty);
+    return PlanGroupRemoval(group);
+  });
+
+  AddSlotRoute("PUT", "/v1/nodes/{name}/maintenance",
+               [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
+                 const auto duration_s = call.GetField<double>("duration_s");
+                 if (!duration_s) return ForwardError(duration_s);
+                 if (*duration_s < 1 || *duration_s > ToSeconds(kMaxMaintenanceDuration)) {
+                   return MakeError(ErrorCode::kInvalidArgument, "duration_s is {}, but must be from 1 to {}",
+                                    *duration_s, ToSeconds(kMaxMaintenanceDuration));
+                 }
+                 return PlanMaintenance(group, slot, loop_.GetWallTime(), FromSeconds(*duration_s));
+               });
+  AddSlotRoute("DELETE", "/v1/nodes/{name}/maintenance", [this](const ApiCall&, const GroupView& group, int slot) {
+    return PlanMaintenance(group, slot, loop_.GetWallTime(), 0s);
+  });
+  AddSlotRoute("POST", "/v1/nodes/{name}/replace",
+               [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
+                 const auto is_forced = call.GetField<bool>("force", false);
+                 if (!is_forced) return ForwardError(is_forced);
+                 return PlanReplacement(group, slot, loop_.GetWallTime(), controller_.state().GetSpares(loop_.Now()),
+                                        *is_forced);
+               });
+}
+
+void ClusterRoutes::AddRoute(const std::string& method, const std::string& pattern,
+                             std::function<void(const ApiCall&)> handler) {
+  context_.api.AddRoute(method, pattern, Role::kAdmin, [this, handler = std::move(handler)](const ApiCall& call) {
+    if (!controller_.view().IsLoaded()) {
+      return call.Fail(MakeError(ErrorCode::kUnavailable, "the head-end has not reached etcd since its start"));
+    }
+    controller_.view().RefreshView();
+    handler(call);
+  });
+}
+
+void ClusterRoutes::AddGroupRoute(const std::string& method, const std::string& pattern, GroupPlanner plan) {
+  AddRoute(method, pattern, [this, plan = std::move(plan)](const ApiCall& call) {
+    const std::string text = call.GetParameter("group");
+    GroupIndex index = 0;
+    const GroupView* group = absl::SimpleAtoi(text, &index) ? controller_.view().FindGroup(index) : nullptr;
+    if (group == nullptr) return call.Fail(MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text));
+    ChangeGroup(call, *group, plan);
+  });
+}
+
+void ClusterRoutes::AddSlotRoute(const std::string& method, const std::string& pattern, SlotPlanner plan) {
+  AddRoute(method, pattern, [this, plan = std::move(plan)](const ApiCall& call) {
+    const std::string name = call.GetParameter("name");
+    for (const auto& [index, group] : controller_.view().GetGroups()) {
+      for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+        if (group.config.slots(slot).node_name() != name) continue;
+        return ChangeGroup(call, group, [&](const GroupView& owned_group) { return plan(call, owned_group, slot); });
+      }
+    }
+    call.Fail(MakeError(ErrorCode::kNotFound, "no node named \"{}\" holds a slot", name));
+  });
+}
+
+void ClusterRoutes::ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan) {
+  if (!group.is_owned) return context_.api.ForwardCall(call, group.config.owner().http_address());
+  const Result<GroupChange> change = plan(group);
+  if (!change) return call.Fail(ForwardError(change));
+  controller_.CommitChange(*change, MakeCommitResponder(call, change->event_message));
+}
+
+void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
+  Json status = MakeClusterStatus(controller_.state(), controller_.view(), controller_.events(), loop_.Now(),
+                                  loop_.GetWallTime());
+  status["cluster_id"] = context_.keys.cluster_id;
+  call.Reply(std::move(status));
+}
+
+void ClusterRoutes::FormGroups(const ApiCall& call) {
+  const auto target_count = call.GetField<uint32_t>("count");
+  if (!target_count) return call.Fail(ForwardError(target_count));
+  const size_t group_count = controller_.state().GetGroupConfigs().size();
+  if (group_count >= *target_count) return call.Reply({{"count", group_count}});
+  const auto change = PlanNextGroup(controller_.state(), loop_.Now(), *target_count - group_count, group_size_,
+                                    std::max<uint64_t>(loop_.GenerateRandom(), 1));
+  if (!change) return call.Fail(ForwardError(change));
+  controller_.CommitChange(*change, [this, call](const Result<>& committed) {
+    if (!committed) return FailCommit(call, committed.error());
+    FormGroups(call);
+  });
+}
+
+void ClusterRoutes::RetireNode(const ApiCall& call) {
+  const std::string name = call.GetParameter("name");
+  const auto update = PlanNodeRetirement(controller_.state(), name);
+  if (!update) return call.Fail(ForwardError(update));
+  controller_.CommitUpdate(*update, MakeCommitResponder(call, name + " is retired"));
+}
+
+void ClusterRoutes::RetireHeadend(const ApiCall& call) {
+  const std::string name = call.GetParameter("name");
+  const ClusterState& state = controller_.state();
+  const auto record = state.records.headends.find(name);
+  if (record == state.records.headends.end())
+    return call.Fail(MakeError(ErrorCode::kNotFound, "there is no head-end \"{}\"", name));
+  if (state.IsHeadendLive(name, loop_.Now())) {
+    return call.Fail(MakeError(ErrorCode::kFailedPrecondition, "cannot retire {}: it is running; stop it first", name));
+  }
+  proto::HeadendRecord headend = record->second.value;
+  headend.set_is_retired(true);
+  controller_.CommitUpdate({.headends = {headend}}, MakeCommitResponder(call, name + " is retired"));
+}
+
+}  // namespace stripecast

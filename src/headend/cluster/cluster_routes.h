@@ -1,0 +1,32 @@
+#pragma once
+
+#include "headend/cluster/cluster_controller.h"
+
+namespace stripecast {
+
+// The administrator's HTTP routes for status, groups, nodes and head-ends. Changes to a group run on its owner.
+class ClusterRoutes {
+ public:
+  ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size);
+
+ private:
+  using GroupPlanner = std::function<Result<GroupChange>(const GroupView&)>;
+  using SlotPlanner = std::function<Result<GroupChange>(const ApiCall&, const GroupView&, int slot)>;
+
+  void AddRoute(const std::string& method, const std::string& pattern, std::function<void(const ApiCall&)> handler);
+  void AddGroupRoute(const std::string& method, const std::string& pattern, GroupPlanner plan);
+  void AddSlotRoute(const std::string& method, const std::string& pattern, SlotPlanner plan);
+  void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);
+
+  void ReplyWithStatus(const ApiCall& call);
+  void FormGroups(const ApiCall& call);
+  void RetireNode(const ApiCall& call);
+  void RetireHeadend(const ApiCall& call);
+
+  HeadendContext context_;
+  EventLoop& loop_;
+  ClusterController& controller_;
+  uint32_t group_size_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,103 @@
+#include "headend/cluster/cluster_state.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint64_t kHeartbeatTimeoutReadCount = 4;
+constexpr uint64_t kRespondingHeartbeatTimeoutReadCount = 16;
+
+}  // namespace
+
+const proto::NodeReport* ClusterState::FindReport(NodeId id, TimePoint now) const {
+  const auto node = nodes.find(id);
+  return node != nodes.end() && now - node->second.receive_time < kReportTimeout ? &node->second.report : nullptr;
+}
+
+std::vector<const proto::NodeReport*> ClusterState::GetGroupReports(const proto::GroupConfig& config,
+                                                                    TimePoint now) const {
+  std::vector<const proto::NodeReport*> reports;
+  for (const auto& slot : config.slots()) {
+    const proto::NodeReport* report = FindReport(NodeId{slot.node_id()}, now);
+    if (report != nullptr && report->group_id() == config.group_id()) reports.push_back(report);
+  }
+  return reports;
+}
+
+bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint now) const {
+  return std::ssize(GetGroupReports(config, now)) >= GetMajority(config.slots_size());
+}
+
+Duration ClusterState::GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const {
+  std::vector<Duration> durations;
+  for (const proto::NodeReport* report : GetGroupReports(config, now)) {
+    if (report->config_version() >= config.slots(slot).epoch() && slot < report->suspicion_ms_size()) {
+      durations.emplace_back(std::chrono::milliseconds(report->suspicion_ms(slot)));
+    }
+  }
+  durations.resize(config.slots_size());
+  std::ranges::sort(durations, std::greater());
+  return durations[GetMajority(config.slots_size()) - 1];
+}
+
+const proto::GroupConfig* ClusterState::FindReportedGroup(const proto::NodeReport& report) const {
+  const proto::GroupConfig* config = records.FindGroup(report.group());
+  return !report.is_spare() && config != nullptr && config->group_id() == report.group_id() ? config : nullptr;
+}
+
+std::vector<const proto::GroupConfig*> ClusterState::GetGroupConfigs() const {
+  std::vector<const proto::GroupConfig*> configs;
+  for (const auto& [group, record] : records.groups) {
+    if (!record.value.slots().empty()) configs.push_back(&record.value);
+  }
+  return configs;
+}
+
+bool ClusterState::OwnsGroup(const proto::GroupConfig& config) const {
+  const auto has_later_term = [&](const proto::SlotAssignment& slot) {
+    const auto node = nodes.find(NodeId{slot.node_id()});
+    if (node == nodes.end()) return false;
+    const proto::GroupConfig& reported = node->second.report.config();
+    return reported.group_id() == config.group_id() && reported.owner().term() > config.owner().term();
+  };
+  return config.owner().instance_id() == self.instance_id() && std::ranges::none_of(config.slots(), has_later_term);
+}
+
+std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
+  // A holder that returns with a new disk has a new id and its old name, and is reserved for its own slot.
+  std::set<std::string_view> reserved_names;
+  std::set<uint64_t> reserved_ids;
+  for (const proto::GroupConfig* config : GetGroupConfigs()) {
+    for (const auto& slot : config->slots()) {
+      reserved_names.insert(slot.node_name());
+      reserved_ids.insert(slot.node_id());
+      for (const auto& former : slot.former_holders()) reserved_ids.insert(former.node_id());
+    }
+  }
+  std::vector<Spare> spares;
+  for (const auto& [name, record] : records.nodes) {
+    const proto::NodeProperties& node = record.value.properties();
+    if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
+    const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
+    if (report != nullptr && report->is_spare()) spares.push_back({node, report->status().storage().total_bytes()});
+  }
+  std::ranges::stable_sort(spares, {},
+                           [this](const Spare& spare) { return records.nodes.at(spare.properties.name()).revision; });
+  return spares;
+}
+
+bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
+  const auto record = records.headends.find(name);
+  if (record == records.headends.end() || record->second.value.is_retired()) return false;
+  if (record->second.value.instance_id() == self.instance_id()) return true;
+  const auto response = headend_response_times.find(name);
+  const bool is_responding = response != headend_response_times.end() && now - response->second < kReportTimeout;
+  return records.read_count - record->second.read_index <
+         (is_responding ? kRespondingHeartbeatTimeoutReadCount : kHeartbeatTimeoutReadCount);
+}
+
+}  // namespace stripecast

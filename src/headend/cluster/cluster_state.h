@@ -1,0 +1,57 @@
+#pragma once
+
+#include "base/time.h"
+#include "headend/cluster/cluster_view.h"
+#include "metadata/cluster_records.h"
+
+namespace stripecast {
+
+// How often a head-end reads etcd, writes its heartbeat, and polls its nodes and the other head-ends.
+constexpr Duration kControlInterval = 500ms;
+// A node or head-end is unreachable when its last report is older than this.
+constexpr Duration kReportTimeout = 2s;
+
+struct NodeObservation {
+  proto::NodeReport report;
+  TimePoint receive_time;
+};
+
+struct Spare {
+  proto::NodeProperties properties;
+  uint64_t total_bytes = 0;
+};
+
+// Everything that one head-end knows about the cluster: the input of every decision in this directory.
+struct ClusterState {
+  // Returns the last report of a reachable node, and otherwise nullptr.
+  [[nodiscard]] const proto::NodeReport* FindReport(NodeId id, TimePoint now) const;
+  // Returns the reports of the reachable holders of the slots of `config` that know of that group.
+  [[nodiscard]] std::vector<const proto::NodeReport*> GetGroupReports(const proto::GroupConfig& config,
+                                                                      TimePoint now) const;
+  [[nodiscard]] bool CanReachMajority(const proto::GroupConfig& config, TimePoint now) const;
+  // Returns how long a majority of the group has suspected the current holder of `slot`; zero if it does not.
+  [[nodiscard]] Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const;
+  // Returns the recorded group that a node says it belongs to; nullptr for a spare or if etcd has no such group.
+  [[nodiscard]] const proto::GroupConfig* FindReportedGroup(const proto::NodeReport& report) const;
+
+  // Returns the groups that have not been removed.
+  [[nodiscard]] std::vector<const proto::GroupConfig*> GetGroupConfigs() const;
+  // Returns whether `config` names this process and no node of the group has reported a later term.
+  [[nodiscard]] bool OwnsGroup(const proto::GroupConfig& config) const;
+  // Returns the reachable nodes that no group needs, the least recently assigned or registered first.
+  [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
+
+  // A head-end is dead when its heartbeat in etcd is absent and it answers no poll, both for about 2 s, or when its
+  // heartbeat alone is absent for about 8 s. Heartbeats age with successful reads only, so an outage of etcd, or a
+  // pause of this process, changes nothing.
+  [[nodiscard]] bool IsHeadendLive(const std::string& name, TimePoint now) const;
+
+  proto::HeadendRecord self;
+  ClusterRecords records;
+  bool is_metadata_available = false;
+  std::map<NodeId, NodeObservation> nodes;
+  std::map<std::string, TimePoint> headend_response_times;
+  std::map<GroupIndex, proto::AdmissionStatus> admission;
+};
+
+}  // namespace stripecast

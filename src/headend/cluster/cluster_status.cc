@@ -1,0 +1,203 @@
+#include "headend/cluster/cluster_status.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "headend/cluster/group_change.h"
+
+namespace stripecast {
+namespace {
+
+struct NodeEntry {
+  const proto::NodeProperties* properties = nullptr;
+  std::string_view state;
+  const GroupView* group = nullptr;  // nullptr for a node without a slot.
+  int slot = 0;
+};
+
+std::string_view GetSlotState(const GroupView& group, int slot) {
+  if (HasSlot(group.unreachable_slots, slot)) return "down";
+  if (HasSlot(group.suspected_slots, slot)) return "suspected";
+  return HasSlot(group.unrebuilt_slots, slot) ? "rebuilding" : "active";
+}
+
+std::string_view GetUnassignedState(const ClusterState& state, const proto::NodeReport* report) {
+  if (report == nullptr) return "down";
+  if (report->is_spare()) return "spare";
+  return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
+}
+
+std::string_view GetRedundancy(const GroupView& group) {
+  const SlotMask faulty_slots = group.GetFaultySlots();
+  if (faulty_slots == 0) return "full";
+  if (std::popcount(faulty_slots) > 1) return "unavailable";
+  return (group.suspected_slots | group.unreachable_slots) == 0 ? "rebuilding" : "degraded";
+}
+
+// Lists the slots in order, and then the other nodes. A name appears once.
+std::vector<NodeEntry> ListNodes(const ClusterState& state, const ClusterView& view, TimePoint now) {
+  std::vector<NodeEntry> entries;
+  std::set<std::string_view> listed_names;
+  for (const auto& [index, group] : view.GetGroups()) {
+    for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+      // After a disk replacement, the record under the holder's name describes the running process.
+      const proto::NodeProperties& holder = group.slots[slot].properties;
+      const auto record = state.records.nodes.find(holder.name());
+      const auto* properties = record == state.records.nodes.end() ? &holder : &record->second.value.properties();
+      entries.push_back({properties, GetSlotState(group, slot), &group, slot});
+      listed_names.insert(holder.name());
+    }
+  }
+  for (const auto& [name, record] : state.records.nodes) {
+    if (record.value.is_retired() || listed_names.contains(name)) continue;
+    const proto::NodeProperties& node = record.value.properties();
+    entries.push_back({&node, GetUnassignedState(state, state.FindReport(NodeId{node.node_id()}, now))});
+  }
+  return entries;
+}
+
+Json DescribeRebuild(const proto::NodeReport& report) {
+  const proto::StorageStatus& storage = report.status().storage();
+  const uint64_t remaining_bytes =
+      std::max(storage.rebuild_total_bytes(), storage.rebuild_done_bytes()) - storage.rebuild_done_bytes();
+  const double rate = report.rebuild_bytes_per_second();
+  return {{"done_bytes", storage.rebuild_done_bytes()},
+          {"total_bytes", storage.rebuild_total_bytes()},
+          {"mbit", rate * 8e-6},
+          {"remaining_s", rate >= 1 ? Json(static_cast<double>(remaining_bytes) / rate) : Json()}};
+}
+
+Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallTime wall_time) {
+  const proto::NodeProperties& node = *entry.properties;
+  const proto::DeliveryStatus& delivery = report.status().delivery();
+  const proto::StorageStatus& storage = report.status().storage();
+  const bool has_slot = entry.group != nullptr;
+  const Duration maintenance_remaining =
+      has_slot ? GetMaintenanceEnd(entry.group->config.slots(entry.slot)) - wall_time : 0s;
+  return {{"name", node.name()},
+          {"node_id", FormatId(NodeId{node.node_id()})},
+          {"group", has_slot ? Json(entry.group->config.group()) : Json()},
+          {"slot", has_slot ? Json(entry.slot) : Json()},
+          {"state", entry.state},
+          {"pid", node.process_id() != 0 ? Json(node.process_id()) : Json()},
+          {"data_directory", node.data_directory()},
+          {"failure_domain", node.failure_domain()},
+          {"internal_address", node.internal_address()},
+          {"viewer_address", node.viewer_address()},
+          {"http_address", node.http_address()},
+          {"link_mbit", node.link_mbit()},
+          {"egress_mbit", delivery.egress_mbit()},
+          {"link_load", node.link_mbit() > 0 ? delivery.egress_mbit() / node.link_mbit() : 0},
+          {"subscription_count", delivery.subscription_count()},
+          {"reconstructions_per_second", delivery.reconstructions_per_second()},
+          {"active_chain_count", delivery.active_chain_count()},
+          {"min_slack_s", delivery.has_min_slack_s() ? Json(delivery.min_slack_s()) : Json()},
+          {"total_bytes", storage.total_bytes()},
+          {"free_bytes", storage.free_bytes()},
+          {"stored_bytes", storage.stored_bytes()},
+          {"maintenance_remaining_s", maintenance_remaining > 0s ? Json(ToSeconds(maintenance_remaining)) : Json()},
+          {"rebuild", entry.state == "rebuilding" ? DescribeRebuild(report) : Json()}};
+}
+
+Json DescribeGroup(const GroupView& group) {
+  Json faulty_slots = Json::array();
+  for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+    if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
+  }
+  return {{"group", group.config.group()},
+          {"size", group.config.slots_size()},
+          {"version", group.config.version()},
+          {"owner", group.config.owner().name()},
+          {"term", group.config.owner().term()},
+          {"redundancy", GetRedundancy(group)},
+          {"faulty_slots", faulty_slots},
+          {"is_draining", group.config.is_draining()},
+          {"has_spare", group.has_spare},
+          {"is_admitting", group.admission.is_admitting()},
+          {"admitted_viewers", group.admission.admitted_viewers()},
+          {"capacity_viewers", group.admission.capacity_viewers()},
+          {"admitted_mbit", group.admission.admitted_mbit()},
+          {"utilization", group.admission.utilization()}};
+}
+
+Json DescribeHeadends(const ClusterState& state, const ClusterView& view, TimePoint now) {
+  std::map<std::string, int> group_counts;
+  for (const auto& [index, group] : view.GetGroups()) ++group_counts[group.config.owner().name()];
+  Json headends = Json::array();
+  for (const auto& [name, record] : state.records.headends) {
+    const proto::HeadendRecord& headend = name == state.self.name() ? state.self : record.value;
+    if (headend.is_retired()) continue;
+    headends.push_back({{"name", name},
+                        {"pid", headend.process_id()},
+                        {"url", headend.url()},
+                        {"rpc_address", headend.rpc_address()},
+                        {"state", state.IsHeadendLive(name, now) ? "up" : "down"},
+                        {"group_count", group_counts[name]}});
+  }
+  return headends;
+}
+
+void SetLabelledGauges(prometheus::Registry& metrics, const std::string& name, const std::string& help,
+                       const std::string& label, const std::map<std::string_view, int>& counts) {
+  auto& family = prometheus::BuildGauge().Name("stripecast_" + name).Help(help).Register(metrics);
+  for (const auto& [value, count] : counts) family.Add({{label, std::string(value)}}).Set(count);
+}
+
+}  // namespace
+
+Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const EventLog& events, TimePoint now,
+                       WallTime wall_time) {
+  Json status = {{"headend", state.self.name()},
+                 {"time_unix_s", ToSeconds(wall_time.time_since_epoch())},
+                 {"is_metadata_available", state.is_metadata_available},
+                 {"spare_count", state.GetSpares(now).size()},
+                 {"nodes", Json::array()},
+                 {"groups", Json::array()},
+                 {"headends", DescribeHeadends(state, view, now)},
+                 {"events", Json::array()}};
+  for (const NodeEntry& entry : ListNodes(state, view, now)) {
+    const proto::NodeReport* report = state.FindReport(NodeId{entry.properties->node_id()}, now);
+    status["nodes"].push_back(
+        DescribeNode(entry, report != nullptr ? *report : proto::NodeReport::default_instance(), wall_time));
+  }
+  for (const auto& [index, group] : view.GetGroups()) status["groups"].push_back(DescribeGroup(group));
+  for (const proto::ClusterEvent& event : events.GetRecentEvents()) {
+    status["events"].push_back({{"time_unix_s", ToSeconds(Duration(event.time_unix_us()))},
+                                {"type", event.type()},
+                                {"message", event.message()}});
+  }
+  return status;
+}
+
+void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now,
+                          prometheus::Registry& metrics) {
+  GetGauge(metrics, "metadata_available", "1 while this head-end can read and write etcd")
+      .Set(state.is_metadata_available ? 1 : 0);
+  if (!view.IsLoaded()) return;
+
+  std::map<std::string_view, int> node_counts = {{"active", 0}, {"rebuilding", 0}, {"suspected", 0}, {"down", 0},
+                                                 {"spare", 0},  {"replaced", 0},   {"orphaned", 0}};
+  for (const NodeEntry& entry : ListNodes(state, view, now)) ++node_counts[entry.state];
+  SetLabelledGauges(metrics, "cluster_nodes", "Nodes of the whole cluster", "state", node_counts);
+
+  std::map<std::string_view, int> group_counts = {{"full", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};
+  int owned_count = 0;
+  int without_spare_count = 0;
+  for (const auto& [index, group] : view.GetGroups()) {
+    ++group_counts[GetRedundancy(group)];
+    owned_count += group.is_owned ? 1 : 0;
+    without_spare_count += group.has_spare ? 0 : 1;
+  }
+  SetLabelledGauges(metrics, "cluster_groups", "Groups of the whole cluster", "redundancy", group_counts);
+  GetGauge(metrics, "cluster_groups_without_spare", "Groups that no live spare could join").Set(without_spare_count);
+  GetGauge(metrics, "owned_groups", "Groups that this head-end owns").Set(owned_count);
+
+  std::map<std::string_view, int> headend_counts = {{"up", 0}, {"down", 0}};
+  for (const auto& [name, record] : state.records.headends) {
+    if (!record.value.is_retired()) ++headend_counts[state.IsHeadendLive(name, now) ? "up" : "down"];
+  }
+  SetLabelledGauges(metrics, "cluster_headends", "Head-ends of the whole cluster", "state", headend_counts);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "headend/cluster/cluster_state.h"
+#include "headend/cluster/event_log.h"
+#include "protocol/api_error.h"
+
+namespace stripecast {
+
+// Returns the body of GET /v1/status, which docs/openapi.yaml describes, except for its cluster_id.
+Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const EventLog& events, TimePoint now,
+                       WallTime wall_time);
+
+// Sets the gauges that count nodes, groups and head-ends by their state.
+void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now,
+                          prometheus::Registry& metrics);
+
+}  // namespace stripecast

@@ -1,0 +1,65 @@
+#include "headend/cluster/headend_poller.h"
+
+namespace stripecast {
+
+HeadendPoller::HeadendPoller(HeadendContext context, ClusterState& state, EventLog& events, Callback<> on_report)
+    : context_(context),
+      state_(state),
+      events_(events),
+      on_report_(std::move(on_report)),
+      timer_(context.runtime.loop.CreateTimer([this] { PollHeadends(); })) {
+  context.rpc_server.AddMethod<proto::PollHeadend>(
+      Role::kServer, lifetime_.Bind([this](const proto::PollHeadend& poll, const RpcResponder& responder) {
+        if (poll.name() == state_.self.name()) return responder.Reply(MakeReport(poll.last_event_unix_us()));
+        responder.Fail(MakeError(ErrorCode::kNotFound, "this is head-end {}, not {}", state_.self.name(), poll.name()));
+      }));
+}
+
+void HeadendPoller::PollHeadends() {
+  timer_->StartAfter(kControlInterval);
+  for (const auto& [name, record] : state_.records.headends) {
+    if (name == state_.self.name() || record.value.is_retired()) continue;
+    proto::PollHeadend poll;
+    poll.set_name(name);
+    poll.set_last_event_unix_us(events_.GetLastEventTime(name));
+    context_.rpc_client.Call<proto::HeadendReport>(record.value.rpc_address(), poll, kReportTimeout,
+                                                   lifetime_.Bind([this, name](Result<proto::HeadendReport> report) {
+                                                     if (report) ApplyReport(name, std::move(*report));
+                                                   }));
+  }
+}
+
+proto::HeadendReport HeadendPoller::MakeReport(int64_t last_event_unix_us) const {
+  // The receiver treats a report as new, so one that will soon time out here is omitted.
+  const TimePoint expiry_check_time = context_.runtime.loop.Now() + (kReportTimeout / 2);
+  proto::HeadendReport report;
+  for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
+    if (!state_.OwnsGroup(*config)) continue;
+    for (const proto::NodeReport* node : state_.GetGroupReports(*config, expiry_check_time))
+      *report.add_nodes() = *node;
+    const auto admission = state_.admission.find(config->group());
+    if (admission == state_.admission.end()) continue;
+    auto& group = *report.add_groups();
+    group.set_group(config->group());
+    *group.mutable_admission() = admission->second;
+  }
+  for (auto& event : events_.GetEventsAfter(state_.self.name(), last_event_unix_us))
+    *report.add_events() = std::move(event);
+  return report;
+}
+
+void HeadendPoller::ApplyReport(const std::string& name, proto::HeadendReport report) {
+  const TimePoint now = context_.runtime.loop.Now();
+  state_.headend_response_times[name] = now;
+  for (proto::NodeReport& node : *report.mutable_nodes()) {
+    const NodeId id{node.node_id()};
+    state_.nodes[id] = {std::move(node), now};
+  }
+  for (const auto& group : report.groups()) state_.admission[group.group()] = group.admission();
+  for (const proto::ClusterEvent& event : report.events()) {
+    if (event.time_unix_us() > events_.GetLastEventTime(name)) events_.AddEvent(name, event);
+  }
+  on_report_();
+}
+
+}  // namespace stripecast

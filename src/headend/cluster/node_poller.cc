@@ -1,0 +1,119 @@
+#include "headend/cluster/node_poller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kUnreachableIntervalCount = 2;
+constexpr Duration kObservationRetention = 1min;
+constexpr double kRateSampleWeight = 0.2;
+
+void UpdateObservation(proto::NodeReport report, TimePoint now, NodeObservation& observation) {
+  const uint64_t previous_bytes = observation.report.status().storage().rebuild_done_bytes();
+  const uint64_t current_bytes = report.status().storage().rebuild_done_bytes();
+  if (previous_bytes > 0 && current_bytes >= previous_bytes) {
+    const double sample = static_cast<double>(current_bytes - previous_bytes) /
+                          ToSeconds(std::max(now - observation.receive_time, kControlInterval));
+    const double previous_rate = observation.report.rebuild_bytes_per_second();
+    report.set_rebuild_bytes_per_second(previous_rate > 0 ? std::lerp(previous_rate, sample, kRateSampleWeight)
+                                                          : sample);
+  }
+  observation = {std::move(report), now};
+}
+
+}  // namespace
+
+NodePoller::NodePoller(HeadendContext context, ClusterState& state, Callback<> on_report)
+    : context_(context),
+      state_(state),
+      on_report_(std::move(on_report)),
+      start_time_(context.runtime.loop.Now()),
+      timer_(context.runtime.loop.CreateTimer([this] { RunInterval(); })) {
+  timer_->StartAfter(kControlInterval);
+}
+
+std::vector<GroupIndex> NodePoller::GetUnreachableGroups() const {
+  std::vector<GroupIndex> groups;
+  for (const auto& [group, count] : unreachable_interval_counts_) {
+    if (count >= kUnreachableIntervalCount) groups.push_back(group);
+  }
+  return groups;
+}
+
+void NodePoller::RunInterval() {
+  timer_->StartAfter(kControlInterval);
+  const TimePoint now = context_.runtime.loop.Now();
+  auto previous_counts = std::exchange(unreachable_interval_counts_, {});
+  for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
+    if ((state_.OwnsGroup(*config) || previous_counts.contains(config->group())) &&
+        !state_.CanReachMajority(*config, now)) {
+      unreachable_interval_counts_[config->group()] = previous_counts[config->group()] + 1;
+    }
+  }
+  std::erase_if(state_.nodes, [&](const auto& node) {
+    return now - node.second.receive_time > kObservationRetention && state_.records.FindNode(node.first) == nullptr;
+  });
+  sent_versions_.clear();
+  PollChangedNodes();
+}
+
+void NodePoller::PollChangedNodes() {
+  std::set<NodeId> holders;
+  for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
+    const bool should_poll = ShouldPollGroup(*config);
+    for (const auto& slot : config->slots()) {
+      const NodeId id{slot.node_id()};
+      holders.insert(id);
+      if (!should_poll) continue;
+      const proto::NodeProperties* node = state_.records.FindNode(id);
+      PollNode(id, node != nullptr ? node->internal_address() : slot.internal_address(), config);
+    }
+  }
+  for (const auto& [name, record] : state_.records.nodes) {
+    const proto::NodeProperties& node = record.value.properties();
+    if (record.value.is_retired() || holders.contains(NodeId{node.node_id()})) continue;
+    PollNode(NodeId{node.node_id()}, node.internal_address(), nullptr);
+  }
+}
+
+bool NodePoller::ShouldPollGroup(const proto::GroupConfig& config) const {
+  const std::string& owner_name = config.owner().name();
+  if (owner_name == state_.self.name() || unreachable_interval_counts_.contains(config.group())) return true;
+  const auto owner = state_.records.headends.find(owner_name);
+  const auto response = state_.headend_response_times.find(owner_name);
+  const TimePoint response_time = response == state_.headend_response_times.end() ? start_time_ : response->second;
+  return owner == state_.records.headends.end() || context_.runtime.loop.Now() - response_time > 2 * kControlInterval ||
+         std::ranges::count(owner->second.value.unreachable_groups(), config.group()) != 0;
+}
+
+void NodePoller::PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config) {
+  const uint64_t version = assigned_config != nullptr ? assigned_config->version() : 0;
+  const auto [sent_version, is_first] = sent_versions_.try_emplace(id, version);
+  if (!is_first && std::exchange(sent_version->second, version) == version) return;
+
+  const auto observation = state_.nodes.find(id);
+  const proto::NodeReport& report =
+      observation != state_.nodes.end() ? observation->second.report : proto::NodeReport::default_instance();
+  const proto::GroupConfig* reported_config = state_.FindReportedGroup(report);
+  proto::PollNode poll;
+  poll.set_node_id(std::to_underlying(id));
+  poll.set_needs_registration(state_.records.FindNode(id) == nullptr);
+  if (reported_config != nullptr) poll.set_known_version(reported_config->version());
+  // A node must learn that it has left its previous group before it accepts another.
+  if (reported_config != nullptr && reported_config->version() > report.config_version()) {
+    *poll.mutable_config() = *reported_config;
+  } else if (assigned_config != nullptr && assigned_config != reported_config) {
+    *poll.mutable_config() = *assigned_config;
+  }
+  context_.rpc_client.Call<proto::NodeReport>(
+      address, poll, kReportTimeout, lifetime_.Bind([this, id](Result<proto::NodeReport> response) {
+        if (!response) return;
+        UpdateObservation(std::move(*response), context_.runtime.loop.Now(), state_.nodes[id]);
+        on_report_();
+      }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,65 @@
+#include "headend/cluster/operator_requests.h"
+
+#include "headend/cluster/spare_policy.h"
+
+namespace stripecast {
+namespace {
+
+Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wall_time) {
+  for (int other = 0; other < group.config.slots_size(); ++other) {
+    const bool is_faulty = HasSlot(group.GetFaultySlots(), other);
+    if (other == slot || (!is_faulty && GetMaintenanceEnd(group.config.slots(other)) <= wall_time)) continue;
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "cannot take {} out of service: group {} is degraded because slot {} ({}) is {}; retry when it "
+                     "has full redundancy",
+                     group.config.slots(slot).node_name(), group.config.group(), other,
+                     group.config.slots(other).node_name(), is_faulty ? "down or rebuilding" : "in maintenance");
+  }
+  return {};
+}
+
+}  // namespace
+
+GroupChange PlanDrain(const GroupView& group, bool is_draining) {
+  GroupChange change(group.config, is_draining ? "drain_started" : "drain_cancelled",
+                     is_draining ? "draining" : "no longer draining");
+  change.config.set_is_draining(is_draining);
+  return change;
+}
+
+GroupChange PlanGroupRemoval(const GroupView& group) {
+  GroupChange change(group.config, "group_removed", "removed; its nodes are spares");
+  change.config.clear_slots();
+  return change;
+}
+
+Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime wall_time, Duration duration) {
+  const std::string& name = group.config.slots(slot).node_name();
+  if (duration == 0s) {
+    GroupChange change(group.config, "maintenance_ended", name + " has left maintenance");
+    change.config.mutable_slots(slot)->clear_maintenance_end_unix_s();
+    return change;
+  }
+  if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, wall_time); !healthy) return ForwardError(healthy);
+  GroupChange change(group.config, "maintenance_started",
+                     fmt::format("{} is in maintenance for {} s", name, ToSeconds(duration)));
+  const auto end_time = std::chrono::ceil<std::chrono::seconds>(wall_time + duration);
+  change.config.mutable_slots(slot)->set_maintenance_end_unix_s(end_time.time_since_epoch().count());
+  return change;
+}
+
+Result<GroupChange> PlanReplacement(const GroupView& group, int slot, WallTime wall_time, std::span<const Spare> spares,
+                                    bool is_forced) {
+  if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, wall_time); !healthy && !is_forced)
+    return ForwardError(healthy);
+  const Spare* spare = FindSpare(group, slot, spares);
+  if (spare == nullptr) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "cannot replace {}: none of the {} spares is large enough and outside the other failure domains "
+                     "of group {}; start one",
+                     group.config.slots(slot).node_name(), spares.size(), group.config.group());
+  }
+  return PlanSpareAssignment(group, slot, *spare, /*is_eviction=*/true);
+}
+
+}  // namespace stripecast

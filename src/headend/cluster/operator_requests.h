@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "headend/cluster/cluster_state.h"
+#include "headend/cluster/group_change.h"
+
+// Turns an operator's requests into changes of a group, or into errors that say why they are unsafe.
+namespace stripecast {
+
+GroupChange PlanDrain(const GroupView& group, bool is_draining);
+
+// The nodes of a removed group become spares.
+GroupChange PlanGroupRemoval(const GroupView& group);
+
+// Refused while another slot is faulty or in maintenance. A `duration` of zero ends the period and is never refused.
+Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime wall_time, Duration duration);
+
+// Gives `slot` to a spare now. Unless `is_forced`, it is refused while another slot is faulty or in maintenance.
+Result<GroupChange> PlanReplacement(const GroupView& group, int slot, WallTime wall_time, std::span<const Spare> spares,
+                                    bool is_forced);
+
+}  // namespace stripecast

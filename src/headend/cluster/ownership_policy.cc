@@ -1,0 +1,127 @@
+#include "headend/cluster/ownership_policy.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// An unreachable node may have a later version and term than the reachable majority. An adoption must exceed both.
+constexpr uint64_t kAdoptionIncrement = 1000;
+
+bool IsGroupUnreachable(const proto::HeadendRecord& headend, GroupIndex group) {
+  return std::ranges::count(headend.unreachable_groups(), group) != 0;
+}
+
+// A partitioned head-end has lost a group to one that can reach it. It keeps its other groups but receives none.
+bool IsPartitioned(const ClusterRecords& records, const proto::HeadendRecord& headend) {
+  return std::ranges::any_of(headend.unreachable_groups(), [&](GroupIndex group) {
+    const proto::GroupConfig* config = records.FindGroup(group);
+    return config != nullptr && config->owner().name() != headend.name();
+  });
+}
+
+std::vector<std::string> SelectEligibleHeadends(const ClusterState& state, TimePoint now) {
+  std::vector<std::string> connected;
+  std::vector<std::string> partitioned;
+  for (const auto& [name, record] : state.records.headends) {
+    if (state.IsHeadendLive(name, now))
+      (IsPartitioned(state.records, record.value) ? partitioned : connected).push_back(name);
+  }
+  return connected.empty() ? partitioned : connected;
+}
+
+GroupChange TakeGroup(const ClusterState& state, const proto::GroupConfig& config) {
+  GroupChange change(config, "owner_changed",
+                     state.self.name() + " replaces " + config.owner().name() + " as the owner");
+  change.SetOwner(state.self);
+  return change;
+}
+
+}  // namespace
+
+std::map<GroupIndex, std::string> AssignOwners(const std::map<GroupIndex, std::string>& current,
+                                               const std::vector<std::string>& headends, bool should_rebalance) {
+  std::map<std::string, std::vector<GroupIndex>> shares;
+  for (const std::string& name : headends) shares.try_emplace(name);
+  const auto count_groups = [](const auto& share) { return share.second.size(); };
+
+  std::vector<GroupIndex> unowned_groups;
+  for (const auto& [group, owner] : current) (shares.contains(owner) ? shares[owner] : unowned_groups).push_back(group);
+  for (const GroupIndex group : unowned_groups)
+    std::ranges::min_element(shares, {}, count_groups)->second.push_back(group);
+  while (should_rebalance) {
+    auto& smallest = std::ranges::min_element(shares, {}, count_groups)->second;
+    auto& largest = std::ranges::max_element(shares, {}, count_groups)->second;
+    if (largest.size() <= smallest.size() + 1) break;
+    smallest.push_back(largest.back());
+    largest.pop_back();
+  }
+
+  std::map<GroupIndex, std::string> owners;
+  for (const auto& [name, groups] : shares) {
+    for (const GroupIndex group : groups) owners[group] = name;
+  }
+  return owners;
+}
+
+const proto::HeadendRecord& SelectNewOwner(const ClusterState& state, TimePoint now) {
+  std::map<std::string, int> group_counts;
+  for (const proto::GroupConfig* config : state.GetGroupConfigs()) ++group_counts[config->owner().name()];
+  const std::vector<std::string> headends = SelectEligibleHeadends(state, now);
+  const auto owner =
+      std::ranges::min_element(headends, {}, [&](const std::string& name) { return group_counts[name]; });
+  return owner == headends.end() ? state.self : state.records.headends.at(*owner).value;
+}
+
+std::vector<GroupChange> PlanTakeovers(const ClusterState& state, TimePoint now, bool should_rebalance) {
+  const std::vector<std::string> headends = SelectEligibleHeadends(state, now);
+  std::vector<GroupChange> changes;
+  std::map<GroupIndex, std::string> current_owners;
+  for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
+    const std::string& owner = config->owner().name();
+    const bool is_owner_live = state.IsHeadendLive(owner, now);
+    const bool should_take = owner == state.self.name()
+                                 ? config->owner().instance_id() != state.self.instance_id()
+                                 : is_owner_live &&
+                                       IsGroupUnreachable(state.records.headends.at(owner).value, config->group()) &&
+                                       state.CanReachMajority(*config, now);
+    if (should_take) {
+      changes.push_back(TakeGroup(state, *config));
+    } else if (!is_owner_live || std::ranges::binary_search(headends, owner)) {
+      current_owners[config->group()] = owner;
+    }
+  }
+  if (!changes.empty() || headends.empty()) return changes;
+  for (const auto& [group, owner] : AssignOwners(current_owners, headends, should_rebalance)) {
+    if (owner == state.self.name() && current_owners[group] != owner) {
+      changes.push_back(TakeGroup(state, *state.records.FindGroup(group)));
+    }
+  }
+  return changes;
+}
+
+std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now) {
+  std::map<uint64_t, const proto::GroupConfig*> latest_configs;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.report.has_config()) continue;
+    const proto::GroupConfig*& latest = latest_configs[node.report.group_id()];
+    if (latest == nullptr || latest->version() < node.report.config().version()) latest = &node.report.config();
+  }
+
+  std::vector<GroupChange> changes;
+  for (const auto& [group_id, config] : latest_configs) {
+    const proto::GroupConfig* recorded = state.records.FindGroup(config->group());
+    const bool is_lost =
+        recorded == nullptr ||
+        (recorded->group_id() == group_id ? recorded->version() < config->version() : recorded->slots().empty());
+    if (!is_lost || !state.CanReachMajority(*config, now)) continue;
+    GroupChange& change = changes.emplace_back(*config, "group_adopted",
+                                               fmt::format("restored from version {} on its nodes", config->version()));
+    change.config.set_version(config->version() + kAdoptionIncrement);
+    change.config.mutable_owner()->set_term(config->owner().term() + kAdoptionIncrement);
+    change.SetOwner(state.self);
+  }
+  return changes;
+}
+
+}  // namespace stripecast

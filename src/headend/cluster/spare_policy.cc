@@ -1,0 +1,118 @@
+#include "headend/cluster/spare_policy.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+bool HasOtherSlot(SlotMask mask, int slot) { return (mask & ~GetSlotBit(slot)) != 0; }
+
+GroupChange StartSlotChange(const GroupView& group, int slot, const char* event_type, std::string_view description) {
+  return {group.config, event_type, fmt::format("{} in slot {}", description, slot)};
+}
+
+}  // namespace
+
+const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> spares) {
+  const auto spare = std::ranges::find_if(spares, [&](const Spare& candidate) {
+    for (int other = 0; other < group.config.slots_size(); ++other) {
+      if (other == slot) continue;
+      if (group.config.slots(other).failure_domain() == candidate.properties.failure_domain()) return false;
+      if (group.slots[other].status.storage().stored_bytes() > candidate.total_bytes) return false;
+    }
+    return true;
+  });
+  return spare == spares.end() ? nullptr : &*spare;
+}
+
+GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& spare, bool is_eviction) {
+  GroupChange change = StartSlotChange(group, slot, "spare_assigned",
+                                       spare.properties.name() + " replaces " + group.config.slots(slot).node_name());
+  change.AssignSlot(slot, spare.properties, is_eviction);
+  return change;
+}
+
+std::optional<GroupChange> SparePolicy::PlanChange(const GroupView& group) {
+  for (const auto rule : {&SparePolicy::CompleteRebuild, &SparePolicy::UpdateAddresses, &SparePolicy::ReturnSlot,
+                          &SparePolicy::AssignNewDisk, &SparePolicy::AssignSpare}) {
+    for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+      if (auto change = (this->*rule)(group, slot)) return change;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<GroupChange> SparePolicy::CompleteRebuild(const GroupView& group, int slot) {
+  const proto::SlotAssignment& assignment = group.config.slots(slot);
+  if (!assignment.needs_rebuild() || HasSlot(group.GetFaultySlots(), slot)) return std::nullopt;
+  GroupChange change =
+      StartSlotChange(group, slot, "rebuild_completed", assignment.node_name() + " has completed its rebuild");
+  change.config.mutable_slots(slot)->set_needs_rebuild(false);
+  change.config.mutable_slots(slot)->clear_former_holders();
+  return change;
+}
+
+std::optional<GroupChange> SparePolicy::UpdateAddresses(const GroupView& group, int slot) {
+  proto::SlotAssignment assignment = group.config.slots(slot);
+  const proto::NodeProperties* node = state_.records.FindNode(NodeId{assignment.node_id()});
+  if (node == nullptr || !CopyNodeProperties(*node, assignment)) return std::nullopt;
+  GroupChange change = StartSlotChange(group, slot, "node_moved", node->name() + " is at " + node->internal_address());
+  *change.config.mutable_slots(slot) = std::move(assignment);
+  return change;
+}
+
+std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int slot) {
+  const proto::SlotAssignment& assignment = group.config.slots(slot);
+  for (const proto::FormerHolder& former : assignment.former_holders()) {
+    const proto::NodeProperties* node = state_.records.FindNode(NodeId{former.node_id()});
+    const proto::NodeReport* report = state_.FindReport(NodeId{former.node_id()}, now_);
+    if (node == nullptr || report == nullptr || report->config_version() < assignment.epoch() ||
+        std::popcount(report->connected_slots()) < GetMajority(group.config.slots_size())) {
+      continue;
+    }
+    const bool has_more_data =
+        !HasSlot(group.unreachable_slots, slot) &&
+        report->status().storage().stored_bytes() > group.slots[slot].status.storage().stored_bytes();
+    const bool is_eligible = !former.is_evicted() || HasOtherSlot(group.suspected_slots, slot);
+    if (!(has_more_data && is_eligible) && !IsReplacementDue(group, slot)) continue;
+    GroupChange change = StartSlotChange(group, slot, "slot_returned", node->name() + " is reinstated");
+    change.AssignSlot(slot, *node);
+    return change;
+  }
+  return std::nullopt;
+}
+
+std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, int slot) {
+  if (!HasSlot(group.suspected_slots, slot) || HasOtherSlot(group.unrebuilt_slots, slot)) return std::nullopt;
+  const auto record = state_.records.nodes.find(group.config.slots(slot).node_name());
+  if (record == state_.records.nodes.end() || record->second.value.is_retired()) return std::nullopt;
+  const proto::NodeProperties& node = record->second.value.properties();
+  const proto::NodeReport* report = state_.FindReport(NodeId{node.node_id()}, now_);
+  if (report == nullptr || !report->is_spare() || IsGroupMember(group.config, NodeId{node.node_id()}))
+    return std::nullopt;
+  GroupChange change = StartSlotChange(group, slot, "disk_replaced", node.name() + " has returned with a new disk");
+  change.AssignSlot(slot, node);
+  return change;
+}
+
+std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int slot) {
+  if (HasOtherSlot(group.unrebuilt_slots, slot) || !IsReplacementDue(group, slot)) return std::nullopt;
+  const Spare* spare = FindSpare(group, slot, spares_);
+  if (spare == nullptr) return std::nullopt;
+  const bool is_lagging = std::ranges::any_of(state_.GetGroupReports(group.config, now_), [slot](const auto* report) {
+    return HasSlot(report->lagging_slots(), slot);
+  });
+  GroupChange change = PlanSpareAssignment(group, slot, *spare, is_lagging);
+  spares_.erase(spares_.begin() + (spare - spares_.data()));
+  return change;
+}
+
+bool SparePolicy::IsReplacementDue(const GroupView& group, int slot) const {
+  return HasSlot(group.suspected_slots, slot) && wall_time_ >= GetMaintenanceEnd(group.config.slots(slot)) &&
+         state_.GetSuspicionDuration(group.config, slot, now_) >= spare_delay_;
+}
+
+}  // namespace stripecast

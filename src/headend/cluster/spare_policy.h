@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "headend/cluster/cluster_state.h"
+#include "headend/cluster/group_change.h"
+
+namespace stripecast {
+
+// Returns the first of `spares` that is large enough for `slot` and shares no failure domain with another slot.
+const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> spares);
+
+GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& spare, bool is_eviction);
+
+// Decides who holds the slots of the groups that this head-end owns; docs/failure-handling.md lists the rules. An
+// instance serves one pass over the groups, in which it gives each spare to at most one of them.
+class SparePolicy {
+ public:
+  SparePolicy(const ClusterState& state, Duration spare_delay, TimePoint now, WallTime wall_time)
+      : state_(state), spare_delay_(spare_delay), now_(now), wall_time_(wall_time), spares_(state.GetSpares(now)) {}
+
+  // Returns the most urgent change that `group` needs.
+  std::optional<GroupChange> PlanChange(const GroupView& group);
+
+ private:
+  std::optional<GroupChange> CompleteRebuild(const GroupView& group, int slot);
+  std::optional<GroupChange> UpdateAddresses(const GroupView& group, int slot);
+  std::optional<GroupChange> ReturnSlot(const GroupView& group, int slot);
+  std::optional<GroupChange> AssignNewDisk(const GroupView& group, int slot);
+  std::optional<GroupChange> AssignSpare(const GroupView& group, int slot);
+  [[nodiscard]] bool IsReplacementDue(const GroupView& group, int slot) const;
+
+  const ClusterState& state_;
+  Duration spare_delay_;
+  TimePoint now_;
+  WallTime wall_time_;
+  std::vector<Spare> spares_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,142 @@
+#include "headend/cluster/view_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "headend/cluster/spare_policy.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kRefreshDelay = 50ms;
+
+// A node that was down when etcd lost its records has none. It is assumed to have the hardware of a peer.
+proto::NodeProperties GetSlotProperties(const ClusterRecords& records, const proto::GroupConfig& config,
+                                        const proto::SlotAssignment& assignment) {
+  if (const auto* node = records.FindNode(NodeId{assignment.node_id()})) return *node;
+  proto::NodeProperties properties;
+  properties.set_node_id(assignment.node_id());
+  properties.set_name(assignment.node_name());
+  properties.set_failure_domain(assignment.failure_domain());
+  for (const auto& slot : config.slots()) {
+    if (const auto* peer = records.FindNode(NodeId{slot.node_id()})) {
+      properties.set_link_mbit(peer->link_mbit());
+      properties.set_disk_mib_s(peer->disk_mib_s());
+      properties.set_cache_mib(peer->cache_mib());
+    }
+  }
+  return properties;
+}
+
+bool IsSlotComplete(const proto::GroupConfig& config, int slot, const proto::NodeReport& report) {
+  return report.group_id() == config.group_id() &&
+         report.status().storage().complete_epoch() == config.slots(slot).epoch();
+}
+
+}  // namespace
+
+GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
+                        TimePoint now) {
+  GroupView view{.config = config, .is_owned = state.OwnsGroup(config)};
+  for (int slot = 0; slot < config.slots_size(); ++slot) {
+    const proto::SlotAssignment& assignment = config.slots(slot);
+    const NodeId id{assignment.node_id()};
+    view.slots.push_back({.properties = GetSlotProperties(state.records, config, assignment)});
+    if (const auto node = state.nodes.find(id); node != state.nodes.end())
+      view.slots.back().status = node->second.report.status();
+
+    const proto::NodeReport* report = state.FindReport(id, now);
+    const bool is_unrebuilt = report != nullptr ? !IsSlotComplete(config, slot, *report) : assignment.needs_rebuild();
+    if (is_unrebuilt) view.unrebuilt_slots |= GetSlotBit(slot);
+    if (report == nullptr) view.unreachable_slots |= GetSlotBit(slot);
+    if (state.GetSuspicionDuration(config, slot, now) > 0s) view.suspected_slots |= GetSlotBit(slot);
+  }
+  for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
+    view.has_spare = FindSpare(view, slot, spares) != nullptr;
+  }
+  if (const auto admission = state.admission.find(config.group()); admission != state.admission.end()) {
+    view.admission = admission->second;
+  }
+  return view;
+}
+
+ViewPublisher::ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& events)
+    : loop_(loop), state_(state), events_(events), refresh_timer_(loop.CreateTimer([this] { RefreshView(); })) {}
+
+void ViewPublisher::ScheduleRefresh() {
+  if (!refresh_timer_->IsRunning()) refresh_timer_->StartAfter(kRefreshDelay);
+}
+
+void ViewPublisher::RefreshView() {
+  refresh_timer_->Cancel();
+  for (const auto& [group, view] : groups_) {
+    if (view.is_owned && get_admission_status_) state_.admission[group] = get_admission_status_(group);
+  }
+  const TimePoint now = loop_.Now();
+  const std::vector<Spare> spares = state_.GetSpares(now);
+  auto previous_groups = std::exchange(groups_, {});
+  for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
+    groups_.emplace(config->group(), MakeGroupView(state_, *config, spares, now));
+    previous_groups.try_emplace(config->group());
+  }
+  is_loaded_ = state_.records.read_count > 0;
+
+  const GroupView absent_group;
+  for (const auto& [group, previous] : previous_groups) {
+    const GroupView* current = FindGroup(group);
+    PublishChanges(group, previous, current != nullptr ? *current : absent_group);
+  }
+}
+
+void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, const GroupView& current) {
+  const bool is_same_term =
+      previous.is_owned && current.is_owned && previous.config.owner().term() == current.config.owner().term();
+  if (previous.is_owned && !is_same_term) {
+    for (auto& observer : ownership_observers_) observer(group, false);
+  }
+  if (current.is_owned && !is_same_term) {
+    for (auto& observer : ownership_observers_) observer(group, true);
+  }
+  if (previous.config.version() != current.config.version()) {
+    for (auto& observer : config_observers_) observer(group);
+  }
+  if (!current.is_owned) return;
+  for (int slot = 0; slot < current.config.slots_size(); ++slot) {
+    const proto::SlotAssignment& assignment = current.config.slots(slot);
+    const bool was_suspected =
+        HasSlot(previous.suspected_slots, slot) && assignment.epoch() <= previous.config.version();
+    const bool is_suspected = HasSlot(current.suspected_slots, slot);
+    if (is_suspected == was_suspected || (was_suspected && HasSlot(current.unreachable_slots, slot))) continue;
+    RecordEvent(is_suspected ? "node_suspected" : "node_recovered",
+                fmt::format("group {} slot {}: {} {}", group, slot, assignment.node_name(),
+                            is_suspected ? "is suspected by a majority" : "has recovered"));
+  }
+}
+
+Result<> ViewPublisher::RunRemovalChecks(GroupIndex group) const {
+  for (const auto& check : removal_checks_) {
+    if (auto result = check(group); !result) return result;
+  }
+  return {};
+}
+
+std::vector<proto::HeadendRecord> ViewPublisher::GetLiveHeadends() const {
+  std::vector<proto::HeadendRecord> headends = {state_.self};
+  for (const auto& [name, record] : state_.records.headends) {
+    if (name != state_.self.name() && state_.IsHeadendLive(name, loop_.Now())) headends.push_back(record.value);
+  }
+  std::ranges::sort(headends, {}, &proto::HeadendRecord::name);
+  return headends;
+}
+
+void ViewPublisher::RecordEvent(const std::string& type, const std::string& message) {
+  spdlog::info("{}: {}", type, message);
+  proto::ClusterEvent event;
+  event.set_time_unix_us(loop_.GetWallTime().time_since_epoch().count());
+  event.set_type(type);
+  event.set_message(message);
+  events_.AddEvent(state_.self.name(), std::move(event));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+
+#include "headend/cluster/cluster_state.h"
+#include "headend/cluster/event_log.h"
+#include "io/event_loop.h"
+
+namespace stripecast {
+
+GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
+                        TimePoint now);
+
+// Derives the ClusterView from the ClusterState and notifies its observers.
+class ViewPublisher final : public ClusterView {
+ public:
+  ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& events);
+
+  void RefreshView();
+  // Refreshes after a short delay, so that a burst of reports costs one refresh.
+  void ScheduleRefresh();
+  [[nodiscard]] Result<> RunRemovalChecks(GroupIndex group) const;
+
+  [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
+  [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups_; }
+  [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override;
+  void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override {
+    ownership_observers_.push_back(std::move(observer));
+  }
+  void AddConfigObserver(Callback<GroupIndex> observer) override { config_observers_.push_back(std::move(observer)); }
+  void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> get_status) override {
+    get_admission_status_ = std::move(get_status);
+  }
+  void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) override {
+    removal_checks_.push_back(std::move(check));
+  }
+  void RecordEvent(const std::string& type, const std::string& message) override;
+
+ private:
+  void PublishChanges(GroupIndex group, const GroupView& previous, const GroupView& current);
+
+  EventLoop& loop_;
+  ClusterState& state_;
+  EventLog& events_;
+  std::unique_ptr<Timer> refresh_timer_;
+  bool is_loaded_ = false;
+  std::map<GroupIndex, GroupView> groups_;
+
+  std::vector<Callback<GroupIndex, bool>> ownership_observers_;
+  std::vector<Callback<GroupIndex>> config_observers_;
+  std::function<proto::AdmissionStatus(GroupIndex)> get_admission_status_;
+  std::vector<std::function<Result<>(GroupIndex)>> removal_checks_;
+};
+
+}  // namespace stripecast

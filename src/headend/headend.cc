@@ -1,0 +1,60 @@
+#include "headend/headend.h"
+
+#include "headend/cluster/cluster_routes.h"
+#include "protocol/address.h"
+
+namespace stripecast {
+namespace {
+
+class HeadendImpl final : public Headend {
+ public:
+  HeadendImpl(Runtime runtime, KeyValueStore& store, const KeyRing& keys, HeadendOptions options,
+              std::unique_ptr<RpcServer> rpc_server, std::unique_ptr<HttpServer> http_server, proto::HeadendRecord self)
+      : options_(std::move(options)),
+        rpc_server_(std::move(rpc_server)),
+        http_server_(std::move(http_server)),
+        rpc_client_(RpcClient::Create(runtime, [&keys] { return IssueToken(keys, Role::kServer); })),
+        api_(runtime, *http_server_, keys),
+        context_{runtime, store, keys, *rpc_server_, *rpc_client_, api_},
+        cluster_(context_, std::move(self), options_.spare_delay),
+        cluster_routes_(context_, cluster_, options_.group_size) {
+    AddMonitoringRoutes(*http_server_, runtime, [this] { return cluster_.view().IsLoaded(); });
+  }
+
+  HttpServer& GetHttpServer() override { return *http_server_; }
+
+ private:
+  HeadendOptions options_;
+  std::unique_ptr<RpcServer> rpc_server_;
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<RpcClient> rpc_client_;
+  JsonApi api_;
+  HeadendContext context_;
+  ClusterController cluster_;
+  ClusterRoutes cluster_routes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Headend>> Headend::Start(Runtime runtime, KeyValueStore& store, const KeyRing& keys,
+                                                HeadendOptions options) {
+  auto rpc_server = RpcServer::Listen(runtime, options.listen, keys);
+  if (!rpc_server) return ForwardError(rpc_server);
+  auto http_server = HttpServer::Listen(runtime, options.http_listen);
+  if (!http_server) return ForwardError(http_server);
+
+  proto::HeadendRecord self;
+  self.set_name(options.name);
+  self.set_instance_id(runtime.loop.GenerateRandom());
+  self.set_rpc_address(AdvertiseAddress((*rpc_server)->GetAddress(), options.advertise_host));
+  self.set_http_address(AdvertiseAddress((*http_server)->GetAddress(), options.advertise_host));
+  self.set_url(options.url_scheme + "://" + self.http_address());
+  self.set_process_id(options.process_id);
+  for (const std::string& address : {self.rpc_address(), self.http_address()}) {
+    if (const auto valid = ValidateServerIdentity(options.name, address); !valid) return ForwardError(valid);
+  }
+  return std::make_unique<HeadendImpl>(runtime, store, keys, std::move(options), std::move(*rpc_server),
+                                       std::move(*http_server), std::move(self));
+}
+
+}  // namespace stripecast

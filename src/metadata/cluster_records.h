@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "metadata/key_value_store.h"
+#include "protocol/membership.pb.h"
+
+namespace stripecast {
+
+template <typename Message>
+struct Record {
+  Message value;
+  Revision revision = 0;
+  uint64_t read_index = 0;  // ClusterRecords::read_count when this revision was first seen.
+};
+
+// A copy of the keys under "cluster/"; see docs/formats/membership.md. They are never deleted, only marked.
+struct ClusterRecords {
+  // Returns nullptr for an unknown group. A removed group has no slots.
+  [[nodiscard]] const proto::GroupConfig* FindGroup(GroupIndex group) const;
+  // Returns nullptr for an unknown or retired node.
+  [[nodiscard]] const proto::NodeProperties* FindNode(NodeId id) const;
+
+  std::map<std::string, Record<proto::HeadendRecord>> headends;
+  std::map<std::string, Record<proto::NodeRecord>> nodes;
+  std::map<GroupIndex, Record<proto::GroupConfig>> groups;
+  std::map<NodeId, std::string> node_names;  // The last name under which each id was registered.
+  uint64_t read_count = 0;
+};
+
+// New values for some records.
+struct ClusterUpdate {
+  std::vector<proto::HeadendRecord> headends;
+  std::vector<proto::NodeRecord> nodes;
+  std::vector<proto::GroupConfig> groups;
+};
+
+// Keeps `records` current by polling, because etcd 3.4 can lose watch events.
+class ClusterStore {
+ public:
+  ClusterStore(KeyValueStore& store, std::string headend_name, ClusterRecords& records)
+      : store_(store), headend_name_(std::move(headend_name)), records_(records) {}
+
+  // Reads the records that have changed. If this head-end's own record has vanished or is older than before, the store
+  // was wiped or restored, and all records are replaced. One call at a time.
+  void ReadChanges(Completion<> done);
+
+  // Writes `update` and its groups' fences atomically, if none of its records differs from the one in `records`.
+  void CommitUpdate(const ClusterUpdate& update, Completion<> done);
+
+ private:
+  void ReadAllRecords(Completion<> done);
+  void ApplyRange(const RangeResult& range);
+  void ApplyEntry(const KeyValue& entry);
+
+  KeyValueStore& store_;
+  std::string headend_name_;
+  ClusterRecords& records_;
+  Revision read_revision_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast
