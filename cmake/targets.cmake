@@ -26,7 +26,7 @@ function(stripecast_add_library name)
   target_include_directories(stripecast_${name} SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)
   target_link_libraries(stripecast_${name} PUBLIC ${ARG_DEPENDS})
 
-  if(test_sources)
+  if(BUILD_TESTING AND test_sources)
     add_executable(${name}_test ${test_sources})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})

@@ -76,7 +76,7 @@ toml::table ParseToml(std::string_view text, const std::string& source_name) {
 toml::table ReadTomlFile(const std::filesystem::path& path) { return ParseToml(ReadSmallFile(path), path); }
 
 void WriteTomlFile(const std::filesystem::path& path, const toml::table& table) {
-  WriteFileAtomically(path, fmt::format("{}\n", fmt::streamed(table)));
+  WriteFileAtomically(path, fmt::format("{}\n", fmt::streamed(table)), kSecretFileMode);
 }
 
 }  // namespace stripecast

@@ -71,6 +71,7 @@ class TableReader {
 // `source_name` names the text in errors.
 toml::table ParseToml(std::string_view text, const std::string& source_name);
 toml::table ReadTomlFile(const std::filesystem::path& path);
+// A new file gets mode 0600.
 void WriteTomlFile(const std::filesystem::path& path, const toml::table& table);
 
 template <typename Options>

@@ -31,4 +31,19 @@ T GetValueOrThrow(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
+// Returns the value of `function`, or its exception as an error. For code that runs on a worker or on the event loop.
+template <typename Function, typename T = std::invoke_result_t<Function>>
+Result<T> CatchError(Function function) {
+  try {
+    if constexpr (std::is_void_v<T>) {
+      function();
+      return {};
+    } else {
+      return function();
+    }
+  } catch (const std::exception& error) {
+    return MakeError(ErrorCode::kInternal, "{}", error.what());
+  }
+}
+
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #include "cli/config/files.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -14,6 +15,11 @@ namespace stripecast {
 namespace {
 
 constexpr size_t kMaxSmallFileSize = 1 << 20;
+
+std::filesystem::path MakeTemporaryPath(const std::filesystem::path& path) {
+  if (access(path.parent_path().c_str(), W_OK) != 0) ThrowSystemError("cannot write {}", path.string());
+  return path.parent_path() / fmt::format(".stripecast-{:08x}.tmp", std::random_device()());
+}
 
 }  // namespace
 
@@ -30,7 +36,7 @@ DirectoryLock::DirectoryLock(const std::filesystem::path& directory) : descripto
 
 AtomicFile::AtomicFile(const std::filesystem::path& path, mode_t mode)
     : path_(std::filesystem::weakly_canonical(std::filesystem::absolute(path))),
-      temporary_path_(path_.parent_path() / fmt::format(".stripecast-{:08x}.tmp", std::random_device()())),
+      temporary_path_(MakeTemporaryPath(path_)),
       descriptor_(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, mode) {
   struct stat replaced = {};
   if (stat(path_.c_str(), &replaced) == 0) {
@@ -39,7 +45,7 @@ AtomicFile::AtomicFile(const std::filesystem::path& path, mode_t mode)
   }
 }
 
-AtomicFile::~AtomicFile() { unlink(temporary_path_.c_str()); }
+void AtomicFile::Discard() const { unlink(temporary_path_.c_str()); }
 
 void AtomicFile::Write(std::string_view data) { WriteToDescriptor(descriptor_.get(), data, path_); }
 
@@ -53,8 +59,14 @@ void AtomicFile::Commit() {
 void WriteToDescriptor(int descriptor, std::string_view data, const std::filesystem::path& path) {
   while (!data.empty()) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(write(descriptor, data.data(), data.size()));
-    if (byte_count < 0) ThrowSystemError("cannot write {}", path.string());
-    data.remove_prefix(byte_count);
+    if (byte_count >= 0) {
+      data.remove_prefix(byte_count);
+    } else if (errno == EAGAIN) {  // An inherited pipe can be non-blocking.
+      pollfd request{.fd = descriptor, .events = POLLOUT};
+      poll(&request, 1, -1);
+    } else {
+      ThrowSystemError("cannot write {}", path.string());
+    }
   }
 }
 

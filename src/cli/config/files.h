@@ -43,10 +43,12 @@ class DirectoryLock {
 class AtomicFile {
  public:
   AtomicFile(const std::filesystem::path& path, mode_t mode);
-  ~AtomicFile();
+  ~AtomicFile() { Discard(); }
 
   void Write(std::string_view data);
   void Commit();
+  // Removes the temporary file. Another thread may be inside Write.
+  void Discard() const;
 
  private:
   std::filesystem::path path_;

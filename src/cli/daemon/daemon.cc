@@ -1,5 +1,7 @@
 #include "cli/daemon/daemon.h"
 
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -21,10 +23,17 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void EnableCrashStackTraces(const char* program_path) {
+  absl::InitializeSymbolizer(program_path);
+  absl::InstallFailureSignalHandler({.call_previous_handler = true});
+  std::signal(SIGTERM, SIG_DFL);  // Abseil counts it as a crash.
+}
+
 }  // namespace
 
 Daemon::Daemon(const DaemonOptions& options)
-    : key_file_(std::filesystem::absolute(options.key_file)),
+    : tls_mode_(options.tls.mode),
+      key_file_(std::filesystem::absolute(options.key_file)),
       keys_(ReadKeyFile(key_file_)),
       system_(GetValueOrThrow(SystemRuntime::Create(options.tls))),
       reload_timer_(GetRuntime().loop.CreateTimer([this] { ReloadKeyFile(); })) {
@@ -36,6 +45,12 @@ Daemon::Daemon(const DaemonOptions& options)
       system_->Stop();
     });
   }
+}
+
+std::string Daemon::GetUrlScheme(std::string_view address) const {
+  const bool is_loopback =
+      address.starts_with("127.") || address.starts_with("localhost") || address.starts_with("[::1]");
+  return tls_mode_ == "off" || (tls_mode_ == "auto" && is_loopback) ? "http" : "https";
 }
 
 void Daemon::RunUntilStopped() {
@@ -53,13 +68,7 @@ Callback<Error> Daemon::MakeFatalErrorHandler() {
 
 void Daemon::ReloadKeyFile() {
   auto keys = std::make_shared<Result<KeyRing>>();
-  auto read_keys = [keys, path = key_file_] {
-    try {
-      *keys = ReadKeyFile(path);
-    } catch (const std::exception& error) {
-      *keys = MakeError(ErrorCode::kInvalidArgument, "{}", error.what());
-    }
-  };
+  auto read_keys = [keys, path = key_file_] { *keys = CatchError([&] { return ReadKeyFile(path); }); };
   GetRuntime().loop.RunOnWorker(std::move(read_keys), [this, keys] {
     ApplyKeys(std::move(*keys));
     reload_timer_->StartAfter(kKeyReloadInterval);
@@ -91,6 +100,7 @@ int RunDaemonMain(int argc, char** argv, const std::string& description,
   CLI11_PARSE(app, argc, argv);
 
   InstallJsonLogger(app.get_name());
+  EnableCrashStackTraces(argv[0]);
   RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
   try {

@@ -6,35 +6,11 @@
 #include <string>
 
 #include "cli/config/config_file.h"
+#include "cli/config/daemon_config.h"
 #include "cli/config/exceptions.h"
-#include "io/system_runtime.h"
 #include "protocol/key_ring.h"
 
 namespace stripecast {
-
-// The keys that every daemon's configuration file has besides those of its server.
-struct DaemonOptions {
-  std::string key_file = "keys.json";
-  std::string log_level = "info";
-  TlsOptions tls;
-
-  void VisitFields(auto&& visit) {
-    visit("key_file", key_file);
-    visit("log_level", log_level);
-    visit("tls", tls);
-  }
-};
-
-template <typename ServerOptions>
-struct DaemonConfig {
-  ServerOptions server;
-  DaemonOptions daemon;
-
-  void VisitFields(auto&& visit) {
-    server.VisitFields(visit);
-    daemon.VisitFields(visit);
-  }
-};
 
 // The process around a server: its runtime, its signals, and keys that follow the key file.
 class Daemon {
@@ -44,6 +20,8 @@ class Daemon {
   [[nodiscard]] SystemRuntime& GetSystem() { return *system_; }
   [[nodiscard]] Runtime GetRuntime() { return system_->GetRuntime(); }
   [[nodiscard]] const KeyRing& GetKeys() const { return keys_; }
+  // Returns "http" or "https", as a client of `address` has to use.
+  [[nodiscard]] std::string GetUrlScheme(std::string_view address) const;
 
   // Runs the event loop until SIGTERM or SIGINT, or until a fatal error, which it throws.
   void RunUntilStopped();
@@ -53,6 +31,7 @@ class Daemon {
   void ReloadKeyFile();
   void ApplyKeys(Result<KeyRing> keys);
 
+  std::string tls_mode_;
   std::string key_file_;
   KeyRing keys_;
   bool is_key_file_valid_ = true;

@@ -1,0 +1,132 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+#include "cli/commands/title_format.h"
+#include "client/api/catalog_api.h"
+#include "client/ingest/title_client.h"
+#include "protocol/proto_json.h"
+
+namespace stripecast {
+namespace {
+
+using TitleList = std::vector<proto::TitleInfo>;
+
+TitleList ListTitles(ClientSession& session, bool is_damaged_only) {
+  CatalogApi catalog(session.GetHeadends());
+  return session.Await<TitleList>([&](auto done) {
+    is_damaged_only ? catalog.ListDamagedTitles(std::move(done)) : catalog.ListAllTitles(std::move(done));
+  });
+}
+
+struct TitlesCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_flag("--damaged", is_damaged_only,
+                 "Only titles with lost units; ingest their sources again to repair them");
+  }
+
+  void Run(CommandContext& context) const {
+    Json titles = Json::array();
+    Table table = {{"DURATION", "UNITS", "MBIT/S", "SIZE", "NAME"}};
+    for (const proto::TitleInfo& info : ListTitles(context.OpenSession(Role::kAdmin), is_damaged_only)) {
+      const Json& title = titles.emplace_back(ConvertTitleToJson(info));
+      std::vector<double> bitrates;
+      for (const Json& rendition : title["renditions"]) bitrates.push_back(rendition["bitrate_mbit"]);
+      table.push_back({FormatDuration(title["duration_s"]), title["unit_count"].dump(),
+                       fmt::format("{:.1f}", fmt::join(bitrates, "/")), FormatBytes(title["total_bytes"]),
+                       info.name()});
+    }
+    context.PrintResult(titles, FormatTable(std::move(table)));
+  }
+
+  bool is_damaged_only = false;
+};
+
+struct DeleteCommand {
+  void AddOptions(CLI::App& app) { app.add_option("TITLE", name, "The title's name")->required(); }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    session.Await([&](auto done) { CatalogApi(session.GetHeadends()).DeleteTitle(name, std::move(done)); });
+    context.PrintResult({{"name", name}}, "Deleted " + QuoteText(name));
+  }
+
+  std::string name;
+};
+
+struct VerifyCommand {
+  void AddOptions(CLI::App& app) { app.add_option("TITLE", names, "The titles' names [all titles]"); }
+
+  void Run(CommandContext& context) {
+    ClientSession& session = context.OpenSession(Role::kIngest);
+    if (names.empty()) {
+      for (const auto& title : ListTitles(session, /*is_damaged_only=*/false)) names.push_back(title.name());
+    }
+    const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
+    Json reports = Json::array();
+    size_t failure_count = 0;
+    for (const std::string& name : names) {
+      const auto outcome =
+          session.AwaitResult<Result<VerifyResult>>([&](auto done) { client->VerifyTitle(name, std::move(done)); });
+      const VerifyResult result = outcome ? *outcome : VerifyResult{.problems = {outcome.error().message}};
+      reports.push_back({{"name", name},
+                         {"checked_bytes", result.checked_bytes},
+                         {"damaged_piece_count", result.damaged_piece_count},
+                         {"repaired_piece_count", result.repaired_piece_count},
+                         {"problems", result.problems}});
+      if (!result.problems.empty()) ++failure_count;
+      if (!context.is_json()) PrintReport(name, result);
+    }
+    context.PrintResult(reports, "");
+    if (failure_count > 0) ThrowError("{} of {} titles failed verification", failure_count, names.size());
+  }
+
+  static void PrintReport(const std::string& name, const VerifyResult& result) {
+    PrintLine(fmt::format("{}: {}; checked {}, {} damaged pieces, {} repaired", QuoteText(name),
+                          result.problems.empty() ? "OK" : "FAILED", FormatBytes(result.checked_bytes),
+                          result.damaged_piece_count, result.repaired_piece_count));
+    for (const std::string& problem : result.problems) PrintDiagnostic("  " + EscapeControlCharacters(problem));
+  }
+
+  std::vector<std::string> names;
+};
+
+struct SummaryCommand {
+  static void Run(CommandContext& context) {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    const auto summary = session.Await<proto::CatalogSummary>(
+        [&](auto done) { CatalogApi(session.GetHeadends()).GetSummary(std::move(done)); });
+    Table table = {{"GROUP", "REPLICAS", "STORED", ""}};
+    for (const proto::GroupStorage& group : summary.groups()) {
+      table.push_back({std::to_string(group.group()), std::to_string(group.replica_count()),
+                       FormatBytes(group.stored_bytes()), group.is_draining() ? "draining" : ""});
+    }
+    context.PrintResult(ConvertMessageToJson(summary),
+                        fmt::format("{} titles ({} damaged) of {}, stored in {}{}\n\n{}", summary.title_count(),
+                                    summary.damaged_title_count(), FormatBytes(summary.title_bytes()),
+                                    FormatBytes(summary.stored_bytes()),
+                                    summary.is_rebalancing() ? "; rebalancing" : "", FormatTable(std::move(table))));
+  }
+};
+
+struct RestoreCommand {
+  static void Run(CommandContext& context) {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    const auto report = session.Await<proto::RestoreReport>(
+        [&](auto done) { CatalogApi(session.GetHeadends()).RestoreCatalog(std::move(done)); });
+    std::string text = fmt::format("Restored {} titles", report.restored_title_count());
+    for (const std::string& name : report.renamed_titles()) text += "\nRenamed after a conflict: " + QuoteText(name);
+    context.PrintResult(ConvertMessageToJson(report), text);
+  }
+};
+
+}  // namespace
+
+void AddCatalogCommands(CLI::App& app, CommandContext& context) {
+  AddCommand<TitlesCommand>(app, context, "titles", "List the titles");
+  AddCommand<DeleteCommand>(app, context, "delete", "Delete a title; its admitted viewers can finish");
+  AddCommand<VerifyCommand>(app, context, "verify", "Read all data and parity of titles, and repair what is damaged");
+  CLI::App& group = AddCommandGroup(app, "catalog", "Summarize or restore the catalog");
+  AddCommand<SummaryCommand>(group, context, "summary", "Show the titles and bytes of each group");
+  AddCommand<RestoreCommand>(group, context, "restore", "After a loss of etcd, add the titles that the nodes hold");
+}
+
+}  // namespace stripecast

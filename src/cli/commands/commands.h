@@ -1,0 +1,45 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+
+#include "cli/commands/command_context.h"
+
+namespace stripecast {
+
+// Adds the subcommand `name` to `parent`. A Command holds its parsed arguments and has the methods
+// `void AddOptions(CLI::App&)` and `void Run(CommandContext&)`. Run throws on failure.
+template <typename Command>
+void AddCommand(CLI::App& parent, CommandContext& context, const std::string& name, const std::string& description) {
+  auto command = std::make_shared<Command>();
+  CLI::App* app = parent.add_subcommand(name, description)->callback([command, &context] { command->Run(context); });
+  if constexpr (requires { command->AddOptions(*app); }) command->AddOptions(*app);
+}
+
+inline CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description) {
+  return *parent.add_subcommand(name, description)->require_subcommand(0, 1);
+}
+
+// Accepts a number from `minimum` to `maximum`. Unlike CLI::Range, it rejects NaN.
+inline CLI::Validator MakeRangeValidator(double minimum, double maximum) {
+  const auto check_value = [=](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= minimum && value <= maximum ? "" : fmt::format("{} is not from {} to {}", text, minimum, maximum);
+  };
+  return {check_value, ""};
+}
+
+void AddClusterCommands(CLI::App& app, CommandContext& context);
+void AddStatusCommands(CLI::App& app, CommandContext& context);
+void AddIngestCommand(CLI::App& app, CommandContext& context);
+void AddPlayCommand(CLI::App& app, CommandContext& context);
+void AddExportCommand(CLI::App& app, CommandContext& context);
+void AddUrlCommand(CLI::App& app, CommandContext& context);
+void AddCatalogCommands(CLI::App& app, CommandContext& context);
+void AddStreamCommands(CLI::App& app, CommandContext& context);
+void AddGroupCommands(CLI::App& app, CommandContext& context);
+void AddNodeCommands(CLI::App& app, CommandContext& context);
+void AddCredentialCommands(CLI::App& app, CommandContext& context);
+
+}  // namespace stripecast

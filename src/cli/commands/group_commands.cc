@@ -1,0 +1,98 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/progress_bar.h"
+#include "client/api/catalog_api.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+
+proto::CatalogSummary FetchSummary(ClientSession& session) {
+  return session.Await<proto::CatalogSummary>(
+      [&](auto done) { CatalogApi(session.GetHeadends()).GetSummary(std::move(done)); });
+}
+
+struct AddGroupsCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_option("--count", count, "The number of new groups [1]")->check(MakeRangeValidator(1, 10'000));
+  }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    // The request names the total, so that a retry forms no extra group.
+    const size_t total_count = session.CallApi({.target = "/v1/status"}).at("groups").size() + count;
+    context.PrintResult(session.CallApi({.method = "POST", .target = "/v1/groups", .body = {{"count", total_count}}}),
+                        fmt::format("The cluster has {} groups", total_count));
+  }
+
+  uint32_t count = 1;
+};
+
+struct DrainCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_option("GROUP", group, "The group's index")->required();
+    auto* wait = app.add_flag("--wait", is_waiting, "Return when the group is empty");
+    app.add_flag("--cancel", is_cancelling, "End the drain; titles that have moved stay there")->excludes(wait);
+  }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    session.Await(
+        [&](auto done) { CatalogApi(session.GetHeadends()).SetGroupDraining(group, !is_cancelling, std::move(done)); });
+    if (is_waiting) WaitUntilEmpty(session);
+    const char* state = is_cancelling ? "active" : is_waiting ? "empty" : "draining";
+    context.PrintResult({{"group", group}, {"state", state}}, fmt::format("Group {} is {}", group, state));
+  }
+
+  void WaitUntilEmpty(ClientSession& session) const {
+    ProgressBar progress_bar("Draining");
+    for (uint64_t total_bytes = 0;; session.Sleep(kPollInterval)) {
+      const proto::CatalogSummary summary = FetchSummary(session);
+      const auto storage = std::ranges::find(summary.groups(), group, &proto::GroupStorage::group);
+      if (storage == summary.groups().end() || storage->replica_count() == 0) return;
+      total_bytes = std::max(total_bytes, storage->stored_bytes());
+      progress_bar.Update(total_bytes - storage->stored_bytes(), total_bytes);
+    }
+  }
+
+  GroupIndex group = 0;
+  bool is_waiting = false;
+  bool is_cancelling = false;
+};
+
+struct RebalanceCommand {
+  void AddOptions(CLI::App& app) { app.add_flag("--wait", is_waiting, "Return when the groups are balanced"); }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    session.Await([&](auto done) { CatalogApi(session.GetHeadends()).StartRebalance(std::move(done)); });
+    while (is_waiting && FetchSummary(session).is_rebalancing()) session.Sleep(kPollInterval);
+    context.PrintResult({{"is_rebalancing", !is_waiting}},
+                        is_waiting ? "The groups are balanced" : "Rebalancing; see `stripecast catalog summary`");
+  }
+
+  bool is_waiting = false;
+};
+
+struct RemoveCommand {
+  void AddOptions(CLI::App& app) { app.add_option("GROUP", group, "The group's index")->required(); }
+
+  void Run(CommandContext& context) const {
+    context.OpenSession(Role::kAdmin).CallApi({.method = "DELETE", .target = fmt::format("/v1/groups/{}", group)});
+    context.PrintResult({{"group", group}}, fmt::format("Removed group {}", group));
+  }
+
+  GroupIndex group = 0;
+};
+
+}  // namespace
+
+void AddGroupCommands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = AddCommandGroup(app, "groups", "Add, drain, rebalance or remove stripe groups");
+  AddCommand<AddGroupsCommand>(group, context, "add", "Form groups from spares in distinct failure domains");
+  AddCommand<DrainCommand>(group, context, "drain", "Move a group's titles and positions to the other groups");
+  AddCommand<RebalanceCommand>(group, context, "rebalance", "Move titles until the groups store equal amounts");
+  AddCommand<RemoveCommand>(group, context, "remove", "Remove a drained group; its nodes become spares");
+}
+
+}  // namespace stripecast

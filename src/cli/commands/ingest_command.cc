@@ -1,0 +1,119 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/ingest_plan.h"
+#include "cli/commands/progress_bar.h"
+#include "cli/commands/text_format.h"
+#include "cli/commands/title_format.h"
+#include "client/ingest/title_client.h"
+#include "media/media_file.h"
+
+namespace stripecast {
+namespace {
+
+// A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
+// repeating the command resumes it.
+class IngestCommand {
+ public:
+  void AddOptions(CLI::App& app) {
+    app.add_option("FILE", paths_, "Video files, or directories of them")->required();
+    title_option_ = app.add_option("--title", "The title's name [the file's stem]; several files become its renditions")
+                        ->type_name("NAME");
+    app.add_flag("--replace", is_replacing_,
+                 "Publish a new version of an existing title; its viewers keep the old one");
+    app.add_option("-j,--jobs", job_count_, "Titles to save at once [1]")->check(MakeRangeValidator(1, 64));
+  }
+
+  void Run(CommandContext& context) {
+    plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt);
+    for (const auto& file : plan_.skipped_files) {
+      PrintDiagnostic(fmt::format("stripecast: skipping {}: not a video extension", QuoteText(file.string())));
+    }
+    for (const PlannedTitle& title : plan_.titles) total_bytes_ += title.source_bytes;
+    results_.resize(plan_.titles.size());
+    title_done_bytes_.resize(plan_.titles.size());
+    is_json_ = context.is_json();
+
+    ClientSession& session = context.OpenSession(Role::kIngest);
+    const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
+    size_t started_count = 0;
+    for (size_t reported_count = 0; reported_count < plan_.titles.size(); ++reported_count) {
+      while (started_count < std::min(reported_count + job_count_, plan_.titles.size())) {
+        StartTitle(*client, started_count++);
+      }
+      if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
+      const auto finished = finished_.extract(finished_.begin());
+      ReportResult(finished.key(), finished.mapped());
+    }
+    context.PrintResult(results_, "");
+    if (failure_count_ > 0) ThrowError("{} of {} titles were not saved", failure_count_, plan_.titles.size());
+  }
+
+ private:
+  void StartTitle(TitleClient& client, size_t index) {
+    const PlannedTitle& title = plan_.titles[index];
+    auto store_result = [this, index](Result<IngestResult> result) {
+      UpdateProgress(index, 1);
+      finished_.emplace(index, std::move(result));
+      if (on_finished_) std::exchange(on_finished_, nullptr)({});
+    };
+    if (!title.conflict.empty()) return store_result(MakeError(ErrorCode::kAlreadyExists, "{}", title.conflict));
+    IngestRequest request{.name = title.name, .replace = is_replacing_};
+    for (const auto& file : title.files) request.renditions.emplace_back([file] { return OpenMediaFile(file); });
+    request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
+      UpdateProgress(index, done_bytes < total_bytes ? static_cast<double>(done_bytes) / total_bytes : 1);
+    };
+    client.IngestTitle(std::move(request), std::move(store_result));
+  }
+
+  void UpdateProgress(size_t index, double share) {
+    const auto done_bytes = static_cast<uint64_t>(share * plan_.titles[index].source_bytes);
+    done_bytes_ += done_bytes - std::exchange(title_done_bytes_[index], done_bytes);
+    progress_bar_.Update(done_bytes_, total_bytes_);
+  }
+
+  void ReportResult(size_t index, const Result<IngestResult>& result) {
+    progress_bar_.Clear();
+    const PlannedTitle& title = plan_.titles[index];
+    const std::vector<std::string> files(title.files.begin(), title.files.end());
+    const auto print_diagnostic = [&](const std::string& message) {
+      PrintDiagnostic(EscapeControlCharacters(fmt::format("stripecast: {}: {}", fmt::join(files, ", "), message)));
+    };
+    if (!result) {
+      if (plan_.titles.size() == 1) ThrowError("{}: {}", fmt::join(files, ", "), result.error().message);
+      ++failure_count_;
+      results_[index] = {
+          {"name", title.name}, {"files", files}, {"result", "failed"}, {"error", result.error().message}};
+      return print_diagnostic(result.error().message);
+    }
+    for (const std::string& warning : result->warnings) print_diagnostic("warning: " + warning);
+    Json& entry = results_[index] = ConvertTitleToJson(result->title);
+    entry.update({{"files", files}, {"result", result->was_already_saved ? "already_saved" : "saved"}});
+    if (is_json_) return;
+    PrintLine(fmt::format("{} {}: {}, {}", result->was_already_saved ? "Already saved" : "Saved", QuoteText(title.name),
+                          FormatDuration(entry["duration_s"]), FormatBytes(entry["total_bytes"])));
+  }
+
+  std::vector<std::string> paths_;
+  CLI::Option* title_option_ = nullptr;
+  bool is_replacing_ = false;
+  size_t job_count_ = 1;
+  bool is_json_ = false;
+
+  IngestPlan plan_;
+  std::map<size_t, Result<IngestResult>> finished_;  // By index in plan_.titles; not yet reported.
+  Completion<> on_finished_;
+  std::vector<Json> results_;
+  size_t failure_count_ = 0;
+
+  ProgressBar progress_bar_{"Saving"};
+  std::vector<uint64_t> title_done_bytes_;
+  uint64_t done_bytes_ = 0;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace
+
+void AddIngestCommand(CLI::App& app, CommandContext& context) {
+  AddCommand<IngestCommand>(app, context, "ingest", "Save video files as titles; repeat the command to resume it");
+}
+
+}  // namespace stripecast

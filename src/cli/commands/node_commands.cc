@@ -1,0 +1,82 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+
+namespace stripecast {
+namespace {
+
+struct NodeCommand {
+  void AddOptions(CLI::App& app) { app.add_option("NODE", name, "The node's name")->required(); }
+
+  // `request.target` is relative to the node's resource.
+  void SendRequest(CommandContext& context, ApiRequest request, const std::string& outcome) const {
+    request.target = "/v1/nodes/" + EncodeUrlComponent(name) + request.target;
+    context.PrintResult(context.OpenSession(Role::kAdmin).CallApi(std::move(request)),
+                        fmt::format("Node {} {}", QuoteText(name), outcome));
+  }
+
+  std::string name;
+};
+
+struct MaintenanceCommand : NodeCommand {
+  void AddOptions(CLI::App& app) {
+    NodeCommand::AddOptions(app);
+    auto* duration = app.add_option("--duration", duration_s, "How long no spare replaces the node [900]")
+                         ->type_name("SECONDS")
+                         ->check(MakeRangeValidator(1, 1e6));
+    app.add_flag("--end", is_ending, "End the maintenance period")->excludes(duration);
+  }
+
+  void Run(CommandContext& context) const {
+    if (is_ending) return SendRequest(context, {.method = "DELETE", .target = "/maintenance"}, "is out of maintenance");
+    SendRequest(context, {.method = "PUT", .target = "/maintenance", .body = {{"duration_s", duration_s}}},
+                fmt::format("is in maintenance for {} s and may be stopped", duration_s));
+  }
+
+  uint32_t duration_s = 900;
+  bool is_ending = false;
+};
+
+struct ReplaceCommand : NodeCommand {
+  void AddOptions(CLI::App& app) {
+    NodeCommand::AddOptions(app);
+    app.add_flag("--force", is_forced, "Also while another slot of the group is faulty; titles can lose units");
+  }
+
+  void Run(CommandContext& context) const {
+    SendRequest(context, {.method = "POST", .target = "/replace", .body = {{"force", is_forced}}},
+                "is replaced; `stripecast status` shows the rebuild");
+  }
+
+  bool is_forced = false;
+};
+
+struct RetireCommand : NodeCommand {
+  void Run(CommandContext& context) const { SendRequest(context, {.method = "DELETE"}, "is retired"); }
+};
+
+struct RetireHeadendCommand {
+  void AddOptions(CLI::App& app) { app.add_option("HEADEND", name, "The head-end's name")->required(); }
+
+  void Run(CommandContext& context) const {
+    const ApiRequest request{.method = "DELETE", .target = "/v1/headends/" + EncodeUrlComponent(name)};
+    context.PrintResult(context.OpenSession(Role::kAdmin).CallApi(request),
+                        fmt::format("Head-end {} is retired", QuoteText(name)));
+  }
+
+  std::string name;
+};
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = AddCommandGroup(app, "nodes", "Maintain, replace or retire a node");
+  AddCommand<MaintenanceCommand>(group, context, "maintenance",
+                                 "Allow a restart without a rebuild; refused while the node's group is degraded");
+  AddCommand<ReplaceCommand>(group, context, "replace",
+                             "Rebuild the node's slot on a spare; refused while another slot is faulty");
+  AddCommand<RetireCommand>(group, context, "retire", "Remove a node that holds no slot from the cluster");
+  AddCommand<RetireHeadendCommand>(AddCommandGroup(app, "headends", "Retire a head-end"), context, "retire",
+                                   "Remove a stopped head-end from the cluster");
+}
+
+}  // namespace stripecast

@@ -1,0 +1,64 @@
+#include "cli/commands/playback.h"
+
+#include "cli/config/exceptions.h"
+
+namespace stripecast {
+
+Playback::Playback(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant, const std::string& output_path,
+                   EventHandler on_event, Completion<> done)
+    : loop_(runtime.loop),
+      output_(std::make_shared<OutputStream>(output_path)),
+      on_event_(std::move(on_event)),
+      done_(std::move(done)),
+      viewer_(Viewer::Start(runtime, std::move(grant), std::move(renew_grant), {}, *this)) {
+  next_batch_.emplace_back();  // An empty write opens the output.
+  QueueBatch();
+}
+
+Playback::~Playback() {
+  if (viewer_) viewer_->Close();
+}
+
+void Playback::OnUnitPlaying(const ReceivedUnit& unit) {
+  if (!std::exchange(has_started_, true) && unit.index != 0) {
+    next_batch_.push_back(Buffer::CopyFrom(AsBytes(viewer_->GetTimeline().init_segment())));
+  }
+  next_batch_.push_back(unit.data);
+  if (unit.is_pre_roll) return;
+  QueueBatch();
+  on_event_({{"event", "unit"}, {"index", unit.index}});
+}
+
+void Playback::OnStall(UnitIndex /*unit*/) { on_event_({{"event", "stall"}}); }
+
+void Playback::QueueBatch() {
+  batches_.push_back(std::exchange(next_batch_, {}));
+  if (batches_.size() == 1) return WriteFirstBatch();
+  if (!std::exchange(is_paused_, true)) viewer_->Pause();
+}
+
+void Playback::WriteFirstBatch() {
+  auto result = std::make_shared<Result<>>();
+  auto write_batch = [result, output = output_, batch = std::move(batches_.front())] {
+    *result = CatchError([&] {
+      for (const Buffer& buffer : batch) output->Write(buffer.span());
+    });
+  };
+  loop_.RunOnWorker(std::move(write_batch), lifetime_.Bind([this, result] { HandleWriteResult(*result); }));
+}
+
+void Playback::HandleWriteResult(Result<> result) {
+  if (!result) return done_(std::move(result));  // The failed batch stays, so nothing is written after it.
+  batches_.pop_front();
+  if (!batches_.empty()) WriteFirstBatch();
+  if (!viewer_ && batches_.empty()) return done_(stream_result_);
+  if (viewer_ && batches_.size() <= 1 && std::exchange(is_paused_, false)) viewer_->Unpause();
+}
+
+void Playback::EndStream(Result<> result) {
+  stream_result_ = std::move(result);
+  viewer_.reset();
+  if (batches_.empty()) done_(stream_result_);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cli/commands/output_stream.h"
+#include "client/viewer/viewer.h"
+#include "protocol/api_error.h"
+
+namespace stripecast {
+
+// Plays one stream into an OutputStream. Each unit is written, on a worker, as it starts to play. If the previous unit
+// is not written by then, the stream pauses until it is, so a blocked reader costs neither a stall nor memory.
+// Destruction closes the stream and keeps its position.
+class Playback final : private ViewerObserver {
+ public:
+  using EventHandler = std::function<void(const Json& event)>;
+
+  // `done` runs when the stream has ended and all that was played is written, or when a write has failed.
+  Playback(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant, const std::string& output_path,
+           EventHandler on_event, Completion<> done);
+  ~Playback() override;
+
+ private:
+  void OnUnitPlaying(const ReceivedUnit& unit) override;
+  void OnStall(UnitIndex unit) override;
+  void OnEnded() override { EndStream({}); }
+  void OnError(const Error& error) override { EndStream(std::unexpected(error)); }
+
+  void QueueBatch();
+  void WriteFirstBatch();
+  void HandleWriteResult(Result<> result);
+  void EndStream(Result<> result);
+
+  EventLoop& loop_;
+  std::shared_ptr<OutputStream> output_;
+  EventHandler on_event_;
+  Completion<> done_;
+  std::vector<Buffer> next_batch_;           // A unit with its init segment and pre-roll.
+  std::deque<std::vector<Buffer>> batches_;  // The first one is being written.
+  bool has_started_ = false;
+  bool is_paused_ = false;
+  Result<> stream_result_;
+  std::unique_ptr<Viewer> viewer_;  // Null after the end of the stream.
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

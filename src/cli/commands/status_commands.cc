@@ -1,0 +1,91 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+#include "cli/local_cluster/local_status.h"
+
+namespace stripecast {
+namespace {
+
+std::string FormatField(const Json& object, const char* key) {
+  const Json value = object.value(key, Json());
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : fmt::format("{:.0f}", value.get<double>());
+}
+
+std::string DescribeActivity(const Json& node) {
+  if (const Json rebuild = node.value("rebuild", Json()); !rebuild.is_null()) {
+    const Json& remaining_s = rebuild.at("remaining_s");
+    return fmt::format("rebuilt {} of {}, ETA {}", FormatBytes(rebuild.at("done_bytes")),
+                       FormatBytes(rebuild.at("total_bytes")),
+                       remaining_s.is_null() ? "-" : FormatDuration(remaining_s));
+  }
+  const Json maintenance_s = node.value("maintenance_remaining_s", Json());
+  return maintenance_s.is_null() ? "" : "maintenance for " + FormatDuration(maintenance_s);
+}
+
+std::string FormatGroups(const Json& status) {
+  if (status.contains("headend_error")) {
+    return "Groups and slots are the last known ones: " + FormatField(status, "headend_error");
+  }
+  Table table = {{"GROUP", "REDUNDANCY", "OWNER", "VIEWERS", "CAPACITY", ""}};
+  for (const Json& group : status.at("groups")) {
+    table.push_back({FormatField(group, "group"), FormatField(group, "redundancy"), FormatField(group, "owner"),
+                     FormatField(group, "admitted_viewers"), FormatField(group, "capacity_viewers"),
+                     group.at("is_draining") == true ? "draining" : ""});
+  }
+  return FormatTable(std::move(table));
+}
+
+std::string FormatNodes(const Json& status) {
+  Table table = {{"NODE", "GROUP", "SLOT", "STATE", "PID", "MBIT/S", "STORED", ""}};
+  for (const Json& node : status.at("nodes")) {
+    const Json stored_bytes = node.value("stored_bytes", Json());
+    table.push_back({FormatField(node, "name"), FormatField(node, "group"), FormatField(node, "slot"),
+                     FormatField(node, "state"), FormatField(node, "pid"), FormatField(node, "egress_mbit"),
+                     stored_bytes.is_null() ? "-" : FormatBytes(stored_bytes), DescribeActivity(node)});
+  }
+  return FormatTable(std::move(table));
+}
+
+std::string FormatServers(const Json& status) {
+  Table table = {{"SERVER", "STATE", "PID", "URL"}};
+  for (const char* key : {"headends", "gateways", "metadata"}) {
+    for (const Json& server : status.value(key, Json::array())) {
+      table.push_back({FormatField(server, "name"), FormatField(server, "state"), FormatField(server, "pid"),
+                       FormatField(server, "url")});
+    }
+  }
+  return FormatTable(std::move(table));
+}
+
+struct StatusCommand {
+  static void Run(CommandContext& context) {
+    const auto directory = context.FindLocalCluster();
+    ClientSession& session = context.OpenSessionUnchecked(Role::kAdmin);
+    const Json status = directory ? GetLocalStatus(*directory, session) : session.CallApi({.target = "/v1/status"});
+    context.PrintResult(
+        status, fmt::format("{}\n\n{}\n\n{}", FormatGroups(status), FormatNodes(status), FormatServers(status)));
+  }
+};
+
+struct DashboardCommand {
+  static void Run(CommandContext& context) {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    const ClientConfig config = context.LoadConfig();
+    for (const std::string& headend : config.headends) {
+      if (!session.SendHttpRequest(headend, {.target = "/healthz"}, 2s)) continue;
+      // A browser does not send the fragment, so the token stays out of access logs.
+      const std::string url = JoinUrl(headend, "/#token=" + session.GetToken());
+      return context.PrintResult({{"url", url}}, url);
+    }
+    ThrowError("no head-end answers at {}", fmt::join(config.headends, ", "));
+  }
+};
+
+}  // namespace
+
+void AddStatusCommands(CLI::App& app, CommandContext& context) {
+  AddCommand<StatusCommand>(app, context, "status", "Show the groups, nodes and head-ends");
+  AddCommand<DashboardCommand>(app, context, "dashboard", "Print the dashboard's URL, with the administrator token");
+}
+
+}  // namespace stripecast

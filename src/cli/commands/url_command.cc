@@ -1,0 +1,53 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+
+namespace stripecast {
+namespace {
+
+struct UrlCommand {
+  void AddOptions(CLI::App& app) {
+    title_option = app.add_option("TITLE", title, "The title's name; without it, --page opens the whole catalog");
+    auto* dash = app.add_flag("--dash", is_dash, "A DASH manifest instead of an HLS playlist");
+    app.add_flag("--page", is_page, "The web player instead of an HLS playlist")->excludes(dash);
+    app.add_option("--expires-in", expires_in_s, "The lifetime of the URL")
+        ->type_name("SECONDS")
+        ->check(MakeRangeValidator(1, 1e9));
+    app.add_option("--account", account, "An account reference to store with the URL's streams");
+  }
+
+  void Run(CommandContext& context) const {
+    if (!*title_option && !is_page) throw CLI::RequiredError("TITLE or --page");
+    ClientSession& session = context.OpenSession(Role::kBackend);
+    const std::string gateway = context.LoadConfig().gateway;
+    if (gateway.empty()) ThrowError("no gateway is configured: pass --gateway URL");
+
+    Json body = {{"account", account}};
+    if (*title_option) body["title"] = title;
+    if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
+    const HttpRequest request{.method = "POST",
+                              .target = "/v1/urls",
+                              .headers = {{"authorization", "Bearer " + session.GetToken()}},
+                              .body = SerializeJson(body)};
+    const auto response = session.SendHttpRequest(gateway, request, 20s);
+    if (!response) ThrowError("cannot reach the gateway {}: {}", gateway, response.error().message);
+    const ApiResult paths = DecodeApiResult(*response);
+    if (!paths) ThrowError("{}", paths.error().message);
+    const std::string url = JoinUrl(gateway, paths->at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));
+    context.PrintResult({{"url", url}}, url);
+  }
+
+  CLI::Option* title_option = nullptr;
+  std::string title;
+  std::string account;
+  uint32_t expires_in_s = 0;
+  bool is_dash = false;
+  bool is_page = false;
+};
+
+}  // namespace
+
+void AddUrlCommand(CLI::App& app, CommandContext& context) {
+  AddCommand<UrlCommand>(app, context, "url", "Print a signed URL for an HLS, DASH or web player");
+}
+
+}  // namespace stripecast

@@ -1,0 +1,25 @@
+#include <unistd.h>
+
+#include "cli/daemon/daemon.h"
+#include "headend/headend.h"
+
+namespace stripecast {
+namespace {
+
+void ServeHeadend(Daemon& daemon, HeadendOptions options) {
+  options.process_id = getpid();
+  options.url_scheme =
+      daemon.GetUrlScheme(options.advertise_host.empty() ? options.http_listen : options.advertise_host);
+  const auto store = GetValueOrThrow(CreateEtcdStore(daemon.GetRuntime(), options.etcd, daemon.GetKeys().cluster_id));
+  const auto headend =
+      GetValueOrThrow(Headend::Start(daemon.GetRuntime(), *store, daemon.GetKeys(), std::move(options)));
+  daemon.RunUntilStopped();
+}
+
+}  // namespace
+}  // namespace stripecast
+
+int main(int argc, char** argv) {
+  return stripecast::RunDaemonMain(argc, argv, "A Stripecast head-end: catalog, admission and dashboard.",
+                                   stripecast::ServeHeadend);
+}

@@ -1,0 +1,25 @@
+#include <unistd.h>
+
+#include "cli/daemon/daemon.h"
+#include "node/node.h"
+
+namespace stripecast {
+namespace {
+
+void ServeNode(Daemon& daemon, NodeOptions options) {
+  if (options.data_directory.empty()) ThrowError("the configuration lacks the required key data_directory");
+  options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
+  options.process_id = getpid();
+  const auto disk = GetValueOrThrow(daemon.GetSystem().OpenDisk(options.data_directory));
+  const auto node = GetValueOrThrow(
+      Node::Start(daemon.GetRuntime(), *disk, daemon.GetKeys(), std::move(options), daemon.MakeFatalErrorHandler()));
+  daemon.RunUntilStopped();
+}
+
+}  // namespace
+}  // namespace stripecast
+
+int main(int argc, char** argv) {
+  return stripecast::RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.",
+                                   stripecast::ServeNode);
+}

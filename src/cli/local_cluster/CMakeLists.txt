@@ -1,0 +1,1 @@
+stripecast_add_library(local_cluster DEPENDS stripecast_session)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/local_cluster/process.h"
+
+namespace stripecast {
+
+// The contents of cluster.toml.
+struct ClusterTopology {
+  uint32_t group_count = 1;
+  uint32_t group_size = 8;
+  uint32_t spare_count = 1;
+  uint32_t headend_count = 1;
+  uint32_t gateway_count = 1;
+  uint32_t etcd_member_count = 1;
+  bool has_tls = false;
+  uint32_t formed_group_count = 0;    // Keeps a restart from forming again a group that an operator has removed.
+  std::vector<std::string> settings;  // "KIND.KEY=VALUE"; a later one overrides an earlier one.
+
+  void VisitFields(auto&& visit) {
+    visit("groups", group_count);
+    visit("group_size", group_size);
+    visit("spares", spare_count);
+    visit("headends", headend_count);
+    visit("gateways", gateway_count);
+    visit("metadata_members", etcd_member_count);
+    visit("tls", has_tls);
+    visit("formed_groups", formed_group_count);
+    visit("settings", settings);
+  }
+};
+
+enum class ProcessKind : uint8_t { kEtcd, kHeadend, kNode, kGateway };
+
+std::string GetKindName(ProcessKind kind);
+
+// The files of a cluster on one machine; docs/cli.md lists them.
+class ClusterDirectory {
+ public:
+  // Throws unless `path` holds a cluster.
+  static ClusterDirectory Open(const std::filesystem::path& path);
+  // Has the default topology unless `path` holds a cluster.
+  explicit ClusterDirectory(const std::filesystem::path& path);
+
+  [[nodiscard]] bool HasCluster() const { return std::filesystem::exists(GetTopologyFile()); }
+  void SaveTopology(ClusterTopology topology);
+  [[nodiscard]] std::vector<BackgroundProcess> ListProcesses(ProcessKind kind) const;
+  [[nodiscard]] bool IsAnyRunning() const;
+
+  [[nodiscard]] const ClusterTopology& topology() const { return topology_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path GetTopologyFile() const { return path_ / "cluster.toml"; }
+  [[nodiscard]] std::filesystem::path GetClientConfigFile() const { return path_ / "config" / "client.toml"; }
+  [[nodiscard]] std::filesystem::path GetConfigFile(ProcessKind kind, const std::string& name) const;
+  // Returns the URL of the HTTP server of a configured process.
+  [[nodiscard]] std::string ReadUrl(ProcessKind kind, const std::string& name) const;
+  [[nodiscard]] std::string MakeUrl(const std::string& address) const;
+
+ private:
+  std::filesystem::path path_;
+  ClusterTopology topology_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,123 @@
+#include "cli/local_cluster/lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "cli/local_cluster/local_status.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kStartTimeout = 120s;
+constexpr Duration kCatchUpTimeout = 10s;  // A rebuild can take hours, so the start does not depend on it.
+constexpr Duration kPollInterval = 25ms;
+
+// What keeps the cluster from being ready, or nullopt.
+using Blocker = std::optional<std::string>;
+
+class ClusterStarter {
+ public:
+  ClusterStarter(ClusterDirectory& directory, ClientSession& session) : directory_(directory), session_(session) {}
+
+  void Run() {
+    StartAndWait(ProcessKind::kEtcd, [&] { return FindUnhealthyServer(ProcessKind::kEtcd, "/health"); });
+    StartAndWait(ProcessKind::kHeadend, [&] { return FindUnhealthyServer(ProcessKind::kHeadend, "/healthz"); });
+    StartMissingProcesses(ProcessKind::kGateway);
+    StartAndWait(ProcessKind::kNode, [&] { return FindUnregisteredNode(); });
+    FormNewGroups();
+    StartAndWait(ProcessKind::kGateway, [&] { return FindUnhealthyServer(ProcessKind::kGateway, "/healthz"); });
+    if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, [&] { return FindUnreadyGroup(); })) {
+      spdlog::warn("{}; see `stripecast status`", *blocker);
+    }
+  }
+
+ private:
+  Blocker PollUntilReady(Duration timeout, const std::function<Blocker()>& find_blocker) {
+    EventLoop& loop = session_.GetRuntime().loop;
+    const TimePoint deadline = loop.Now() + timeout;
+    Blocker blocker;
+    while ((blocker = find_blocker()) && loop.Now() < deadline) session_.Sleep(kPollInterval);
+    return blocker;
+  }
+
+  // Looks for missing processes in every poll, because one that was just killed can still appear to run.
+  void StartAndWait(ProcessKind kind, const std::function<Blocker()>& find_blocker) {
+    const Blocker blocker = PollUntilReady(kStartTimeout, [&] {
+      StartMissingProcesses(kind);
+      return find_blocker();
+    });
+    if (blocker) {
+      ThrowError("the cluster is not ready after {} s: {}; see {}/logs", ToSeconds(kStartTimeout), *blocker,
+                 directory_.path().string());
+    }
+  }
+
+  void StartMissingProcesses(ProcessKind kind) {
+    for (const BackgroundProcess& process : directory_.ListProcesses(kind)) {
+      if (process.IsRunning()) continue;
+      if (!started_names_.insert(process.name).second) {
+        ThrowError("{} exited during start-up; {} ends with: {}", process.name, process.log_file.string(),
+                   process.ReadLastLogLine());
+      }
+      process.Start();
+    }
+  }
+
+  void FormNewGroups() {
+    ClusterTopology topology = directory_.topology();
+    if (topology.formed_group_count == topology.group_count) return;
+    session_.CallApi({.method = "POST", .target = "/v1/groups", .body = {{"count", topology.group_count}}});
+    topology.formed_group_count = topology.group_count;
+    directory_.SaveTopology(std::move(topology));
+  }
+
+  Blocker FindUnhealthyServer(ProcessKind kind, const std::string& target) {
+    for (const BackgroundProcess& process : directory_.ListProcesses(kind)) {
+      const auto response = session_.SendHttpRequest(directory_.ReadUrl(kind, process.name), {.target = target}, 2s);
+      if (!response) return fmt::format("{}: {}", process.name, response.error().message);
+      if (response->status != 200) return fmt::format("{} answers {} with {}", process.name, target, response->status);
+    }
+    return std::nullopt;
+  }
+
+  Blocker FindUnregisteredNode() {
+    const Json status = GetLocalStatus(directory_, session_);
+    for (const Json& node : status.at("nodes")) {
+      if (node.at("state") == "running" || node.at("state") == "down") {
+        return node.at("name").get<std::string>() + " has not registered";
+      }
+    }
+    return std::nullopt;
+  }
+
+  Blocker FindUnreadyGroup() {
+    const Json status = session_.CallApi({.target = "/v1/status"});
+    for (const Json& group : status.at("groups")) {
+      const uint32_t index = group.at("group");
+      const std::string redundancy = group.at("redundancy");
+      if (redundancy != "full") return fmt::format("group {} is {}", index, redundancy);
+      if (group.at("is_admitting") != true) return fmt::format("group {} admits no viewers yet", index);
+    }
+    return std::nullopt;
+  }
+
+  ClusterDirectory& directory_;
+  ClientSession& session_;
+  std::set<std::string> started_names_;
+};
+
+}  // namespace
+
+void StartCluster(ClusterDirectory& directory, ClientSession& session) { ClusterStarter(directory, session).Run(); }
+
+void StopCluster(const ClusterDirectory& directory) {
+  // Head-ends stop before nodes, so that they record no failure.
+  for (const auto kind : {ProcessKind::kGateway, ProcessKind::kHeadend, ProcessKind::kNode}) {
+    StopProcesses(directory.ListProcesses(kind));
+  }
+  // A leader that stops together with its followers waits for a leadership transfer that cannot happen.
+  for (const BackgroundProcess& member : directory.ListProcesses(ProcessKind::kEtcd)) StopProcesses({&member, 1});
+}
+
+}  // namespace stripecast

@@ -1,0 +1,216 @@
+#include "cli/local_cluster/provisioning.h"
+
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/sha256.h"
+#include "cli/config/certificates.h"
+#include "cli/config/config_file.h"
+#include "cli/config/daemon_config.h"
+#include "cli/config/exceptions.h"
+#include "cli/config/files.h"
+#include "cli/local_cluster/port_registry.h"
+#include "gateway/gateway.h"
+#include "headend/headend_options.h"
+#include "node/node_options.h"
+
+namespace stripecast {
+namespace {
+
+// Paths start in config/ or run/, so that the cluster directory can be moved.
+constexpr const char* kKeyFile = "../secrets/keys.json";
+constexpr const char* kAuthorityFile = "../secrets/ca.crt";
+constexpr const char* kCertificateFile = "../secrets/localhost.crt";
+constexpr const char* kPrivateKeyFile = "../secrets/localhost.key";
+constexpr int kCertificateValidityDays = 10 * 365;
+
+// The keys that a setting may name.
+struct SettingsSchema {
+  DaemonConfig<HeadendOptions> headend;
+  DaemonConfig<NodeOptions> node;
+  DaemonConfig<GatewayOptions> gateway;
+
+  void VisitFields(auto&& visit) {
+    visit("headend", headend);
+    visit("node", node);
+    visit("gateway", gateway);
+  }
+};
+
+void MergeTable(toml::table& target, const toml::table& source) {
+  for (const auto& [key, value] : source) {
+    if (value.is_table() && target[key].is_table()) {
+      MergeTable(*target[key].as_table(), *value.as_table());
+    } else {
+      target.insert_or_assign(key, value);
+    }
+  }
+}
+
+toml::table ParseSettings(const std::vector<std::string>& settings) {
+  toml::table merged;
+  for (const std::string& setting : settings) {
+    const toml::table table = ParseToml(setting, "--set " + setting);
+    SettingsSchema schema;
+    TableReader::ReadTable(table, schema);
+    MergeTable(merged, table);
+  }
+  return merged;
+}
+
+void CheckGrowth(const ClusterDirectory& directory, const ClusterTopology& requested) {
+  const ClusterTopology& current = directory.topology();
+  const auto check_field = [&]<typename Field>(std::string_view flag, Field ClusterTopology::* field, auto is_allowed) {
+    if (!is_allowed(requested.*field, current.*field)) {
+      ThrowError("cannot change {} of the existing cluster {} from {} to {}", flag, directory.path().string(),
+                 current.*field, requested.*field);
+    }
+  };
+  check_field("--groups", &ClusterTopology::group_count, std::greater_equal());
+  check_field("--spares", &ClusterTopology::spare_count, std::greater_equal());
+  check_field("--headends", &ClusterTopology::headend_count, std::equal_to());
+  check_field("--gateways", &ClusterTopology::gateway_count, std::greater_equal());
+  check_field("--group-size", &ClusterTopology::group_size, std::equal_to());
+  check_field("--metadata-members", &ClusterTopology::etcd_member_count, std::equal_to());
+  check_field("--with-tls", &ClusterTopology::has_tls, std::equal_to());
+}
+
+class ConfigWriter {
+ public:
+  ConfigWriter(const ClusterDirectory& directory, toml::table settings)
+      : directory_(directory), topology_(directory.topology()), settings_(std::move(settings)) {}
+
+  void WriteSecrets() const {
+    if (!std::filesystem::exists(secrets_ / "keys.json")) {
+      if (topology_.formed_group_count > 0) {
+        ThrowError("{}/keys.json is missing; restore it from a backup", secrets_.string());
+      }
+      CreateSecretFile(secrets_ / "keys.json", KeyRing::Generate().Serialize());
+    }
+    if (!std::filesystem::exists(secrets_ / "etcd-password")) {
+      CreateSecretFile(secrets_ / "etcd-password", ComputeSha256(AsBytes(KeyRing::Generate().Serialize())));
+    }
+    if (!topology_.has_tls || std::filesystem::exists(secrets_ / "localhost.crt")) return;
+    CreateCertificateAuthority(secrets_);
+    IssueCertificate(secrets_, "localhost", {"127.0.0.1", "localhost"}, kCertificateValidityDays);
+  }
+
+  // Members reach each other through Unix sockets in run/, since etcd's peer protocol has no password.
+  void WriteEtcdConfigs() const {
+    const auto members = directory_.ListProcesses(ProcessKind::kEtcd);
+    std::vector<std::string> peers;
+    for (const BackgroundProcess& member : members) peers.push_back(fmt::format("{0}=unix://{0}:0", member.name));
+    const int election_timeout_ms = members.size() == 1 ? 100 : 1000;  // It delays the start of a sole member too.
+    for (const BackgroundProcess& member : members) {
+      const auto config_file = directory_.GetConfigFile(ProcessKind::kEtcd, member.name);
+      if (std::filesystem::exists(config_file)) continue;
+      const std::string client_url = directory_.MakeUrl(ReserveAddress());
+      const std::string peer_url = fmt::format("unix://{}:0", member.name);
+      nlohmann::json config{{"name", member.name},
+                            {"data-dir", "../data/" + member.name},
+                            {"listen-client-urls", client_url},
+                            {"advertise-client-urls", client_url},
+                            {"listen-peer-urls", peer_url},
+                            {"initial-advertise-peer-urls", peer_url},
+                            {"initial-cluster", fmt::to_string(fmt::join(peers, ","))},
+                            {"election-timeout", election_timeout_ms},
+                            {"heartbeat-interval", election_timeout_ms / 5},
+                            {"enable-grpc-gateway", true},
+                            {"bcrypt-cost", 4},  // The password is 256 random bits.
+                            {"logger", "zap"}};
+      if (topology_.has_tls) {
+        config["client-transport-security"] = {{"cert-file", kCertificateFile}, {"key-file", kPrivateKeyFile}};
+      }
+      WriteFileAtomically(config_file, config.dump(2) + "\n");
+    }
+  }
+
+  void WriteDaemonConfigs(ProcessKind kind) const {
+    for (const BackgroundProcess& process : directory_.ListProcesses(kind)) {
+      const auto config_file = directory_.GetConfigFile(kind, process.name);
+      const toml::table previous = std::filesystem::exists(config_file) ? ReadTomlFile(config_file) : toml::table();
+      toml::table config = previous.empty() ? MakeDaemonConfig(kind, process.name) : previous;
+      if (const toml::table* settings = settings_[GetKindName(kind)].as_table()) MergeTable(config, *settings);
+      if (config != previous) WriteTomlFile(config_file, config);
+    }
+  }
+
+  void WriteClientConfig() const {
+    toml::table config{{"headends", ListUrls(ProcessKind::kHeadend)}, {"key_file", kKeyFile}};
+    if (topology_.gateway_count > 0) config.insert("gateway", ListUrls(ProcessKind::kGateway).front());
+    if (topology_.has_tls) config.insert("tls", toml::table{{"mode", "always"}, {"ca_file", kAuthorityFile}});
+    WriteTomlFile(directory_.GetClientConfigFile(), config);
+  }
+
+ private:
+  [[nodiscard]] toml::table MakeDaemonConfig(ProcessKind kind, const std::string& name) const {
+    toml::table config{{"key_file", kKeyFile}, {"listen", ReserveAddress()}};
+    if (topology_.has_tls) {
+      config.insert("tls", toml::table{{"mode", "always"},
+                                       {"ca_file", kAuthorityFile},
+                                       {"certificate_file", kCertificateFile},
+                                       {"private_key_file", kPrivateKeyFile}});
+    }
+    if (kind == ProcessKind::kHeadend) MergeTable(config, MakeHeadendConfig(name));
+    if (kind == ProcessKind::kNode) MergeTable(config, MakeNodeConfig(name));
+    if (kind == ProcessKind::kGateway) config.insert("headends", ListUrls(ProcessKind::kHeadend));
+    return config;
+  }
+
+  [[nodiscard]] toml::table MakeHeadendConfig(const std::string& name) const {
+    const toml::table etcd{{"endpoints", ListUrls(ProcessKind::kEtcd)},
+                           {"password", ReadSmallFile(secrets_ / "etcd-password")}};
+    return toml::table{
+        {"name", name}, {"http_listen", ReserveAddress()}, {"group_size", topology_.group_size}, {"etcd", etcd}};
+  }
+
+  [[nodiscard]] toml::table MakeNodeConfig(const std::string& name) const {
+    toml::array headends;
+    for (const BackgroundProcess& headend : directory_.ListProcesses(ProcessKind::kHeadend)) {
+      headends.push_back(ReadTomlFile(directory_.GetConfigFile(ProcessKind::kHeadend, headend.name)).at("listen"));
+    }
+    return toml::table{{"name", name},
+                       {"data_directory", "../data/" + name},
+                       {"failure_domain", "local-" + name},
+                       {"viewer_listen", ReserveAddress()},
+                       {"http_listen", ReserveAddress()},
+                       {"headends", headends}};
+  }
+
+  [[nodiscard]] toml::array ListUrls(ProcessKind kind) const {
+    toml::array urls;
+    for (const BackgroundProcess& process : directory_.ListProcesses(kind)) {
+      urls.push_back(directory_.ReadUrl(kind, process.name));
+    }
+    return urls;
+  }
+
+  [[nodiscard]] std::string ReserveAddress() const { return ReserveLoopbackAddress(directory_.GetTopologyFile()); }
+
+  const ClusterDirectory& directory_;
+  const ClusterTopology& topology_;
+  const std::filesystem::path secrets_ = directory_.path() / "secrets";
+  const toml::table settings_;
+};
+
+}  // namespace
+
+void ProvisionCluster(ClusterDirectory& directory, const ClusterTopology& topology) {
+  if (directory.HasCluster()) CheckGrowth(directory, topology);
+  toml::table settings = ParseSettings(topology.settings);
+  directory.SaveTopology(topology);
+  for (const char* name : {"config", "data", "logs", "run", "secrets"}) {
+    const auto path = directory.path() / name;
+    if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) ThrowSystemError("cannot create {}", path.string());
+  }
+  const ConfigWriter writer(directory, std::move(settings));
+  writer.WriteSecrets();
+  writer.WriteEtcdConfigs();
+  for (const auto kind : {ProcessKind::kHeadend, ProcessKind::kNode, ProcessKind::kGateway}) {
+    writer.WriteDaemonConfigs(kind);
+  }
+  writer.WriteClientConfig();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(session DEPENDS stripecast_client_api stripecast_config)

@@ -1,0 +1,23 @@
+"""Runs the programs under test: those in $STRIPECAST_PROGRAM_DIRECTORY, by default build/bin."""
+
+import os
+import subprocess
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM_DIRECTORY = Path(os.environ.get("STRIPECAST_PROGRAM_DIRECTORY", REPOSITORY / "build" / "bin")).resolve()
+
+
+def make_command(*arguments: object, program: str = "stripecast") -> list[str]:
+    return [str(PROGRAM_DIRECTORY / program), *map(str, arguments)]
+
+
+def run_program(
+    *arguments: object, program: str = "stripecast", check: bool = True, timeout_s: float = 180
+) -> subprocess.CompletedProcess[str]:
+    """Captures the output as text. With `check`, an exit status other than 0 fails the test."""
+    command = make_command(*arguments, program=program)
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=timeout_s)
+    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr}"
+    assert "Sanitizer" not in result.stderr, result.stderr
+    return result
