@@ -10,6 +10,8 @@ namespace stripecast {
 
 // The promised 30 days, and slack for clock skew and for a stream that plays on after its last resume.
 constexpr Duration kPositionRetention = std::chrono::days(32);
+// An incremental copy of records reaches back this much further, since their update times come from other clocks.
+constexpr Duration kClockSkewMargin = 30min;
 
 using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
 

@@ -1,6 +1,7 @@
 #include "client/api/stream_api.h"
 
 #include "client/api/headend_client.h"
+#include "protocol/credentials.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -63,8 +64,11 @@ void StreamApi::RevokeStream(StreamId id, Completion<> done) {
 }
 
 GrantRenewer StreamApi::CreateGrantRenewer() const {
-  return [&client = client_](const std::string& ticket, Completion<StreamGrant> done) {
-    RequestGrant(client, "/v1/tickets/renew", {{"ticket", ticket}}, std::move(done));
+  return [&client = client_](const std::string& signed_ticket, Completion<StreamGrant> done) {
+    // A malformed ticket names no stream, which the head-end reports.
+    const proto::Ticket ticket = ReadUnverifiedTicket(signed_ticket).value_or(proto::Ticket());
+    RequestGrant(client, GetStreamPath(StreamId{ticket.stream_id()}) + "/renew",
+                 {{"resume_epoch", ticket.resume_epoch()}}, std::move(done));
   };
 }
 

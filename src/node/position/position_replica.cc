@@ -7,7 +7,6 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
-constexpr Duration kClockSkewMargin = 30min;
 
 Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder) {
   return [responder](const Result<proto::StreamPage>& page) {

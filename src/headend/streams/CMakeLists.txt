@@ -1,0 +1,1 @@
+stripecast_add_library(headend_streams DEPENDS stripecast_headend_api stripecast_headend_catalog)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace stripecast {
+
+// The [admission] table of a head-end's configuration. All head-ends of a cluster should have the same values.
+struct AdmissionOptions {
+  // The share of a survivor's link goodput and disk rate that streams and rebuild may use after a failure.
+  double utilization = 0.96;
+  // "default", or a baseline without prefix XOR and mirrors: "full_chain", "fixed_collector" or "rotating_collector".
+  std::string reconstruction = "default";
+  // Lets a viewer use the unit after a lost one, which saves a hop. It is off because it costs 2 s of slack; turn it on
+  // only to measure that trade-off (journal/admission.md).
+  bool look_ahead = false;
+  Duration reconnect_grace = 30s;  // How long a stream without a connection keeps its reservation.
+  Duration max_pause = 30min;      // Likewise for a paused stream.
+
+  [[nodiscard]] bool IsBaseline() const { return reconstruction != "default"; }
+
+  void VisitFields(auto&& visit) {
+    visit("utilization", utilization, 0.2, 1.0);
+    visit("reconstruction", reconstruction);
+    visit("look_ahead", look_ahead);
+    visit("reconnect_grace_s", reconnect_grace);
+    visit("max_pause_s", max_pause);
+  }
+};
+
+}  // namespace stripecast

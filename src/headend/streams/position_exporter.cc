@@ -1,0 +1,72 @@
+#include "headend/streams/position_exporter.h"
+
+#include "headend/streams/position_quorum.h"
+#include "headend/streams/stream_id.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kPassTimeout = 1h;
+// After the latest PrepareRemoval; longer than a removal takes to commit.
+constexpr Duration kFreezeTimeout = 30s;
+
+}  // namespace
+
+PositionExporter::PositionExporter(StreamContext context, GroupIndex group, std::function<bool()> is_idle)
+    : context_(context),
+      group_(group),
+      is_idle_(std::move(is_idle)),
+      freeze_timer_(context.loop.CreateTimer([this] { AbandonPass(); })) {}
+
+Result<> PositionExporter::PrepareRemoval() {
+  std::vector<GroupIndex> groups;
+  for (const auto& [index, view] : context_.cluster.GetGroups()) {
+    // One group at a time, since each could be the successor of the other.
+    if (index < group_ && view.config.is_draining()) {
+      return MakeError(ErrorCode::kFailedPrecondition, "group {} is also draining; remove it first", index);
+    }
+    groups.push_back(index);
+  }
+  const GroupView* successor = FindSuccessorGroup(context_.cluster.GetGroups(), group_);
+  if (successor == nullptr) {
+    return MakeError(ErrorCode::kFailedPrecondition, "no other group can take the positions of group {}", group_);
+  }
+  if (std::exchange(known_groups_, groups) != groups) {
+    AbandonPass();
+    full_pass_start_time_.reset();
+  }
+
+  const TimePoint now = context_.loop.Now();
+  if (!full_pass_start_time_) {
+    StartPass(successor->config, kPositionRetention, [this, now] { full_pass_start_time_ = now; });
+  } else if (!is_idle_()) {
+    return MakeError(ErrorCode::kUnavailable, "group {} still has admitted streams", group_);
+  } else {
+    freeze_timer_->StartAfter(kFreezeTimeout);
+    if (has_final_copy_) return {};
+    StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { has_final_copy_ = true; });
+  }
+  return MakeError(ErrorCode::kUnavailable, "the positions of group {} are being copied to group {}; retry", group_,
+                   successor->config.group());
+}
+
+void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration max_age, Callback<> on_copied) {
+  if (std::exchange(is_copying_, true)) return;
+  proto::ImportStreams request;
+  *request.mutable_source() = context_.cluster.FindGroup(group_)->config;
+  request.set_max_age_ms(max_age / 1ms);
+  CallWriteQuorum(context_.rpc_client, successor, request, kPassTimeout,
+                  pass_lifetime_.Bind([this, on_copied = std::move(on_copied)](const Result<>& copied) mutable {
+                    is_copying_ = false;
+                    if (copied) on_copied();
+                  }));
+}
+
+void PositionExporter::AbandonPass() {
+  pass_lifetime_.Reset();
+  freeze_timer_->Cancel();
+  is_copying_ = false;
+  has_final_copy_ = false;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "headend/streams/stream_context.h"
+
+namespace stripecast {
+
+// Copies the stream records of an owned, draining group to its successor before the group is removed.
+//
+// A first pass copies everything while the group still serves. The records are then frozen, and a second pass copies
+// what has changed. They are unfrozen if the group is not removed soon. Not thread-safe.
+class PositionExporter {
+ public:
+  // `is_idle` returns true if the group has no reservation and no operation in progress.
+  PositionExporter(StreamContext context, GroupIndex group, std::function<bool()> is_idle);
+
+  // While true, no operation on the group's records may start.
+  [[nodiscard]] bool IsFrozen() const { return freeze_timer_->IsRunning(); }
+
+  // Succeeds if the group may be removed now. Otherwise it advances the copy; the caller repeats the call.
+  Result<> PrepareRemoval();
+
+ private:
+  void StartPass(const proto::GroupConfig& successor, Duration max_age, Callback<> on_copied);
+  void AbandonPass();
+
+  StreamContext context_;
+  GroupIndex group_;
+  std::function<bool()> is_idle_;
+
+  std::vector<GroupIndex> known_groups_;  // A pass is valid only while no other group is removed.
+  std::optional<TimePoint> full_pass_start_time_;
+  bool is_copying_ = false;
+  bool has_final_copy_ = false;
+  std::unique_ptr<Timer> freeze_timer_;
+  Lifetime pass_lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "headend/streams/stream_context.h"
+
+namespace stripecast {
+
+// The owner's access to the stream records on the nodes of one group. Requests go to every node, in batches. A read
+// sees every write that was requested before it. Destruction drops the pending completions. Not thread-safe.
+class PositionQuorum {
+ public:
+  // This head-end must own `group`, in one term, for the lifetime of the object.
+  PositionQuorum(StreamContext context, GroupIndex group);
+
+  [[nodiscard]] const proto::OwnerFence& fence() const { return fence_; }
+
+  // Returns the merged record, which has no ticket if the stream is unknown.
+  void ReadRecord(StreamId id, RecordCompletion done);
+  // Returns a superset of the records that have a reservation: a node may have missed a release. After it, no earlier
+  // owner can complete a write.
+  void ReadReservedRecords(Completion<StreamRecordMap> done);
+
+  // Returns `record` when a write quorum has it on disk. If `done` is empty, the nodes sync it with their next commit.
+  void WriteRecord(const proto::StreamRecord& record, RecordCompletion done = nullptr);
+
+ private:
+  void ScheduleFlush();
+  void FlushWrites();
+  void FlushReads();
+  void CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done);
+
+  StreamContext context_;
+  proto::OwnerFence fence_;
+  std::unique_ptr<Timer> flush_timer_;
+  proto::WriteStreams writes_;
+  std::vector<std::pair<proto::StreamRecord, RecordCompletion>> write_completions_;
+  std::vector<std::pair<StreamId, RecordCompletion>> reads_;
+  Lifetime lifetime_;
+};
+
+// Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded.
+void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
+                     Duration timeout, Completion<> done);
+
+}  // namespace stripecast

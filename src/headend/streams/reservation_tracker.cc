@@ -1,0 +1,149 @@
+#include "headend/streams/reservation_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <limits>
+
+#include "protocol/quorum.h"
+
+namespace stripecast {
+namespace {
+
+// Each node is polled once in a round, at an even spacing. A close goes to all nodes, so the next poll reports it.
+constexpr Duration kPollRound = 1s;
+// Covers the table's clock resolution of one round, and the time that a reconnect takes.
+constexpr Duration kExpirySlack = 2s;
+constexpr Duration kRecoveryRetryDelay = 100ms;
+
+}  // namespace
+
+const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
+  const proto::TitleInfo* version = title == nullptr ? nullptr : FindVersion(*title, ticket.title_version());
+  if (version == nullptr || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) return nullptr;
+  return &version->renditions(static_cast<int>(ticket.rendition()));
+}
+
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition) {
+  const proto::Ticket& ticket = record.ticket();
+  const double duration_s = ToSeconds(Duration(rendition.duration_us()));
+  return {.resume_epoch = ticket.resume_epoch(),
+          .replica = ReplicaId{ticket.replica_id()},
+          .profile = {.bits_per_second = 8 * static_cast<double>(rendition.data_bytes()) / duration_s,
+                      .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
+                      .mirror_level = ticket.mirror_level(),
+                      .has_prefix_xor = ticket.has_prefix_xor()},
+          .phase = GetUpdateTime(record) - Duration(record.position_us())};
+}
+
+ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
+    : context_(context),
+      quorum_(quorum),
+      table_(table),
+      group_(quorum.fence().group()),
+      group_size_(context.cluster.FindGroup(group_)->config.slots_size()),
+      recovery_timer_(context.loop.CreateTimer([this] { StartRecovery(); })),
+      poll_timer_(context.loop.CreateTimer([this] { PollNextNode(); })) {
+  StartRecovery();
+}
+
+void ReservationTracker::StartRecovery() {
+  recovery_lifetime_.Reset();
+  if (!context_.catalog.IsLoaded()) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+  quorum_.ReadReservedRecords(std::bind_front(&ReservationTracker::RecoverStreams, this));
+}
+
+void ReservationTracker::RecoverStreams(const Result<StreamRecordMap>& candidates) {
+  if (!candidates) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+  const auto count_stream = [this](const Result<>& reconciled) {
+    if (!reconciled) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+    if (--unrecovered_count_ > 0) return;
+    spdlog::info("recovered {} reservations of group {}", table_.size(), group_);
+    is_recovered_ = true;
+    PollNextNode();
+  };
+  unrecovered_count_ = candidates->size() + 1;
+  for (const auto& [id, record] : *candidates) ReconcileStream(id, recovery_lifetime_.Bind(count_stream));
+  count_stream({});
+}
+
+void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
+  quorum_.ReadRecord(id, [this, id, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
+    if (!record) return done(ForwardError(record));
+    if (record->has_ticket() && table_.FindReservation(id) == nullptr) {
+      // A stream that the catalog cannot price, as after a loss of etcd, plays on and is adopted by a later round.
+      if (!HasReservation(*record, group_)) {
+        quorum_.WriteRecord(*record);
+      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, record->ticket())) {
+        table_.PutReservation(id, MakeReservation(*record, *rendition));
+      }
+    }
+    done({});
+  });
+}
+
+void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
+  const Reservation* reservation = table_.FindReservation(id);
+  if (reservation == nullptr || reservation->resume_epoch > resume_epoch) return;
+  proto::StreamRecord record;
+  record.mutable_ticket()->set_stream_id(std::to_underlying(id));
+  record.set_released_epoch(reservation->resume_epoch);
+  quorum_.WriteRecord(record);
+  table_.EraseReservation(id);
+}
+
+void ReservationTracker::PollNextNode() {
+  poll_timer_->StartAfter(kPollRound / group_size_);
+  if (next_slot_ == group_size_) FinishPollRound();
+  const SlotIndex slot = next_slot_++;
+  proto::PollViewers request;
+  *request.mutable_fence() = quorum_.fence();
+  const proto::SlotAssignment& node = context_.cluster.FindGroup(group_)->config.slots(static_cast<int>(slot));
+  context_.rpc_client.Call<proto::ViewerList>(node.internal_address(), request, kPollRound,
+                                              lifetime_.Bind([this, slot](const Result<proto::ViewerList>& viewers) {
+                                                if (!viewers) return;
+                                                answered_slots_ |= GetSlotBit(slot);
+                                                HandleViewers(*viewers);
+                                              }));
+}
+
+void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
+  for (int index = 0; index < viewers.stream_ids_size(); ++index) {
+    const StreamId id{viewers.stream_ids(index)};
+    const uint32_t state = static_cast<uint8_t>(viewers.states().at(index));
+    const Reservation* reservation = table_.RecordConnection(id, /*is_paused=*/state % 2 == 1);
+    if (reservation == nullptr) {
+      unknown_ids_.insert(id);
+    } else if (state / 2 > reservation->profile.mirror_level) {
+      RaiseMirrorLevel(id, *reservation, state / 2);
+    }
+  }
+  for (int index = 0; index < viewers.closed_stream_ids_size(); ++index) {
+    ReleaseStream(StreamId{viewers.closed_stream_ids(index)}, viewers.closed_epochs(index));
+  }
+}
+
+// The level comes from the viewer, so it counts only if the replica has those layers.
+void ReservationTracker::RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level) {
+  const proto::TitleRecord* title = context_.catalog.FindByReplica(reservation.replica);
+  if (title == nullptr) return;
+  const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica);
+  if (mirror_level <= std::max(replica->info().mirror_level(), replica->stored_mirror_level())) {
+    table_.SetMirrorLevel(id, mirror_level);
+  }
+}
+
+void ReservationTracker::FinishPollRound() {
+  next_slot_ = 0;
+  for (const StreamId id : std::exchange(unknown_ids_, {})) ReconcileStream(id, [](const Result<>&) {});
+  // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
+  if (std::cmp_less(std::popcount(std::exchange(answered_slots_, 0)), GetReadQuorum(group_size_))) return;
+  const AdmissionOptions& options = context_.options;
+  for (const StreamId id :
+       table_.AdvanceClock(kPollRound, options.reconnect_grace + kExpirySlack, options.max_pause + kExpirySlack)) {
+    ReleaseStream(id, std::numeric_limits<uint64_t>::max());
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "headend/streams/position_quorum.h"
+#include "headend/streams/reservation_table.h"
+
+namespace stripecast {
+
+// Returns the rendition that `ticket` names, or null if the catalog no longer has it.
+const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket);
+
+// Returns the reservation that the ticket of `record` stands for.
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition);
+
+// Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
+// them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.
+class ReservationTracker {
+ public:
+  // `quorum` and `table` must outlive the tracker.
+  ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table);
+
+  [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+
+  // Ends the stream's reservation, if it has one with at most `resume_epoch`, and makes the nodes reject its tickets.
+  void ReleaseStream(StreamId id, uint64_t resume_epoch);
+
+ private:
+  void StartRecovery();
+  void RecoverStreams(const Result<StreamRecordMap>& candidates);
+  // Adopts the stream's reservation if a quorum has one; otherwise repairs the nodes that missed its end.
+  void ReconcileStream(StreamId id, Completion<> done);
+
+  void PollNextNode();
+  void HandleViewers(const proto::ViewerList& viewers);
+  void RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level);
+  void FinishPollRound();
+
+  StreamContext context_;
+  PositionQuorum& quorum_;
+  ReservationTable& table_;
+  GroupIndex group_;
+  uint32_t group_size_;
+
+  bool is_recovered_ = false;
+  std::unique_ptr<Timer> recovery_timer_;
+  size_t unrecovered_count_ = 0;
+  Lifetime recovery_lifetime_;
+
+  std::unique_ptr<Timer> poll_timer_;
+  SlotIndex next_slot_ = 0;
+  SlotMask answered_slots_ = 0;     // In this round.
+  std::set<StreamId> unknown_ids_;  // Connected in this round, but not in the table.
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "headend/catalog/catalog_view.h"
+#include "headend/cluster/cluster_view.h"
+#include "headend/streams/admission_options.h"
+#include "protocol/rpc.h"
+#include "protocol/stream_record.h"
+
+namespace stripecast {
+
+using RecordCompletion = Completion<proto::StreamRecord>;
+
+// What the classes of this directory share. The referents outlive them.
+struct StreamContext {
+  EventLoop& loop;
+  RpcClient& rpc_client;
+  const ClusterView& cluster;
+  CatalogView& catalog;
+  const AdmissionOptions& options;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,135 @@
+#include "headend/streams/stream_coordinator.h"
+
+#include "headend/streams/stream_id.h"
+
+namespace stripecast {
+namespace {
+
+using Operation = proto::StreamOperation;
+
+constexpr size_t kMaxQueuedOperations = 64;
+constexpr uint32_t kMaxHopCount = 16;
+
+bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
+  return first.account() == second.account() && first.title_id() == second.title_id() &&
+         first.rendition() == second.rendition();
+}
+
+}  // namespace
+
+StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum,
+                                     GroupAdmission& admission)
+    : context_(context), group_(quorum.fence().group()), router_(router), quorum_(quorum), admission_(admission) {}
+
+void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion done) {
+  if (operation.kind() == Operation::RESERVE) {
+    return admission_.ReserveStream(std::move(*operation.mutable_record()), operation.is_last_replica(),
+                                    std::move(done));
+  }
+  const StreamId id = GetStreamId(operation.record());
+  auto& queue = queues_[id];
+  if (queue.size() >= kMaxQueuedOperations) {
+    return done(
+        MakeError(ErrorCode::kUnavailable, "stream {} has {} requests in progress", FormatId(id), queue.size()));
+  }
+  queue.push_back({std::move(operation), std::move(done)});
+  if (queue.size() == 1) StartOperation(id);
+}
+
+void StreamCoordinator::StartOperation(StreamId id) {
+  quorum_.ReadRecord(id, [this, id](Result<proto::StreamRecord> record) {
+    if (!record) return PopOperation(id).done(std::move(record));
+    if (record->ticket().resume_epoch() != 0 &&
+        ResolveGroup(context_.cluster, record->ticket().group())->config.group() != group_) {
+      return FollowPointer(*record, PopOperation(id));
+    }
+    ApplyOperation(Operation(queues_.at(id).front().operation), std::move(*record),
+                   [this, id](Result<proto::StreamRecord> result) { PopOperation(id).done(std::move(result)); });
+  });
+}
+
+StreamCoordinator::PendingOperation StreamCoordinator::PopOperation(StreamId id) {
+  auto& queue = queues_.at(id);
+  PendingOperation pending = std::move(queue.front());
+  queue.pop_front();
+  if (queue.empty()) {
+    queues_.erase(id);
+  } else {
+    StartOperation(id);
+  }
+  return pending;
+}
+
+void StreamCoordinator::FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending) {
+  Operation& operation = pending.operation;
+  if (operation.hop_count() >= kMaxHopCount) {
+    return pending.done(MakeError(ErrorCode::kUnavailable, "stream {} is moving", FormatId(GetStreamId(pointer))));
+  }
+  operation.set_hop_count(operation.hop_count() + 1);
+  const bool is_write = operation.kind() != Operation::LOOK_UP;
+  router_.SendOperation(
+      pointer.ticket().group(), std::move(operation),
+      lifetime_.Bind([this, is_write, done = std::move(pending.done)](Result<proto::StreamRecord> record) mutable {
+        // Shortens a chain of pointers, and restarts this pointer's retention.
+        if (record && is_write) quorum_.WriteRecord(*record);
+        done(std::move(record));
+      }));
+}
+
+void StreamCoordinator::ApplyOperation(const Operation& operation, proto::StreamRecord record, RecordCompletion done) {
+  const StreamId id = GetStreamId(operation.record());
+  const proto::Ticket& request = operation.record().ticket();
+  if (record.ticket().resume_epoch() == 0) {
+    if (operation.kind() == Operation::ADMIT_ONCE) return ReserveStream(operation.record(), std::move(done));
+    return done(MakeError(ErrorCode::kNotFound, "stream {} does not exist or has expired", FormatId(id)));
+  }
+  if (operation.kind() == Operation::LOOK_UP) return done(std::move(record));
+  if (operation.kind() == Operation::REVOKE) return RevokeStream(std::move(record), std::move(done));
+
+  if (operation.kind() == Operation::ADMIT_ONCE && !HasSameRequest(request, record.ticket())) {
+    return done(MakeError(ErrorCode::kAlreadyExists, "idempotency_key collides with another stream; use another key"));
+  }
+  const bool is_renewal = operation.kind() == Operation::RENEW;
+  const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
+  if (!checked) return done(ForwardError(checked));
+
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (operation.kind() != Operation::RESUME && reservation != nullptr && HasReservation(record, group_) &&
+      reservation->resume_epoch == record.ticket().resume_epoch()) {
+    admission_.ExtendReservation(id);
+    return done(std::move(record));
+  }
+  ContinueStream(std::move(record), /*is_new_viewer=*/!is_renewal, std::move(done));
+}
+
+void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletion done) {
+  record.set_is_revoked(true);
+  quorum_.WriteRecord(record, [this, done = std::move(done)](Result<proto::StreamRecord> written) mutable {
+    if (written) admission_.ReleaseStream(GetStreamId(*written));
+    done(std::move(written));
+  });
+}
+
+void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
+  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
+  if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
+      FindRendition(context_.catalog, ticket) != nullptr) {
+    return admission_.ReissueTicket(std::move(record), std::move(done));
+  }
+  // A new viewer continues a replaced title at the same media time. The old one has the old version's timeline.
+  const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
+  if (is_new_viewer && title != nullptr) ticket.set_title_version(title->current_version());
+  ReserveStream(std::move(record), std::move(done));
+}
+
+void StreamCoordinator::ReserveStream(proto::StreamRecord record, RecordCompletion done) {
+  router_.ReserveStream(std::move(record),
+                        lifetime_.Bind([this, done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
+                          if (!reserved || reserved->ticket().group() == group_) return done(std::move(reserved));
+                          quorum_.WriteRecord(*reserved, std::move(done));
+                        }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+
+#include "headend/streams/group_admission.h"
+
+namespace stripecast {
+
+// Performs the operations on the stream records of one owned group, one at a time for each stream.
+//
+// An operation reads the record from a quorum. If the stream has moved to another group, the operation follows that
+// pointer. A stream that has lost its reservation is admitted anew on any replica, and leaves a pointer here if that
+// replica is in another group. Destruction drops the pending completions. Not thread-safe.
+class StreamCoordinator {
+ public:
+  // The referents must outlive this object.
+  StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum, GroupAdmission& admission);
+
+  void ExecuteOperation(proto::StreamOperation operation, RecordCompletion done);
+
+ private:
+  struct PendingOperation {
+    proto::StreamOperation operation;
+    RecordCompletion done;
+  };
+
+  void StartOperation(StreamId id);
+  // Removes the stream's current operation and starts its next one.
+  PendingOperation PopOperation(StreamId id);
+  void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
+  void ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
+  void RevokeStream(proto::StreamRecord record, RecordCompletion done);
+  // Issues a ticket on the existing reservation, or else on a new one.
+  void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
+  void ReserveStream(proto::StreamRecord record, RecordCompletion done);
+
+  StreamContext context_;
+  GroupIndex group_;
+  StreamRouter& router_;
+  PositionQuorum& quorum_;
+  GroupAdmission& admission_;
+  std::map<StreamId, std::list<PendingOperation>> queues_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,37 @@
+#include "headend/streams/stream_id.h"
+
+#include "base/sha256.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kGroupBitCount = 14;
+constexpr uint32_t kTimeBitCount = 24;
+
+}  // namespace
+
+GroupIndex GetHomeGroup(StreamId id) { return std::to_underlying(id) % (1U << kGroupBitCount); }
+
+StreamId MakeStreamId(GroupIndex home_group, WallTime now, uint64_t random) {
+  const uint64_t seconds = static_cast<uint64_t>(now.time_since_epoch() / 1s) % (1U << kTimeBitCount);
+  return StreamId{(random << kTimeBitCount | seconds) << kGroupBitCount | home_group};
+}
+
+StreamId DeriveStreamId(GroupIndex home_group, std::string_view key) {
+  const uint64_t hash = std::stoull(ComputeSha256(AsBytes(key)).substr(0, 16), nullptr, 16);
+  return StreamId{hash << kGroupBitCount | home_group};
+}
+
+const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& groups, GroupIndex group) {
+  if (const auto lower_end = groups.lower_bound(group); lower_end != groups.begin())
+    return &std::prev(lower_end)->second;
+  const auto higher = groups.upper_bound(group);
+  return higher == groups.end() ? nullptr : &higher->second;
+}
+
+const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group) {
+  const GroupView* view = cluster.FindGroup(group);
+  return view != nullptr ? view : FindSuccessorGroup(cluster.GetGroups(), group);
+}
+
+}  // namespace stripecast

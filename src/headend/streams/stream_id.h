@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+#include "headend/cluster/cluster_view.h"
+
+namespace stripecast {
+
+// The low 14 bits of a stream id name its home group, which holds its record or a pointer to the group that does. The
+// high bits are uniformly distributed.
+
+GroupIndex GetHomeGroup(StreamId id);
+
+// Ids of one group can be equal only if they are made in the same second, modulo 194 days.
+StreamId MakeStreamId(GroupIndex home_group, WallTime now, uint64_t random);
+
+// Returns the same id for the same arguments.
+StreamId DeriveStreamId(GroupIndex home_group, std::string_view key);
+
+// Returns the group that takes the records of `group` when it is removed: the nearest lower one, or else the lowest.
+// New groups get higher indexes, so the result changes only when it is removed itself, and then to its own successor.
+// Returns null if there is no other group.
+const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& groups, GroupIndex group);
+
+// Returns `group`, or its successor if it was removed.
+const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group);
+
+}  // namespace stripecast

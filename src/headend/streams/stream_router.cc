@@ -1,0 +1,90 @@
+#include "headend/streams/stream_router.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "headend/streams/stream_id.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kOperationTimeout = 5s;
+constexpr Duration kReplicaTimeout = 1s;
+// Loads of other owners' groups are up to a second old. Jitter keeps that second's admissions from all choosing one of
+// several groups with about equal loads.
+constexpr double kLoadJitter = 0.05;
+
+}  // namespace
+
+uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
+  return std::max<uint64_t>(epoch + 1, now.time_since_epoch().count());
+}
+
+StreamRouter::StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally)
+    : context_(context), topology_(topology), execute_locally_(std::move(execute_locally)) {}
+
+void StreamRouter::SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done) {
+  const GroupView* view = ResolveGroup(context_.cluster, group);
+  if (view == nullptr || view->config.owner().rpc_address().empty()) {
+    return done(MakeError(ErrorCode::kUnavailable, "group {} has no known owner", group));
+  }
+  operation.set_group(view->config.group());
+  if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
+  const bool has_alternative = operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica();
+  context_.rpc_client.Call<proto::StreamRecord>(view->config.owner().rpc_address(), operation,
+                                                has_alternative ? kReplicaTimeout : kOperationTimeout,
+                                                lifetime_.Bind(std::move(done)));
+}
+
+double StreamRouter::GetLoadScore(GroupIndex group) const {
+  const GroupView* view = context_.cluster.FindGroup(group);
+  if (view == nullptr || !view->admission.is_admitting() || std::popcount(view->GetFaultySlots()) > 1) return 2;
+  return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
+}
+
+void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion done) {
+  proto::Ticket& ticket = *record.mutable_ticket();
+  const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
+  if (title == nullptr || title->current_version() == 0 || title->current_version() != ticket.title_version()) {
+    return done(
+        MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced", FormatId(TitleId{ticket.title_id()})));
+  }
+  ticket.set_topology(topology_);
+  ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
+  ticket.set_has_look_ahead(ticket.has_prefix_xor() && context_.options.look_ahead);
+
+  std::multimap<double, const proto::ReplicaInfo*, std::greater<>> replicas_by_score;
+  for (const proto::ReplicaRecord* replica : ListServingReplicas(*title, ticket.rendition())) {
+    replicas_by_score.emplace(GetLoadScore(replica->info().group()), &replica->info());
+  }
+  std::vector<proto::ReplicaInfo> replicas;
+  for (const auto& [score, replica] : replicas_by_score) replicas.push_back(*replica);
+  if (replicas.empty()) return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
+  TryReplicas(std::move(replicas), std::move(record), std::nullopt, std::move(done));
+}
+
+void StreamRouter::TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::StreamRecord record,
+                               std::optional<Error> refusal, RecordCompletion done) {
+  const proto::ReplicaInfo replica = std::move(replicas.back());
+  replicas.pop_back();
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_resume_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
+  ticket.set_group(replica.group());
+  ticket.set_replica_id(replica.replica_id());
+  ticket.set_seed(replica.seed());
+
+  proto::StreamOperation operation;
+  operation.set_kind(proto::StreamOperation::RESERVE);
+  *operation.mutable_record() = record;
+  operation.set_is_last_replica(replicas.empty());
+  SendOperation(replica.group(), std::move(operation),
+                [this, replicas = std::move(replicas), record = std::move(record), refusal = std::move(refusal),
+                 done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
+                  if (reserved) return done(std::move(reserved));
+                  if (reserved.error().code == ErrorCode::kResourceExhausted) refusal = reserved.error();
+                  if (replicas.empty()) return done(std::unexpected(refusal.value_or(reserved.error())));
+                  TryReplicas(std::move(replicas), std::move(record), std::move(refusal), std::move(done));
+                });
+}
+
+}  // namespace stripecast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "headend/streams/stream_context.h"
+#include "headend/streams/stream_operation.pb.h"
+
+namespace stripecast {
+
+// Sends stream operations to the owners of groups, and chooses among a title's replicas. Completions may run inside
+// the call. Not thread-safe.
+class StreamRouter {
+ public:
+  using Executor = std::function<void(proto::StreamOperation, RecordCompletion)>;
+
+  // `execute_locally` gets the operations for groups that this head-end owns.
+  StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally);
+
+  // Sends `operation` to `group`, or to its successor if it was removed.
+  void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
+
+  // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
+  // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
+  void ReserveStream(proto::StreamRecord record, RecordCompletion done);
+
+ private:
+  [[nodiscard]] double GetLoadScore(GroupIndex group) const;
+  // Tries `replicas` from the back. `refusal` is the answer of an earlier one.
+  void TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::StreamRecord record, std::optional<Error> refusal,
+                   RecordCompletion done);
+
+  StreamContext context_;
+  proto::Topology topology_;
+  Executor execute_locally_;
+  Lifetime lifetime_;
+};
+
+// Returns the resume epoch that follows `epoch`. It follows the wall clock where it can, so that it also exceeds the
+// epoch of an earlier write that reached too few nodes to be read.
+uint64_t GetNextEpoch(uint64_t epoch, WallTime now);
+
+}  // namespace stripecast

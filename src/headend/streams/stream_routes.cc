@@ -1,0 +1,192 @@
+#include "headend/streams/stream_routes.h"
+
+#include "headend/streams/group_admission.h"
+#include "headend/streams/stream_id.h"
+#include "protocol/proto_json.h"
+
+namespace stripecast {
+namespace {
+
+using Operation = proto::StreamOperation;
+
+// A viewer needs its ticket to reconnect to a node while every head-end is down.
+constexpr Duration kTicketLifetime = 12h;
+constexpr size_t kMaxReferenceLength = 128;
+
+// Returns the record of a new stream, without an id or a replica.
+Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const proto::AdmitRequest& request) {
+  if (request.account().size() > kMaxReferenceLength || request.idempotency_key().size() > kMaxReferenceLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "account and idempotency_key may have at most {} bytes each",
+                     kMaxReferenceLength);
+  }
+  if (request.title().empty()) return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is required");
+  const proto::TitleRecord* title = catalog.FindByName(request.title());
+  const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
+  if (version == nullptr) return MakeError(ErrorCode::kNotFound, "title \"{}\" does not exist", request.title());
+  if (request.title_version() != 0 && request.title_version() != version->version()) {
+    return MakeError(ErrorCode::kNotFound, "the current version of \"{}\" is {}, not {}", request.title(),
+                     version->version(), request.title_version());
+  }
+
+  proto::StreamRecord record;
+  record.set_viewer_epoch(1);
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_account(request.account());
+  ticket.set_title_id(title->title_id());
+  ticket.set_title_version(version->version());
+  ticket.set_rendition(request.rendition());
+  ticket.set_has_prefix_xor(request.has_prefix_xor());
+  const proto::RenditionInfo* rendition = FindRendition(catalog, ticket);
+  if (rendition == nullptr) {
+    return MakeError(ErrorCode::kNotFound, "\"{}\" has no rendition {}; it has {}", request.title(),
+                     request.rendition(), version->renditions_size());
+  }
+  const double duration_s = ToSeconds(Duration(rendition->duration_us()));
+  if (request.start_s() < 0 || request.start_s() > duration_s) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot start \"{}\" at {} s: it lasts {} s", request.title(),
+                     request.start_s(), duration_s);
+  }
+  record.set_position_us(FromSeconds(request.start_s()).count());
+  return record;
+}
+
+// Viewers get neither internal addresses nor node names.
+void CopyViewerConfig(const proto::GroupConfig& config, proto::GroupConfig& viewer_config) {
+  viewer_config.set_group(config.group());
+  viewer_config.set_group_id(config.group_id());
+  viewer_config.set_version(config.version());
+  for (const proto::SlotAssignment& slot : config.slots()) {
+    proto::SlotAssignment& viewer_slot = *viewer_config.add_slots();
+    viewer_slot.set_node_id(slot.node_id());
+    viewer_slot.set_epoch(slot.epoch());
+    viewer_slot.set_viewer_address(slot.viewer_address());
+  }
+}
+
+const char* GetStateName(const proto::StreamRecord& record) {
+  if (record.is_revoked()) return "revoked";
+  if (!HasReservation(record, record.ticket().group())) return "stopped";
+  return record.is_paused() ? "paused" : "playing";
+}
+
+}  // namespace
+
+StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router)
+    : context_(context),
+      keys_(headend.keys),
+      router_(router),
+      admission_count_(GetCounter(headend.runtime.metrics, "admissions_total", "Admission requests granted.")),
+      resume_count_(GetCounter(headend.runtime.metrics, "resumes_total", "Resume requests granted.")),
+      renewal_count_(GetCounter(headend.runtime.metrics, "ticket_renewals_total", "Tickets renewed.")),
+      refusal_count_(GetCounter(headend.runtime.metrics, "refusals_total", "Requests refused for lack of capacity.")) {
+  JsonApi& api = headend.api;
+  api.AddRoute("POST", "/v1/streams", Role::kBackend, [this](const ApiCall& call) { HandleAdmission(call); });
+  api.AddRoute("POST", "/v1/streams/{stream_id}/resume", Role::kBackend, [this](const ApiCall& call) {
+    SendForPath(call, Operation::RESUME, ReplyWithGrant(call, resume_count_));
+  });
+  api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend,
+               [this](const ApiCall& call) { SendForPath(call, Operation::LOOK_UP, ReplyWithInfo(call)); });
+  api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend,
+               [this](const ApiCall& call) { SendForPath(call, Operation::REVOKE, ReplyWithInfo(call)); });
+  api.AddRoute("POST", "/v1/streams/{stream_id}/renew", Role::kBackend, [this](const ApiCall& call) {
+    SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_));
+  });
+}
+
+void StreamRoutes::HandleAdmission(const ApiCall& call) {
+  proto::AdmitRequest request;
+  if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
+  auto record = MakeInitialRecord(context_.catalog, request);
+  if (record) return AdmitStream(call, request, std::move(*record));
+  if (record.error().code != ErrorCode::kNotFound) return call.Fail(ForwardError(record));
+  context_.catalog.Refresh(lifetime_.Bind([this, call, request](const Result<>& refreshed) {
+    auto current_record = refreshed ? MakeInitialRecord(context_.catalog, request) : ForwardError(refreshed);
+    if (!current_record) return call.Fail(ForwardError(current_record));
+    AdmitStream(call, request, std::move(*current_record));
+  }));
+}
+
+void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
+  RecordCompletion done = ReplyWithGrant(call, admission_count_);
+  if (request.idempotency_key().empty()) return router_.ReserveStream(std::move(record), std::move(done));
+  // Every head-end derives the same id, so the owner of its home group sees all repetitions.
+  const auto replicas = ListServingReplicas(*context_.catalog.FindByName(request.title()), request.rendition());
+  const GroupIndex home_group = replicas.empty() ? 0 : replicas.front()->info().group();
+  const Json key = {request.idempotency_key(), request.account(), record.ticket().title_id(), request.rendition()};
+  record.mutable_ticket()->set_stream_id(std::to_underlying(DeriveStreamId(home_group, SerializeJson(key))));
+  SendToHomeGroup(Operation::ADMIT_ONCE, std::move(record), std::move(done));
+}
+
+void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, RecordCompletion done) {
+  const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
+  if (!id) return call.Fail(ForwardError(id));
+  proto::StreamRecord record;
+  record.mutable_ticket()->set_stream_id(std::to_underlying(*id));
+  if (kind == Operation::RENEW) {
+    const auto resume_epoch = call.GetField<uint64_t>("resume_epoch");
+    if (!resume_epoch) return call.Fail(ForwardError(resume_epoch));
+    record.mutable_ticket()->set_resume_epoch(*resume_epoch);
+  }
+  SendToHomeGroup(kind, std::move(record), std::move(done));
+}
+
+void StreamRoutes::SendToHomeGroup(Operation::Kind kind, proto::StreamRecord record, RecordCompletion done) {
+  const GroupIndex home_group = GetHomeGroup(GetStreamId(record));
+  Operation operation;
+  operation.set_kind(kind);
+  *operation.mutable_record() = std::move(record);
+  router_.SendOperation(home_group, std::move(operation), std::move(done));
+}
+
+RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
+  return [this, call, &success_count](Result<proto::StreamRecord> record) {
+    if (!record && record.error().code == ErrorCode::kResourceExhausted) {
+      refusal_count_.Increment();
+      const Duration jitter(context_.loop.GenerateRandom() % kRefusalRetryDelay.count());
+      return call.Fail(ForwardError(record), kRefusalRetryDelay / 2 + jitter);
+    }
+    if (!record) return call.Fail(ForwardError(record));
+    proto::Ticket& ticket = *record->mutable_ticket();
+    const GroupView* view = context_.cluster.FindGroup(ticket.group());
+    const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket);
+    if (view == nullptr || rendition == nullptr) {
+      return call.Fail(
+          MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title"));
+    }
+    ticket.set_expiry_unix_s((context_.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
+    const proto::TitleRecord& title = *context_.catalog.FindById(TitleId{ticket.title_id()});
+
+    proto::GrantInfo grant;
+    grant.set_stream_id(ticket.stream_id());
+    grant.set_resume_epoch(ticket.resume_epoch());
+    grant.set_ticket(SignTicket(keys_, ticket));
+    CopyViewerConfig(view->config, *grant.mutable_group());
+    grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
+    grant.set_start_s(ToSeconds(Duration(record->position_us())));
+    grant.set_bits_per_second(MakeReservation(*record, *rendition).profile.bits_per_second);
+    grant.set_rendition_count(FindVersion(title, ticket.title_version())->renditions_size());
+    success_count.Increment();
+    call.Reply(ConvertMessageToJson(grant));
+  };
+}
+
+RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
+  return [this, call](const Result<proto::StreamRecord>& record) {
+    if (!record) return call.Fail(ForwardError(record));
+    const proto::Ticket& ticket = record->ticket();
+    proto::StreamInfo info;
+    info.set_stream_id(ticket.stream_id());
+    info.set_account(ticket.account());
+    info.set_title_id(ticket.title_id());
+    if (const auto* title = context_.catalog.FindById(TitleId{ticket.title_id()})) info.set_title(title->name());
+    info.set_title_version(ticket.title_version());
+    info.set_rendition(ticket.rendition());
+    info.set_group(ticket.group());
+    info.set_position_s(ToSeconds(Duration(record->position_us())));
+    info.set_state(GetStateName(*record));
+    info.set_update_unix_s(GetUpdateTime(*record).time_since_epoch() / 1s);
+    call.Reply(ConvertMessageToJson(info));
+  };
+}
+
+}  // namespace stripecast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "headend/headend_context.h"
+#include "headend/streams/stream_router.h"
+#include "protocol/stream_api.pb.h"
+
+namespace stripecast {
+
+// The HTTP routes for streams. Any head-end serves them: it sends the operation to the owner of the group concerned
+// and signs the ticket of the resulting record.
+class StreamRoutes {
+ public:
+  // `router` must outlive this object.
+  StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router);
+
+ private:
+  void HandleAdmission(const ApiCall& call);
+  void AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record);
+  void SendToHomeGroup(proto::StreamOperation::Kind kind, proto::StreamRecord record, RecordCompletion done);
+  // Performs `kind` on the stream in the call's path.
+  void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done);
+
+  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
+  RecordCompletion ReplyWithInfo(const ApiCall& call);
+
+  StreamContext context_;
+  const KeyRing& keys_;
+  StreamRouter& router_;
+  prometheus::Counter& admission_count_;
+  prometheus::Counter& resume_count_;
+  prometheus::Counter& renewal_count_;
+  prometheus::Counter& refusal_count_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,118 @@
+#include "headend/streams/stream_service.h"
+
+#include "headend/streams/position_exporter.h"
+#include "headend/streams/stream_coordinator.h"
+#include "headend/streams/stream_routes.h"
+
+namespace stripecast {
+namespace {
+
+Result<proto::Topology> ParseTopology(const std::string& reconstruction) {
+  if (reconstruction == "default" || reconstruction == "full_chain") return proto::TOPOLOGY_CHAIN;
+  if (reconstruction == "fixed_collector") return proto::TOPOLOGY_FIXED_COLLECTOR;
+  if (reconstruction == "rotating_collector") return proto::TOPOLOGY_ROTATING_COLLECTOR;
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "admission.reconstruction is \"{}\": expected default, full_chain, fixed_collector or rotating_collector",
+      reconstruction);
+}
+
+std::unexpected<Error> MakeNoOwnerError(GroupIndex group) {
+  return MakeError(ErrorCode::kUnavailable, "the streams of group {} are being recovered or moved; retry", group);
+}
+
+// The state of one group for one term of ownership.
+struct OwnedGroup {
+  OwnedGroup(StreamContext context, StreamRouter& router, GroupIndex group)
+      : quorum(context, group),
+        admission(context, quorum),
+        coordinator(context, router, quorum, admission),
+        exporter(context, group,
+                 [this] { return completions.empty() && admission.GetStatus().admitted_viewers() == 0; }) {}
+
+  PositionQuorum quorum;
+  GroupAdmission admission;
+  StreamCoordinator coordinator;
+  PositionExporter exporter;
+  std::list<RecordCompletion> completions;  // Of the operations in progress.
+};
+
+class StreamServiceImpl final : public StreamService {
+ public:
+  StreamServiceImpl(HeadendContext headend, ClusterView& cluster, CatalogView& catalog, AdmissionOptions options,
+                    proto::Topology topology)
+      : options_(std::move(options)),
+        context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
+        router_(context_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
+        routes_(headend, context_, router_) {
+    headend.rpc_server.AddMethod<proto::StreamOperation>(
+        Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
+          ExecuteOperation(std::move(operation), [responder](const Result<proto::StreamRecord>& record) {
+            record ? responder.Reply(*record) : responder.Fail(ForwardError(record));
+          });
+        });
+    cluster.AddOwnershipObserver(std::bind_front(&StreamServiceImpl::HandleOwnership, this));
+    cluster.SetAdmissionSource([this](GroupIndex index) {
+      const OwnedGroup* group = FindRecoveredGroup(index);
+      return group == nullptr ? proto::AdmissionStatus() : group->admission.GetStatus();
+    });
+    cluster.AddRemovalCheck([this](GroupIndex index) {
+      OwnedGroup* group = FindRecoveredGroup(index);
+      return group == nullptr ? MakeNoOwnerError(index) : group->exporter.PrepareRemoval();
+    });
+  }
+
+  std::optional<proto::GroupDemand> GetGroupDemand(GroupIndex index) override {
+    OwnedGroup* group = FindRecoveredGroup(index);
+    return group == nullptr ? std::nullopt : std::optional(group->admission.GetDemand());
+  }
+
+  std::optional<ReplicaPins> GetReplicaPins(GroupIndex index, ReplicaId replica) override {
+    const OwnedGroup* group = FindRecoveredGroup(index);
+    return group == nullptr ? std::nullopt : std::optional(group->admission.GetReplicaPins(replica));
+  }
+
+ private:
+  OwnedGroup* FindRecoveredGroup(GroupIndex index) {
+    const auto group = groups_.find(index);
+    return group != groups_.end() && group->second.admission.IsRecovered() ? &group->second : nullptr;
+  }
+
+  void HandleOwnership(GroupIndex index, bool is_owned) {
+    if (is_owned) {
+      groups_.try_emplace(index, context_, router_, index);
+      return;
+    }
+    auto completions = std::move(groups_.at(index).completions);
+    groups_.erase(index);
+    for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
+  }
+
+  void ExecuteOperation(proto::StreamOperation operation, RecordCompletion done) {
+    OwnedGroup* group = FindRecoveredGroup(operation.group());
+    if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
+    const auto entry = group->completions.insert(group->completions.end(), std::move(done));
+    group->coordinator.ExecuteOperation(std::move(operation), [group, entry](Result<proto::StreamRecord> record) {
+      RecordCompletion completion = std::move(*entry);
+      group->completions.erase(entry);
+      completion(std::move(record));
+    });
+  }
+
+  AdmissionOptions options_;
+  StreamContext context_;
+  StreamRouter router_;
+  StreamRoutes routes_;
+  std::map<GroupIndex, OwnedGroup> groups_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StreamService>> StreamService::Start(HeadendContext context, ClusterView& cluster,
+                                                            CatalogView& catalog, AdmissionOptions options) {
+  const auto topology = ParseTopology(options.reconstruction);
+  if (!topology) return ForwardError(topology);
+  return std::make_unique<StreamServiceImpl>(context, cluster, catalog, std::move(options), *topology);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "headend/catalog/catalog_view.h"
+#include "headend/catalog/demand_source.h"
+#include "headend/cluster/cluster_view.h"
+#include "headend/headend_context.h"
+#include "headend/streams/admission_options.h"
+
+namespace stripecast {
+
+// A head-end's handling of streams: admission, resume, renewal, position lookup and revocation for any group, and the
+// reservations of the groups that it owns. See docs/admission.md and docs/positions.md.
+class StreamService : public DemandSource {
+ public:
+  // Fails if `options` is invalid. `cluster` and `catalog` must outlive the service.
+  static Result<std::unique_ptr<StreamService>> Start(HeadendContext context, ClusterView& cluster,
+                                                      CatalogView& catalog, AdmissionOptions options);
+};
+
+}  // namespace stripecast
