@@ -14,11 +14,16 @@ class PositionServiceImpl final : public PositionService {
  public:
   PositionServiceImpl(NodeContext context, Membership& membership, Completion<> on_opened)
       : loop_(context.runtime.loop),
+        membership_(membership),
         replica_(context, membership, [this](StreamId id) { EvictFencedViewers(id); }),
         log_(replica_.store().log()) {
     context.rpc_server.AddMethod<proto::PollViewers>(Role::kServer,
                                                      std::bind_front(&PositionServiceImpl::HandlePoll, this));
     replica_.Open(std::move(on_opened));
+  }
+
+  [[nodiscard]] bool HasCopiedRecords() const override {
+    return log_.catch_up_mark().group_id() == membership_.GetGroupConfig().group_id();
   }
 
   Result<> AttachViewer(const proto::Ticket& ticket) override {
@@ -113,6 +118,7 @@ class PositionServiceImpl final : public PositionService {
   }
 
   EventLoop& loop_;
+  const Membership& membership_;
   PositionReplica replica_;
   PositionLog& log_;
   std::multiset<std::pair<StreamId, uint64_t>> attachments_;  // The stream and resume epoch of each connection.

@@ -29,6 +29,9 @@ class PositionService {
   static std::unique_ptr<PositionService> Open(NodeContext context, Membership& membership, Completion<> done);
   virtual ~PositionService() = default;
 
+  // False while the node copies its group's records to a new disk. Its slot must not count as rebuilt until then.
+  [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
+
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
   // revoked or resumed by another viewer, which is final, and with kFailedPrecondition if its reservation has ended,
   // so that the ticket needs renewal.
