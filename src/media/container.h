@@ -1,0 +1,31 @@
+#pragma once
+
+#include "layout/unit_source.h"
+#include "media/tracks/media_description.pb.h"
+#include "media/unit_planner.h"
+
+namespace stripecast {
+
+// The bytes of a rendition, and the offsets at which they can be cut into units.
+class Container {
+ public:
+  struct Summary {
+    SourceSummary source;  // Without the media description.
+    std::vector<proto::SubtitleTrack> subtitles;
+  };
+
+  virtual ~Container() = default;
+
+  // Returns the header and the tracks, without times.
+  [[nodiscard]] virtual const proto::MediaDescription& GetDescription() const = 0;
+  // Returns the next cut point, or nullopt after the last.
+  virtual Result<std::optional<CutPoint>> ReadCutPoint() = 0;
+  // Returns the offset at which the last unit ends. Valid after the last cut point.
+  [[nodiscard]] virtual uint64_t GetEndOffset() const = 0;
+  // Units are read once each, in order.
+  virtual Result<Buffer> ReadUnitData(const PlannedUnit& unit) = 0;
+  // Call it once, after the last unit.
+  virtual Result<Summary> FinishReading() = 0;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(media_input DEPENDS stripecast_media_tracks PkgConfig::libavformat)

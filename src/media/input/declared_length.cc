@@ -1,0 +1,60 @@
+#include "media/input/declared_length.h"
+
+#include <bit>
+
+#include "media/mp4/box.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kEbmlHeaderId = 0x1a45dfa3;
+constexpr uint32_t kSegmentId = 0x18538067;
+
+size_t GetEbmlFieldSize(const ByteReader& reader) {
+  return reader.remainder().empty() ? 1 : std::countl_zero(reader.remainder()[0]) + 1;
+}
+
+// Skips each element of known size, up to the segment, and enters the others, which live muxers write.
+Result<> CheckMatroskaLength(const InputFile& file) {
+  for (uint64_t offset = 0; offset < file.size();) {
+    const Result<Buffer> header = file.ReadRange(offset, 16);
+    if (!header) return ForwardError(header);
+    ByteReader reader(header->span());
+    const uint64_t id = reader.ReadInteger(std::min<size_t>(GetEbmlFieldSize(reader), 4));
+    const size_t field_size = GetEbmlFieldSize(reader);
+    if (field_size > 8)
+      return MakeError(ErrorCode::kInvalidArgument, "the Matroska element at byte {} is corrupt", offset);
+    const uint64_t unknown_size = (uint64_t{1} << (7 * field_size)) - 1;
+    const uint64_t size = reader.ReadInteger(field_size) & unknown_size;
+    offset += reader.has_failed() ? 16 : header->size() - reader.remainder().size();
+    if (size != unknown_size) offset += size;
+    if (offset > file.size()) return MakeTruncationError(file, "last Matroska element", offset);
+    if (id == kSegmentId && size != unknown_size) break;
+  }
+  return {};
+}
+
+Result<> CheckRiffLength(const InputFile& file) {
+  for (uint64_t offset = 0; offset < file.size();) {
+    const Result<Buffer> header = file.ReadRange(offset, 8);
+    if (!header) return ForwardError(header);
+    ByteReader reader(header->span());
+    const std::string_view type = AsText(reader.ReadBytes(4));
+    const uint32_t size = std::byteswap(reader.ReadUint32());
+    if (type != "RIFF" || size == UINT32_MAX) break;
+    offset += uint64_t{8} + size;
+    if (offset > file.size()) return MakeTruncationError(file, "RIFF chunk", offset);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> CheckDeclaredLength(const InputFile& file) {
+  const Result<Buffer> signature = file.ReadRange(0, 4);
+  if (!signature) return ForwardError(signature);
+  return ByteReader(signature->span()).ReadUint32() == kEbmlHeaderId ? CheckMatroskaLength(file)
+                                                                     : CheckRiffLength(file);
+}
+
+}  // namespace stripecast

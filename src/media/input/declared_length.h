@@ -1,0 +1,10 @@
+#pragma once
+
+#include "media/input/input_file.h"
+
+namespace stripecast {
+
+// Fails if `file` is Matroska or AVI and is shorter than its headers declare, which libavformat only logs.
+Result<> CheckDeclaredLength(const InputFile& file);
+
+}  // namespace stripecast

@@ -1,0 +1,139 @@
+#include "media/input/demuxer.h"
+
+#include <absl/strings/ascii.h>
+
+#include <mutex>
+
+namespace stripecast {
+namespace {
+
+// Leaves out playlists, scripts and image sequences, which name other files.
+constexpr const char* kAllowedFormats =
+    "mov,matroska,mpegts,mpeg,mpegvideo,avi,flv,asf,ogg,mxf,nut,ivf,dv,h264,hevc,m4v,"
+    "aac,ac3,eac3,dts,mp3,flac,wav";
+constexpr int kInputBufferSize = 32 << 10;
+constexpr int64_t kDurationToleranceUs = 2'000'000;
+
+std::string GetMetadata(const AVStream& stream, const char* key) {
+  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, key, nullptr, 0);
+  return entry == nullptr ? "" : entry->value;
+}
+
+}  // namespace
+
+Demuxer::Demuxer(InputFile file, uint64_t max_length)
+    : file_(std::move(file)),
+      length_(std::min(max_length, file_.size())),
+      input_(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kInputBufferSize)), kInputBufferSize, 0, this,
+                                ReadInput, nullptr, SeekInput)),
+      context_(avformat_alloc_context()) {
+  context_->pb = input_;
+  context_->format_whitelist = av_strdup(kAllowedFormats);
+  context_->protocol_whitelist = av_strdup("none");
+}
+
+Demuxer::~Demuxer() {
+  avformat_close_input(&context_);
+  av_free(input_->buffer);
+  avio_context_free(&input_);
+}
+
+Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, uint64_t max_length) {
+  static std::once_flag log_level_flag;
+  std::call_once(log_level_flag, av_log_set_level, AV_LOG_QUIET);
+  auto demuxer = std::make_unique<Demuxer>(file, max_length);
+  int status = avformat_open_input(&demuxer->context_, "", nullptr, nullptr);
+  if (status >= 0) status = avformat_find_stream_info(demuxer->context_, nullptr);
+  if (status < 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the file is not in a supported video format, or its header is corrupt: {}",
+                     FormatLibavError(status));
+  }
+  if (const Result<> checked = demuxer->CheckIndex(); !checked) return ForwardError(checked);
+  return demuxer;
+}
+
+int Demuxer::ReadInput(void* opaque, uint8_t* destination, int size) {
+  Demuxer& demuxer = *static_cast<Demuxer*>(opaque);
+  if (demuxer.offset_ >= demuxer.length_) return AVERROR_EOF;
+  const size_t count = std::min<uint64_t>(size, demuxer.length_ - demuxer.offset_);
+  if (!demuxer.file_.ReadInto(demuxer.offset_, {destination, count})) return AVERROR(EIO);
+  demuxer.offset_ += count;
+  return static_cast<int>(count);
+}
+
+// libavformat passes only AVSEEK_SIZE and absolute offsets.
+int64_t Demuxer::SeekInput(void* opaque, int64_t offset, int whence) {
+  Demuxer& demuxer = *static_cast<Demuxer*>(opaque);
+  if (whence == AVSEEK_SIZE) return static_cast<int64_t>(demuxer.length_);
+  demuxer.offset_ = offset;
+  return offset;
+}
+
+Result<Packet> Demuxer::ReadPacket() {
+  Packet packet(av_packet_alloc());
+  int status = av_read_frame(context_, packet.get());
+  if (input_->error < 0) status = input_->error;
+  if (status == AVERROR_EOF) {
+    if (const Result<> checked = CheckDuration(); !checked) return ForwardError(checked);
+    return nullptr;
+  }
+  // In MPEG-TS the flag also marks a continuity counter jump, which every splice has.
+  if (status < 0 || ((packet->flags & AV_PKT_FLAG_CORRUPT) != 0 && !HasFormat("mpegts"))) {
+    return MakeError(ErrorCode::kInvalidArgument, "the file is truncated or corrupt near byte {}: {}",
+                     avio_tell(input_), status < 0 ? FormatLibavError(status) : "a packet is incomplete");
+  }
+  if (const int64_t time = std::max(packet->pts, packet->dts); time != AV_NOPTS_VALUE) {
+    const AVRational time_base = streams()[packet->stream_index]->time_base;
+    end_time_us_ =
+        std::max(end_time_us_, av_rescale_q(av_sat_add64(time, packet->duration), time_base, {1, AV_TIME_BASE}));
+  }
+  return packet;
+}
+
+Result<> Demuxer::CheckIndex() const {
+  if (!HasFormat("mov")) return {};
+  for (AVStream* stream : streams()) {
+    const AVIndexEntry* entry = avformat_index_get_entry(stream, avformat_index_get_entries_count(stream) - 1);
+    const uint64_t end_offset = entry == nullptr ? 0 : static_cast<uint64_t>(entry->pos) + entry->size;
+    if (end_offset > file_.size()) return MakeTruncationError(file_, DescribeStream(*stream), end_offset);
+  }
+  return {};
+}
+
+// An MP4 file's duration also depends on its edit lists, and CheckIndex is exact.
+Result<> Demuxer::CheckDuration() const {
+  if (HasFormat("mov") || context_->duration_estimation_method != AVFMT_DURATION_FROM_STREAM ||
+      context_->duration <= av_sat_add64(end_time_us_, kDurationToleranceUs)) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kInvalidArgument, "the file is truncated: it declares {:.1f} s, but its packets end at {:.1f} s",
+      static_cast<double>(context_->duration) / AV_TIME_BASE, static_cast<double>(end_time_us_) / AV_TIME_BASE);
+}
+
+std::string FormatLibavError(int error_number) {
+  char text[AV_ERROR_MAX_STRING_SIZE] = {};
+  return av_make_error_string(text, sizeof(text), error_number);
+}
+
+proto::TrackLabel GetTrackLabel(const AVStream& stream) {
+  proto::TrackLabel label;
+  std::string language = GetMetadata(stream, "language");
+  std::erase_if(language, [](char character) { return !absl::ascii_isalnum(character) && character != '-'; });
+  if (language != "und") label.set_language(language);
+  label.set_name(GetMetadata(stream, "title"));
+  label.set_is_default((stream.disposition & AV_DISPOSITION_DEFAULT) != 0);
+  return label;
+}
+
+std::string DescribeStream(const AVStream& stream) {
+  const char* type_name = av_get_media_type_string(stream.codecpar->codec_type);
+  char tag[AV_FOURCC_MAX_STRING_SIZE] = {};
+  return fmt::format("{} stream {} ({})", type_name == nullptr ? "unknown" : type_name, stream.index,
+                     stream.codecpar->codec_id == AV_CODEC_ID_NONE
+                         ? av_fourcc_make_string(tag, stream.codecpar->codec_tag)
+                         : avcodec_get_name(stream.codecpar->codec_id));
+}
+
+}  // namespace stripecast

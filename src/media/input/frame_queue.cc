@@ -1,0 +1,143 @@
+#include "media/input/frame_queue.h"
+
+#include <algorithm>
+
+#include "media/ts/elementary_stream.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kFrameOverhead = 512;
+// Matroska and FLV round timestamps to 1 ms. Audio that is this close to the end of the previous frame has no gap.
+constexpr Duration kAudioRoundingError = 2ms;
+
+uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
+
+}  // namespace
+
+FrameQueue::FrameQueue(const AVStream& stream, uint32_t timescale) : stream_(stream), timescale_(timescale) {}
+
+void FrameQueue::AddPacket(Packet packet) {
+  if (packet->size == 0) return;
+  const bool is_hidden = (packet->flags & AV_PKT_FLAG_DISCARD) != 0 && packet->pts > 0;
+  hidden_packets_.push_back(std::move(packet));
+  if (is_hidden) return;
+  for (Packet& needed_packet : hidden_packets_) AppendFrame(std::move(needed_packet));
+  hidden_packets_.clear();
+}
+
+void FrameQueue::AppendFrame(Packet packet) {
+  const bool is_first = frames_.empty();
+  if (is_first && packet->pts == AV_NOPTS_VALUE && HasNalUnits(avcodec_get_name(stream_.codecpar->codec_id))) {
+    order_parser_.emplace(stream_.codecpar->codec_id);
+    order_parser_->state().flags |= PARSER_FLAG_COMPLETE_FRAMES;
+    avcodec_parameters_to_context(&order_parser_->codec(), stream_.codecpar);
+  }
+  const int64_t duration = GetNominalDuration(*packet);
+  const int64_t decode_time = ChooseDecodeTime(*packet, duration);
+  if (!is_first) frames_.back().sample.duration = ClampDuration(decode_time - frames_.back().decode_time);
+  const bool is_keyframe = (packet->flags & AV_PKT_FLAG_KEY) != 0 || stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+  Sample sample{.duration = ClampDuration(duration), .flags = Sample::GetFlags(is_keyframe)};
+  if (packet->pts != AV_NOPTS_VALUE && stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
+    sample.composition_offset = static_cast<int32_t>(RescaleTime(packet->pts) + discontinuity_offset_ - decode_time);
+  }
+  if (is_first) {
+    min_decode_time_ = std::min<int64_t>(decode_time, 0);
+    first_composition_offset_ = sample.composition_offset;
+  }
+  Frame& frame = frames_.emplace_back(Frame{std::move(packet), decode_time, sample});
+  if (order_parser_) AddUnorderedFrame(frame);
+  ConvertBitstream(*frame.packet);
+  frame.sample.size = frame.packet->size;
+  memory_size_ += frame.sample.size + kFrameOverhead;
+}
+
+void FrameQueue::ConvertBitstream(AVPacket& packet) const {
+  const AVCodecParameters& codec = *stream_.codecpar;
+  const ByteSpan data(packet.data, packet.size);
+  if (codec.codec_id == AV_CODEC_ID_AAC) {
+    const auto header_size = static_cast<int>(data.size() - RemoveAdtsHeader(data).size());
+    packet.data += header_size;
+    packet.size -= header_size;
+  } else if (HasNalUnits(avcodec_get_name(codec.codec_id)) &&
+             ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) <= 1) {  // A start code.
+    std::string converted;
+    AppendLengthPrefixedFrame(data, converted);
+    av_packet_unref(&packet);
+    av_new_packet(&packet, static_cast<int>(converted.size()));
+    std::ranges::copy(AsBytes(converted), packet.data);
+  }
+}
+
+int64_t FrameQueue::RescaleTime(int64_t time) const {
+  return std::clamp(av_rescale_q(time, stream_.time_base, {1, static_cast<int>(timescale_)}), -kMaxTicks, kMaxTicks);
+}
+
+int64_t FrameQueue::GetNominalDuration(const AVPacket& packet) const {
+  const int64_t duration = RescaleTime(packet.duration);
+  if (stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+    const int64_t exact_duration = av_rescale(av_get_audio_frame_duration2(stream_.codecpar, packet.size), timescale_,
+                                              stream_.codecpar->sample_rate);
+    if (exact_duration > 0) return exact_duration;
+  }
+  if (duration > 0) return duration;
+  if (stream_.r_frame_rate.num > 0) return av_rescale(timescale_, stream_.r_frame_rate.den, stream_.r_frame_rate.num);
+  return 1;
+}
+
+int64_t FrameQueue::ChooseDecodeTime(const AVPacket& packet, int64_t duration) {
+  if (frames_.empty()) {
+    if (packet.dts != AV_NOPTS_VALUE) return RescaleTime(packet.dts);
+    return packet.pts == AV_NOPTS_VALUE ? 0 : RescaleTime(packet.pts) - stream_.codecpar->video_delay * duration;
+  }
+  const Frame& previous = frames_.back();
+  const int64_t expected_time = previous.decode_time + previous.sample.duration;
+  if (packet.dts == AV_NOPTS_VALUE) return expected_time;
+  const int64_t time = RescaleTime(packet.dts) + discontinuity_offset_;
+  if (time < previous.decode_time - timescale_) {
+    discontinuity_offset_ += expected_time - time;
+    return expected_time;
+  }
+  const bool is_rounded = stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO &&
+                          std::abs(time - expected_time) <= ConvertDurationToTicks(kAudioRoundingError, timescale_);
+  return is_rounded ? expected_time : std::max(time, previous.decode_time + 1);
+}
+
+void FrameQueue::AddUnorderedFrame(Frame& frame) {
+  ByteSpan data(frame.packet->data, frame.packet->size);
+  order_parser_->ParseFrame(data);
+  const int picture_order = order_parser_->state().output_picture_number;
+  if (picture_order == 0) ++order_reset_count_;
+  unordered_frames_.emplace(std::pair(order_reset_count_, picture_order), &frame);
+  if (std::ssize(unordered_frames_) > stream_.codecpar->video_delay) PresentFirstUnorderedFrame(frame.decode_time);
+}
+
+void FrameQueue::PresentFirstUnorderedFrame(int64_t presentation_time) {
+  Frame& frame = *unordered_frames_.extract(unordered_frames_.begin()).mapped();
+  frame.sample.composition_offset = static_cast<int32_t>(presentation_time - frame.decode_time);
+}
+
+void FrameQueue::FinishStream() {
+  is_finished_ = true;
+  for (int64_t count = 1; !unordered_frames_.empty(); ++count) {
+    PresentFirstUnorderedFrame(frames_.back().decode_time + count * frames_.back().sample.duration);
+  }
+}
+
+bool FrameQueue::has_frame() const {
+  const auto is_front = [&](const auto& entry) { return entry.second == &frames_.front(); };
+  return frames_.size() > (is_finished_ ? 0 : 1) && std::ranges::none_of(unordered_frames_, is_front);
+}
+
+Duration FrameQueue::GetNextTime() const {
+  return ConvertTicksToDuration(frames_.front().decode_time + first_composition_offset_, timescale_);
+}
+
+Frame FrameQueue::TakeFrame() {
+  Frame frame = std::move(frames_.front());
+  frames_.pop_front();
+  memory_size_ -= frame.sample.size + kFrameOverhead;
+  return frame;
+}
+
+}  // namespace stripecast

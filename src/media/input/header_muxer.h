@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "media/input/demuxer.h"
+
+namespace stripecast {
+
+struct HeaderTrack {
+  const AVStream* stream = nullptr;
+  Packet first_packet;  // AC-3, ADTS AAC and others have their configuration only in their frames.
+};
+
+// Returns the `ftyp` and `moov` boxes that libavformat writes for a fragmented file with `tracks`, which get ids
+// from 1. They are QuickTime's if only that format has the codecs, as for PCM and ProRes. Returns nullopt if neither
+// has them.
+std::optional<std::string> MuxMovieHeader(std::span<const HeaderTrack> tracks);
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(media_mp4 DEPENDS stripecast_base)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "media/mp4/fragment.h"
+#include "media/mp4/movie.h"
+
+namespace stripecast {
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// A fragment with at least one sample, whose `data` is not filled in but located in the file.
+struct LocatedFragment {
+  TrackFragment fragment;
+  std::vector<ByteRange> ranges;
+};
+
+// Parses the `moof` box that starts at `file_offset`.
+Result<std::vector<LocatedFragment>> ParseMovieFragment(const Movie& movie, ByteSpan moof_payload,
+                                                        uint64_t file_offset);
+
+// Returns the samples that the `moov` box of a fragmented file holds itself. They precede those of the first `moof`.
+Result<std::vector<LocatedFragment>> ParseSampleTables(const Movie& movie);
+
+}  // namespace stripecast

@@ -1,0 +1,88 @@
+#include "media/mp4/fragment_writer.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// Returns the offset of the run's data offset field.
+size_t WriteRun(const std::vector<Sample>& samples, BoxWriter& writer) {
+  const auto has_sample = [&](auto predicate) { return std::ranges::any_of(samples, predicate); };
+  const bool has_durations = has_sample([&](const Sample& sample) { return sample.duration != samples[0].duration; });
+  const bool has_flags = has_sample([&](const Sample& sample) { return sample.flags != samples[0].flags; });
+  const bool has_offsets = has_sample([](const Sample& sample) { return sample.composition_offset != 0; });
+  const bool has_negative_offsets = has_sample([](const Sample& sample) { return sample.composition_offset < 0; });
+  writer.BeginFullBox("trun", has_negative_offsets ? 1 : 0,
+                      0x201 | (has_durations ? 0x100 : 0) | (has_flags ? 0x400 : 0) | (has_offsets ? 0x800 : 0));
+  writer.WriteInteger(samples.size(), 4);
+  const size_t data_offset_field = writer.size();
+  writer.WriteInteger(0, 4);
+  for (const Sample& sample : samples) {
+    if (has_durations) writer.WriteInteger(sample.duration, 4);
+    writer.WriteInteger(sample.size, 4);
+    if (has_flags) writer.WriteInteger(sample.flags, 4);
+    if (has_offsets) writer.WriteInteger(sample.composition_offset, 4);
+  }
+  writer.EndBox();
+  return data_offset_field;
+}
+
+void WriteAuxiliaryBoxes(const std::vector<Box>& boxes, BoxWriter& writer) {
+  for (const Box& box : boxes) {
+    writer.WriteBytes(box.bytes);
+    if (box.type != "senc") continue;
+    const size_t first_entry_offset = writer.size() - box.payload.size() + 8;
+    writer.BeginFullBox("saio", 0, 0);
+    writer.WriteInteger(1, 4);
+    writer.WriteInteger(first_entry_offset, 4);
+    writer.EndBox();
+  }
+}
+
+size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
+  writer.BeginBox("traf");
+  writer.BeginFullBox("tfhd", 0, 0x2002a);  // Relative to `moof`; has a description index, a duration and flags.
+  writer.WriteInteger(fragment.track_id, 4);
+  writer.WriteInteger(fragment.description_index, 4);
+  writer.WriteInteger(fragment.samples.front().duration, 4);
+  writer.WriteInteger(fragment.samples.front().flags, 4);
+  writer.EndBox();
+  writer.BeginFullBox("tfdt", 1, 0);
+  writer.WriteInteger(*fragment.decode_time, 8);
+  writer.EndBox();
+  const size_t data_offset_field = WriteRun(fragment.samples, writer);
+  WriteAuxiliaryBoxes(fragment.auxiliary_boxes, writer);
+  writer.EndBox();
+  return data_offset_field;
+}
+
+}  // namespace
+
+Buffer WriteMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments, ByteSpan prefix) {
+  BoxWriter writer;
+  writer.BeginBox("moof");
+  writer.BeginFullBox("mfhd", 0, 0);
+  writer.WriteInteger(sequence_number, 4);
+  writer.EndBox();
+  std::vector<size_t> data_offset_fields;
+  for (const TrackFragment& fragment : fragments) data_offset_fields.push_back(WriteTrackFragment(fragment, writer));
+  writer.EndBox();
+
+  size_t end_offset = writer.size() + 8;
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    writer.OverwriteUint32(data_offset_fields[index], end_offset);
+    for (const ByteSpan bytes : fragments[index].data) end_offset += bytes.size();
+  }
+  writer.WriteInteger(end_offset - writer.size(), 4);
+  writer.WriteBytes(AsBytes("mdat"));
+
+  Buffer output = Buffer::Allocate(prefix.size() + end_offset);
+  uint8_t* destination = output.mutable_span().data();
+  const auto append_bytes = [&](ByteSpan bytes) { destination = std::copy_n(bytes.data(), bytes.size(), destination); };
+  append_bytes(prefix);
+  append_bytes(AsBytes(writer.bytes()));
+  for (const TrackFragment& fragment : fragments) std::ranges::for_each(fragment.data, append_bytes);
+  return output;
+}
+
+}  // namespace stripecast

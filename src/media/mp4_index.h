@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "media/input/input_file.h"
+#include "media/unit_planner.h"
+
+namespace stripecast {
+
+// The structure of an MP4 or QuickTime file.
+struct Mp4Index {
+  bool is_encrypted = false;
+  // Why the file cannot be split unchanged. The fields below are valid only if it is empty.
+  std::string remux_reason;
+  std::string header;                // The `ftyp` and `moov` boxes.
+  bool has_header_samples = false;   // The `moov` box holds the first fragment.
+  std::vector<CutPoint> cut_points;  // One for each fragment with video or audio.
+};
+
+bool HasMp4Signature(ByteSpan file_start);
+
+// Reads only the headers of the file and its fragments. Fails if it is truncated or they are corrupt.
+Result<Mp4Index> IndexMp4File(const InputFile& file);
+
+}  // namespace stripecast

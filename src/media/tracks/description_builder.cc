@@ -1,0 +1,84 @@
+#include "media/tracks/description_builder.h"
+
+#include "media/tracks/rendition_media.h"
+
+namespace stripecast {
+
+Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::MediaDescription description) {
+  auto builder = std::make_unique<DescriptionBuilder>();
+  builder->description_ = std::move(description);
+  builder->description_.set_format_version(kMediaDescriptionVersion);
+  Result<Movie> movie = Movie::Parse(AsBytes(builder->description_.movie_header()));
+  if (!movie) return ForwardError(movie);
+  builder->movie_ = std::move(*movie);
+  builder->demuxer_ = UnitDemuxer::Create(builder->description_, builder->movie_);
+  return builder;
+}
+
+Result<> DescriptionBuilder::AddUnit(ByteSpan unit) {
+  const Result<std::vector<TrackFragment>> fragments = demuxer_->DemuxUnit(unit, length_);
+  if (!fragments) return ForwardError(fragments);
+  description_.add_unit_offsets(length_);
+  length_ += unit.size();
+  for (proto::MediaTrack& track : *description_.mutable_tracks()) {
+    track.add_decode_times(track.end_decode_time());
+    track.add_sample_counts(0);
+    track.add_byte_counts(0);
+    for (const TrackFragment& fragment : *fragments) {
+      if (fragment.track_id == track.track_id()) AddFragment(fragment, track);
+    }
+  }
+  return {};
+}
+
+void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::MediaTrack& track) {
+  const int unit = track.decode_times_size() - 1;
+  const int64_t decode_time = fragment.decode_time.value_or(track.end_decode_time());
+  starts_.try_emplace(track.track_id(), TrackStart{decode_time, decode_time + fragment.samples[0].composition_offset});
+  if (track.sample_counts(unit) == 0) track.set_decode_times(unit, decode_time);
+  track.set_sample_counts(unit, track.sample_counts(unit) + fragment.samples.size());
+  for (const ByteSpan bytes : fragment.data) track.set_byte_counts(unit, track.byte_counts(unit) + bytes.size());
+  track.set_end_decode_time(std::min(decode_time + fragment.GetDuration(), kMaxTicks));
+}
+
+// Frames before time 0 are pre-roll that an edit list hides.
+Duration DescriptionBuilder::FindFirstPresentationTime() const {
+  Duration first_time = Duration::max();
+  for (const auto& [track_id, start] : starts_) {
+    const MovieTrack& track = *movie_.FindTrack(track_id);
+    first_time =
+        std::min(first_time, ConvertTicksToDuration(start.composition_time + track.edit_offset, track.timescale));
+  }
+  return description_.ts_stride() != 0 ? first_time : std::max(first_time, Duration::zero());
+}
+
+// Browsers ignore empty edits, so a late start becomes a decode time, and only pre-roll remains as an edit.
+void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) const {
+  const MovieTrack& movie_track = *movie_.FindTrack(track.track_id());
+  const TrackStart& start = starts_.at(track.track_id());
+  int64_t shift = movie_track.edit_offset - ConvertDurationToTicks(origin, movie_track.timescale);
+  track.set_edit_media_time(std::max<int64_t>(0, -(start.decode_time + shift)));
+  track.set_presentation_offset(start.composition_time - start.decode_time - track.edit_media_time());
+  shift += track.edit_media_time();
+  for (int64_t& decode_time : *track.mutable_decode_times()) decode_time += shift;
+  track.set_end_decode_time(track.end_decode_time() + shift);
+}
+
+Result<std::string> DescriptionBuilder::FinishDescription(std::vector<proto::SubtitleTrack> subtitles) {
+  auto& tracks = *description_.mutable_tracks();
+  const auto is_empty = [&](const proto::MediaTrack& track) { return !starts_.contains(track.track_id()); };
+  if (is_empty(tracks[0])) return MakeError(ErrorCode::kInvalidArgument, "the video track has no frames");
+  tracks.erase(std::remove_if(tracks.begin(), tracks.end(), is_empty), tracks.end());
+  const Duration origin = FindFirstPresentationTime();
+  for (proto::MediaTrack& track : tracks) ShiftTrack(origin, track);
+  for (proto::SubtitleTrack& track : subtitles) {
+    for (proto::SubtitleCue& cue : *track.mutable_cues()) {
+      cue.set_start_us(std::max(cue.start_us(), origin.count()) - origin.count());
+      cue.set_end_us(std::max(cue.end_us(), origin.count()) - origin.count());
+    }
+    if (!track.cues().empty()) *description_.add_subtitles() = std::move(track);
+  }
+  return description_.SerializeAsString();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "base/buffer.h"
+
+extern "C" {
+#include <libavcodec/avcodec.h>
+}
+
+namespace stripecast {
+
+struct CodecDeleter {
+  void operator()(AVCodecContext* context) const { avcodec_free_context(&context); }
+  void operator()(AVCodecParserContext* parser) const { av_parser_close(parser); }
+  void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+};
+
+// Owns an object of libavcodec.
+template <typename T>
+using CodecPointer = std::unique_ptr<T, CodecDeleter>;
+
+// libavcodec's parser, which finds the frames in an elementary stream and reads their headers.
+class FrameParser {
+ public:
+  // libavcodec must have a parser for `codec_id`.
+  explicit FrameParser(AVCodecID codec_id)
+      : parser_(av_parser_init(codec_id)), codec_(avcodec_alloc_context3(nullptr)) {
+    codec_->codec_id = codec_id;
+  }
+
+  // Consumes a prefix of `input` and returns the frame that it completes, if any, which is valid until the next call.
+  // AV_INPUT_BUFFER_PADDING_SIZE readable bytes must follow `input`. `pts` is that of the first frame that starts in
+  // it.
+  ByteSpan ParseFrame(ByteSpan& input, int64_t pts = AV_NOPTS_VALUE) {
+    uint8_t* frame = nullptr;
+    int frame_size = 0;
+    input = input.subspan(av_parser_parse2(parser_.get(), codec_.get(), &frame, &frame_size, input.data(),
+                                           static_cast<int>(input.size()), pts, pts, 0));
+    return {frame, static_cast<size_t>(frame_size)};
+  }
+
+  [[nodiscard]] AVCodecParserContext& state() { return *parser_; }
+  [[nodiscard]] AVCodecContext& codec() { return *codec_; }
+
+ private:
+  CodecPointer<AVCodecParserContext> parser_;
+  CodecPointer<AVCodecContext> codec_;
+};
+
+}  // namespace stripecast

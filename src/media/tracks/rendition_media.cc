@@ -1,0 +1,75 @@
+#include "media/tracks/rendition_media.h"
+
+#include <algorithm>
+
+#include "media/mp4/fragment_writer.h"
+#include "media/ts/ts_packet.h"
+
+namespace stripecast {
+
+Result<std::unique_ptr<const RenditionMedia>> RenditionMedia::Parse(const std::string& bytes, UnitIndex unit_count) {
+  auto media = std::make_unique<RenditionMedia>();
+  proto::MediaDescription& description = media->description_;
+  if (!description.ParseFromString(bytes) || description.tracks().empty()) {
+    return MakeError(ErrorCode::kFailedPrecondition, "the title has no media description; ingest it from a video file");
+  }
+  if (description.format_version() > kMediaDescriptionVersion) {
+    return MakeError(ErrorCode::kFailedPrecondition, "the media description has format version {}; upgrade to read it",
+                     description.format_version());
+  }
+  Result<Movie> movie = Movie::Parse(AsBytes(description.movie_header()));
+  if (!movie) return ForwardError(movie);
+  const int entry_count = static_cast<int>(unit_count);
+  const auto is_consistent = [&](const proto::MediaTrack& track) {
+    return movie->FindTrack(track.track_id()) != nullptr && track.decode_times_size() == entry_count &&
+           track.sample_counts_size() == entry_count && track.byte_counts_size() == entry_count &&
+           std::ranges::count(track.sample_counts(), 0U) < entry_count;
+  };
+  if (description.unit_offsets_size() != entry_count || !std::ranges::all_of(description.tracks(), is_consistent) ||
+      (description.ts_stride() != 0 && std::ranges::count(kTsStrides, description.ts_stride()) == 0)) {
+    return MakeError(ErrorCode::kDataLoss, "the media description does not match the title's {} units", unit_count);
+  }
+  media->movie_ = std::move(*movie);
+  return media;
+}
+
+const proto::MediaTrack& RenditionMedia::GetTrack(TrackIndex track) const {
+  return description_.tracks(static_cast<int>(track));
+}
+
+const MovieTrack& RenditionMedia::GetMovieTrack(TrackIndex track) const {
+  return *movie_.FindTrack(GetTrack(track).track_id());
+}
+
+std::string RenditionMedia::WriteTrackInitSegment(TrackIndex track) const {
+  return WriteInitSegment(AsBytes(description_.movie_header()),
+                          {{GetTrack(track).track_id(), GetTrack(track).edit_media_time()}});
+}
+
+TrackExtractor::TrackExtractor(const RenditionMedia& media)
+    : media_(media), demuxer_(UnitDemuxer::Create(media.description(), media.movie())) {}
+
+Result<std::vector<Buffer>> TrackExtractor::ExtractTracks(UnitIndex unit, ByteSpan unit_data) {
+  const int index = static_cast<int>(unit);
+  const auto unit_fragments = demuxer_->DemuxUnit(unit_data, media_.description().unit_offsets(index));
+  if (!unit_fragments) return ForwardError(unit_fragments);
+  std::vector<Buffer> outputs;
+  for (const proto::MediaTrack& track : media_.description().tracks()) {
+    std::vector<TrackFragment> fragments;
+    int64_t missing_sample_count = track.sample_counts(index);
+    for (const TrackFragment& fragment : *unit_fragments) {
+      if (fragment.track_id != track.track_id()) continue;
+      missing_sample_count -= std::ssize(fragment.samples);
+      fragments.push_back(fragment);
+    }
+    int64_t decode_time = track.decode_times(index) + missing_sample_count * track.frame_duration();
+    for (TrackFragment& fragment : fragments) {
+      fragment.decode_time = decode_time;
+      decode_time += fragment.GetDuration();
+    }
+    outputs.push_back(fragments.empty() ? Buffer() : WriteMovieFragment(unit + 1, fragments));
+  }
+  return outputs;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ids.h"
+#include "media/tracks/unit_demuxer.h"
+
+namespace stripecast {
+
+constexpr uint32_t kMediaDescriptionVersion = 1;
+
+// An index in MediaDescription::tracks.
+using TrackIndex = uint32_t;
+constexpr TrackIndex kVideoTrack = 0;
+
+// A validated MediaDescription.
+class RenditionMedia {
+ public:
+  // Rejects a later format version, and a description that does not have `unit_count` units.
+  static Result<std::unique_ptr<const RenditionMedia>> Parse(const std::string& bytes, UnitIndex unit_count);
+
+  [[nodiscard]] const proto::MediaDescription& description() const { return description_; }
+  [[nodiscard]] const Movie& movie() const { return movie_; }
+  [[nodiscard]] TrackIndex track_count() const { return description_.tracks_size(); }
+
+  [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
+  [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
+  // Returns the init segment for the fragments of `track` that TrackExtractor returns.
+  [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track) const;
+
+ private:
+  proto::MediaDescription description_;
+  Movie movie_;  // Refers to `description_`.
+};
+
+// Converts the units of a rendition to one movie fragment for each track, with one copy of the samples.
+class TrackExtractor {
+ public:
+  // `media` must outlive the extractor.
+  explicit TrackExtractor(const RenditionMedia& media);
+
+  // Returns a buffer for each track, which is empty if the unit has no sample of that track.
+  Result<std::vector<Buffer>> ExtractTracks(UnitIndex unit, ByteSpan unit_data);
+
+ private:
+  const RenditionMedia& media_;
+  std::unique_ptr<UnitDemuxer> demuxer_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,47 @@
+#include "media/tracks/unit_demuxer.h"
+
+#include "media/mp4/fragment_reader.h"
+#include "media/tracks/ts_unit_demuxer.h"
+
+namespace stripecast {
+namespace {
+
+class Mp4UnitDemuxer : public UnitDemuxer {
+ public:
+  explicit Mp4UnitDemuxer(const Movie& movie) : movie_(movie) {}
+
+  Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) override {
+    std::vector<TrackFragment> fragments;
+    for (const Box& box : ParseBoxes(unit)) {
+      if (box.type != "moof" && !(box.type == "moov" && file_offset == 0)) continue;
+      const uint64_t box_offset = file_offset + (box.bytes.data() - unit.data());
+      auto located =
+          box.type == "moof" ? ParseMovieFragment(movie_, box.payload, box_offset) : ParseSampleTables(movie_);
+      if (!located) return ForwardError(located);
+      for (auto& [fragment, ranges] : *located) {
+        for (const ByteRange& range : ranges) {
+          ByteReader reader(unit);
+          fragment.data.push_back(reader.SkipBytes(range.offset - file_offset).ReadBytes(range.size));
+          if (reader.has_failed()) {
+            return MakeError(ErrorCode::kInvalidArgument, "the {} box at byte {} refers to data outside its fragment",
+                             box.type, box_offset);
+          }
+        }
+        fragments.push_back(std::move(fragment));
+      }
+    }
+    return fragments;
+  }
+
+ private:
+  const Movie& movie_;
+};
+
+}  // namespace
+
+std::unique_ptr<UnitDemuxer> UnitDemuxer::Create(const proto::MediaDescription& description, const Movie& movie) {
+  if (description.ts_stride() != 0) return CreateTsUnitDemuxer(description, movie);
+  return std::make_unique<Mp4UnitDemuxer>(movie);
+}
+
+}  // namespace stripecast

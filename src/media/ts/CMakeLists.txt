@@ -1,0 +1,1 @@
+stripecast_add_library(media_ts DEPENDS stripecast_base)

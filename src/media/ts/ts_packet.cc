@@ -1,0 +1,55 @@
+#include "media/ts/ts_packet.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+constexpr uint8_t kSyncByte = 0x47;
+
+constexpr size_t GetPrefixSize(size_t stride) { return stride == 192 ? 4 : 0; }
+
+int64_t ReadTimestamp(ByteSpan bytes) {
+  return int64_t{bytes[0] & 0xe} << 29 | bytes[1] << 22 | (bytes[2] & 0xfe) << 14 | bytes[3] << 7 | bytes[4] >> 1;
+}
+
+}  // namespace
+
+std::optional<TsFraming> DetectTsFraming(ByteSpan file_start) {
+  constexpr size_t kCheckedPacketCount = 16;
+  for (uint32_t first_offset = 0; first_offset + 3 * kTsPacketSize <= file_start.size(); ++first_offset) {
+    for (const uint32_t stride : kTsStrides) {
+      const size_t end = std::min(file_start.size(), first_offset + kCheckedPacketCount * stride);
+      size_t offset = first_offset + GetPrefixSize(stride);
+      while (offset < end && file_start[offset] == kSyncByte) offset += stride;
+      if (offset >= end) return TsFraming{first_offset, stride};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<TsPacket> ParseTsPacket(ByteSpan bytes) {
+  bytes = bytes.subspan(GetPrefixSize(bytes.size()), kTsPacketSize);
+  if (bytes[0] != kSyncByte) return std::nullopt;
+  const bool has_adaptation_field = (bytes[3] & 0x20) != 0;
+  const bool has_payload = (bytes[3] & 0x10) != 0;
+  const size_t header_size = has_adaptation_field ? 5 + bytes[4] : 4;
+  return TsPacket{.pid = static_cast<uint32_t>((bytes[1] & 0x1f) << 8 | bytes[2]),
+                  .starts_payload = has_payload && (bytes[1] & 0x40) != 0,
+                  .is_random_access = header_size > 5 && (bytes[5] & 0x40) != 0,
+                  .payload = has_payload && header_size < kTsPacketSize ? bytes.subspan(header_size) : ByteSpan()};
+}
+
+std::optional<PesHeader> ParsePesHeader(ByteSpan bytes) {
+  if (bytes.size() < 9 || bytes[0] != 0 || bytes[1] != 0 || bytes[2] != 1) return std::nullopt;
+  const size_t length = bytes[4] << 8 | bytes[5];
+  PesHeader header{.header_size = size_t{9} + bytes[8], .packet_size = length == 0 ? 0 : length + 6};
+  if (bytes.size() < header.header_size) return std::nullopt;
+  if ((bytes[7] & 0x80) == 0 || header.header_size < 14) return header;
+  const int64_t pts = ReadTimestamp(bytes.subspan(9));
+  header.dts = (bytes[7] & 0x40) != 0 && header.header_size >= 19 ? ReadTimestamp(bytes.subspan(14)) : pts;
+  header.composition_offset = static_cast<int32_t>(SubtractTimestamps(pts, *header.dts));
+  return header;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.h"
+
+namespace stripecast {
+
+constexpr size_t kTsPacketSize = 188;
+constexpr uint32_t kTsTimescale = 90'000;
+constexpr uint32_t kTsStrides[] = {188, 192, 204};
+
+// Where the packets are in a file. M2TS adds 4 bytes before each packet, and DVB captures may add 16 after it.
+struct TsFraming {
+  uint32_t first_offset = 0;
+  uint32_t stride = kTsPacketSize;
+};
+
+// `file_start` is the first few kilobytes of a file.
+std::optional<TsFraming> DetectTsFraming(ByteSpan file_start);
+
+struct TsPacket {
+  uint32_t pid = 0;
+  bool starts_payload = false;
+  bool is_random_access = false;
+  ByteSpan payload;
+};
+
+// `bytes` has the size of one stride. Returns nullopt if the sync byte is missing.
+std::optional<TsPacket> ParseTsPacket(ByteSpan bytes);
+
+struct PesHeader {
+  size_t header_size = 0;
+  size_t packet_size = 0;      // Includes the header; 0 if the packet ends only where the next one starts.
+  std::optional<int64_t> dts;  // 33 bits. Equal to the PTS if only that is coded.
+  int32_t composition_offset = 0;
+};
+
+// Returns nullopt unless `bytes` starts with a complete PES header.
+std::optional<PesHeader> ParsePesHeader(ByteSpan bytes);
+
+// Returns `minuend - subtrahend` for 33-bit timestamps that may have wrapped.
+constexpr int64_t SubtractTimestamps(int64_t minuend, int64_t subtrahend) { return (minuend - subtrahend) << 31 >> 31; }
+
+}  // namespace stripecast

@@ -1,0 +1,168 @@
+#include "media/ts_container.h"
+
+#include <map>
+
+#include "media/input/last_frame_check.h"
+#include "media/mp4/movie.h"
+#include "media/ts/elementary_stream.h"
+#include "media/ts/timestamp_mapper.h"
+#include "media/ts/ts_packet.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kPatPid = 0;
+constexpr uint32_t kMaxTablePid = 0x1f;
+constexpr size_t kFramingProbeSize = 16 << 10;
+constexpr size_t kPacketsPerRead = 1024;
+constexpr size_t kMinUnpaddedPayloadSize = 176;  // That of a packet with a PCR.
+// A frame whose first slice is further from its start is not considered a keyframe.
+constexpr size_t kMaxFrameHeaderSize = 8 << 10;
+
+class TsContainer : public Container {
+ public:
+  TsContainer(InputFile file, TrackSelection selection, TsFraming framing, uint32_t pmt_pid)
+      : file_(std::move(file)),
+        selection_(std::move(selection)),
+        stride_(framing.stride),
+        tables_{{kPatPid, {}}, {pmt_pid, {}}},
+        offset_(framing.first_offset) {
+    selection_.description.set_ts_stride(framing.stride);
+    selection_.description.set_ts_first_offset(framing.first_offset);
+    for (const proto::MediaTrack& track : selection_.description.tracks()) missing_pes_sizes_[track.pid()] = 0;
+  }
+
+  const proto::MediaDescription& GetDescription() const override { return selection_.description; }
+  uint64_t GetEndOffset() const override { return file_.size(); }
+
+  Result<std::optional<CutPoint>> ReadCutPoint() override {
+    while (offset_ < file_.size()) {
+      if (chunk_remainder_.empty()) {
+        Result<Buffer> chunk = file_.ReadRange(offset_, kPacketsPerRead * stride_);
+        if (!chunk) return ForwardError(chunk);
+        chunk_ = std::move(*chunk);
+        chunk_remainder_ = chunk_.span();
+      }
+      const std::optional<TsPacket> packet = ParseTsPacket(chunk_remainder_.first(stride_));
+      if (!packet) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "the file is corrupt: the MPEG-TS packet at byte {} has no sync byte", offset_);
+      }
+      const std::optional<CutPoint> point = ScanPacket(*packet);
+      chunk_remainder_ = chunk_remainder_.subspan(stride_);
+      offset_ += stride_;
+      if (point) return point;
+    }
+    if (const Result<> checked = CheckLastFrames(); !checked) return ForwardError(checked);
+    return std::nullopt;
+  }
+
+  Result<Buffer> ReadUnitData(const PlannedUnit& unit) override {
+    return file_.ReadRange(unit.begin_offset, unit.end_offset - unit.begin_offset);
+  }
+
+  Result<Summary> FinishReading() override {
+    Summary summary{{.warnings = selection_.FormatWarnings(kStoredButNotOffered)}};
+    for (const auto& [pid, table] : tables_) summary.source.init_segment += table.packets;
+    return summary;
+  }
+
+ private:
+  // The first occurrence of a table.
+  struct Table {
+    std::string packets;
+    size_t occurrence_count = 0;
+  };
+
+  [[nodiscard]] Result<> CheckLastFrames() const {
+    for (const auto& [pid, missing_size] : missing_pes_sizes_) {
+      if (missing_size == 0) continue;
+      return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of PID {} lacks {} bytes",
+                       pid, missing_size);
+    }
+    // A muxer pads the last packet of a frame, unless the frame happens to fill it.
+    return is_video_packet_full_ ? CheckLastFrame(file_, selection_.stream_indexes.front(), keyframe_offset_)
+                                 : Result<>();
+  }
+
+  std::optional<CutPoint> ScanPacket(const TsPacket& packet) {
+    if (const auto table = tables_.find(packet.pid); table != tables_.end()) {
+      if (packet.starts_payload) ++table->second.occurrence_count;
+      if (table->second.occurrence_count == 1) table->second.packets += AsText(chunk_remainder_.first(stride_));
+      return std::nullopt;
+    }
+    if (packet.pid <= kMaxTablePid) return std::nullopt;
+    const uint64_t cut_offset = std::exchange(tables_offset_, offset_ + stride_);
+    const auto missing_size = missing_pes_sizes_.find(packet.pid);
+    if (missing_size == missing_pes_sizes_.end()) return std::nullopt;
+
+    std::optional<CutPoint> point;
+    if (const auto header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt) {
+      missing_size->second = header->packet_size;
+      if (header->dts) {
+        point = {cut_offset, CutPoint::Kind::kAudio,
+                 ConvertTicksToDuration(mapper_.MapTimestamp(packet.pid, *header->dts), kTsTimescale)};
+      }
+    }
+    missing_size->second -= std::min(missing_size->second, packet.payload.size());
+    if (packet.pid == GetDescription().tracks(0).pid()) return ScanVideoPacket(packet, point);
+    return video_point_ ? std::nullopt : point;
+  }
+
+  // Holds the cut point of a frame until its packets show whether it is a keyframe.
+  std::optional<CutPoint> ScanVideoPacket(const TsPacket& packet, const std::optional<CutPoint>& new_point) {
+    if (!packet.payload.empty()) is_video_packet_full_ = packet.payload.size() >= kMinUnpaddedPayloadSize;
+    if (new_point) {
+      video_point_ = new_point;
+      video_point_->duration = ConvertTicksToDuration(mapper_.GetLastStep(packet.pid), kTsTimescale);
+      is_random_access_ = packet.is_random_access;
+      frame_header_ = AsText(packet.payload.subspan(ParsePesHeader(packet.payload)->header_size));
+    } else if (video_point_) {
+      frame_header_ += AsText(packet.payload);
+    } else {
+      return std::nullopt;
+    }
+    const std::optional<bool> is_keyframe =
+        DetectKeyframe(GetDescription().tracks(0).codec_name(), AsBytes(frame_header_), is_random_access_);
+    if (!is_keyframe && frame_header_.size() < kMaxFrameHeaderSize) return std::nullopt;
+    video_point_->kind = CutPoint::GetVideoKind(is_keyframe.value_or(false));
+    if (is_keyframe == true) keyframe_offset_ = video_point_->offset;
+    return std::exchange(video_point_, std::nullopt);
+  }
+
+  InputFile file_;
+  TrackSelection selection_;
+  size_t stride_;
+  std::map<uint32_t, Table> tables_;
+  std::map<uint32_t, size_t> missing_pes_sizes_;  // By PID, for each track.
+  TimestampMapper mapper_;
+
+  Buffer chunk_;
+  ByteSpan chunk_remainder_;
+  uint64_t offset_;             // Of the current packet.
+  uint64_t tables_offset_ = 0;  // Of the tables just before the current packet, or of that packet.
+
+  std::optional<CutPoint> video_point_;
+  bool is_random_access_ = false;
+  std::string frame_header_;
+  bool is_video_packet_full_ = false;
+  uint64_t keyframe_offset_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, TrackSelection selection, uint32_t pmt_pid) {
+  const Result<Buffer> file_start = file.ReadRange(0, kFramingProbeSize);
+  if (!file_start) return ForwardError(file_start);
+  const std::optional<TsFraming> framing = DetectTsFraming(file_start->span());
+  if (!framing) {
+    return MakeError(ErrorCode::kInvalidArgument, "the file is corrupt: its first {} bytes have no MPEG-TS packets",
+                     file_start->size());
+  }
+  if (const uint64_t partial_size = (file.size() - framing->first_offset) % framing->stride; partial_size != 0) {
+    return MakeTruncationError(file, "last MPEG-TS packet", file.size() - partial_size + framing->stride);
+  }
+  return std::make_unique<TsContainer>(file, std::move(selection), *framing, pmt_pid);
+}
+
+}  // namespace stripecast
