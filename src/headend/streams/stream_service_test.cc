@@ -1,0 +1,278 @@
+#include <gtest/gtest.h>
+
+#include "client/api/headend_client.h"
+#include "client/api/stream_api.h"
+#include "headend/streams/stream_test_servers.h"
+
+namespace stripecast {
+namespace {
+
+constexpr SlotIndex kGroupSize = 8;
+constexpr SlotMask kAllSlots = 0xFF;
+
+// Two groups with one head-end each. The client talks to head-end 1; at first only group 0 serves the title.
+class StreamServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    catalog.title.set_name("film");
+    catalog.title.set_current_version(1);
+    proto::TitleInfo& version = *catalog.title.add_versions();
+    version.set_version(1);
+    version.add_renditions()->set_duration_us(6000'000'000);
+    version.mutable_renditions(0)->set_data_bytes(3000'000'000);
+    for (GroupIndex group = 0; group < configs.size(); ++group) {
+      headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog);
+      AddGroup(group);
+    }
+    SetServingGroup(0);
+    SetOwner(0, 0);
+    SetOwner(1, 1);
+  }
+
+  void AddGroup(GroupIndex group) {
+    proto::ReplicaRecord& replica = *catalog.title.add_replicas();
+    replica.set_version(1);
+    replica.mutable_info()->set_group(group);
+    replica.mutable_info()->set_replica_id(group + 1);
+    configs[group].set_group(group);
+    configs[group].set_group_id(group + 1);
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+      proto::SlotAssignment& assignment = *configs[group].add_slots();
+      assignment.set_node_name(fmt::format("node-{}-{}", group, slot));
+      assignment.set_internal_address(assignment.node_name() + ":1");
+    }
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[group][slot].emplace(world, keys, configs[group], slot);
+  }
+
+  void SetServingGroup(int group) {
+    catalog.title.mutable_replicas(group)->set_state(proto::REPLICA_STATE_SERVING);
+    catalog.title.mutable_replicas(1 - group)->set_state(proto::REPLICA_STATE_RETIRING);
+  }
+
+  void SetOwner(GroupIndex group, size_t headend, bool informs_other = true) {
+    proto::GroupOwner& owner = *configs[group].mutable_owner();
+    owner.set_name(fmt::format("headend-{}", headend));
+    owner.set_rpc_address(owner.name() + ":1");
+    owner.set_term(owner.term() + 1);
+    headends[headend]->InstallConfig(configs[group]);
+    if (informs_other) headends[1 - headend]->InstallConfig(configs[group]);
+    world.RunFor(1s);
+  }
+
+  // Cuts the power of nodes of group 0 and starts them again, on the disk that `get_disk` returns if it is set.
+  void RestartNodes(SlotMask slots, const std::function<SimulatedFileSystem(SlotIndex)>& get_disk = nullptr) {
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+      if (!HasSlot(slots, slot)) continue;
+      nodes[0][slot]->process.CutPower();
+      if (get_disk) nodes[0][slot]->process.host().file_system = get_disk(slot);
+      nodes[0][slot].emplace(world, keys, configs[0], slot);
+    }
+  }
+
+  Result<Admission> AdmitStream(const std::string& idempotency_key = "") {
+    const AdmissionRequest request{
+        .title = "film", .start_time = next_start_time += 20s, .idempotency_key = idempotency_key};
+    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
+  }
+  Result<Admission> ResumeStream(const Admission& admission) {
+    return world.Await<Admission>([&](auto done) { api.ResumeStream(admission.stream_id, done); });
+  }
+  Result<StreamGrant> RenewTicket(const StreamGrant& grant) {
+    return world.Await<StreamGrant>([&](auto done) { api.CreateGrantRenewer()(grant.ticket, done); });
+  }
+  size_t FillGroup() {
+    size_t stream_count = 0;
+    for (auto admission = AdmitStream(); admission; admission = AdmitStream(), ++stream_count) AttachViewer(*admission);
+    return stream_count;
+  }
+
+  static proto::Ticket ReadTicket(const StreamGrant& grant) { return *ReadUnverifiedTicket(grant.ticket); }
+  Result<> AttachViewer(const StreamGrant& grant) {
+    return nodes[ReadTicket(grant).group()][7]->positions->AttachViewer(ReadTicket(grant));
+  }
+  void ReportPosition(const StreamGrant& grant, PositionReport report, SlotMask slots = kAllSlots) {
+    report.sequence = ++last_sequence;
+    const proto::Ticket ticket = ReadTicket(grant);
+    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+      if (HasSlot(slots, slot)) nodes[ticket.group()][slot]->positions->RecordPosition(ticket, report, nullptr);
+    }
+    world.RunFor(500ms);
+  }
+  uint32_t CountReservations(size_t headend = 0, GroupIndex group = 0) {
+    return headends[headend]->get_status(group).admitted_viewers();
+  }
+
+  SimulatedWorld world;
+  KeyRing keys = KeyRing::Generate();
+  TestCatalog catalog;
+  std::array<proto::GroupConfig, 2> configs;
+  std::array<std::array<std::optional<TestNode>, kGroupSize>, 2> nodes;
+  std::array<std::optional<TestHeadend>, 2> headends;
+  SimulatedProcess client_process{world, "client"};
+  std::unique_ptr<HeadendClient> client =
+      HeadendClient::Create(client_process.runtime(), {"headend-1:2"}, IssueToken(keys, Role::kBackend));
+  StreamApi api{*client};
+  Duration next_start_time{};
+  uint64_t last_sequence = 0;
+};
+
+TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
+  const Admission admission = AdmitStream().value();
+  RestartNodes(kAllSlots);
+  SetOwner(0, 1);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, admission.start_time);
+}
+
+TEST_F(StreamServiceTest, ResumeInAFullGroupKeepsTheReservationAndEvictsTheOldViewer) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(admission));
+  const size_t stream_count = 1 + FillGroup();
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kResourceExhausted);
+  ReportPosition(admission, {.media_time = 500s}, 0b111);
+  ReportPosition(admission, {.generation = 1, .media_time = 4s}, 0b111000);
+
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 4s);
+  world.RunFor(100ms);
+  EXPECT_EQ(CountReservations(), stream_count);
+  EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
+  EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
+  const Admission admission = AdmitStream().value();
+  FillGroup();
+  ReportPosition(admission, {.is_closed = true});
+  EXPECT_TRUE(AdmitStream());
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(StreamServiceTest, ReservationLapsesAfterTheGraceAndRenewalIsRepeatable) {
+  const Admission admission = AdmitStream().value();
+  world.RunFor(30s);
+  EXPECT_EQ(CountReservations(), 1);
+  world.RunFor(5s);
+  EXPECT_EQ(CountReservations(), 0);
+  EXPECT_EQ(AttachViewer(admission).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(RenewTicket(admission));
+  EXPECT_TRUE(AttachViewer(RenewTicket(admission).value()));
+  EXPECT_EQ(CountReservations(), 1);
+}
+
+TEST_F(StreamServiceTest, PauseKeepsTheReservationForThirtyMinutes) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(admission));
+  ReportPosition(admission, {.media_time = 8s, .is_paused = true});
+  world.RunFor(30min);
+  EXPECT_EQ(CountReservations(), 1);
+  world.RunFor(10s);
+  EXPECT_EQ(CountReservations(), 0);
+  EXPECT_EQ(RenewTicket(admission).value().start_time, 8s);
+}
+
+TEST_F(StreamServiceTest, NewOwnerRecoversOnlyLiveReservations) {
+  const Admission closed = AdmitStream().value();
+  const size_t stream_count = FillGroup();
+  nodes[0][0]->process.Kill();
+  ReportPosition(closed, {.is_closed = true}, 0xFE);
+  RestartNodes(1);
+  SetOwner(0, 1);
+  EXPECT_EQ(CountReservations(1), stream_count);
+  EXPECT_EQ(FillGroup(), 1);
+}
+
+TEST_F(StreamServiceTest, DeposedOwnerIssuesNoTicket) {
+  SetOwner(0, 1);
+  SetOwner(0, 0, /*informs_other=*/false);
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(StreamServiceTest, StaleDiskDoesNotVoteBeforeItHasCaughtUp) {
+  const Admission admission = AdmitStream().value();
+  const SimulatedFileSystem stale_disk = nodes[0][0]->process.host().file_system.CreateSnapshot();
+  ReportPosition(admission, {.media_time = 300s}, 0b111);
+  for (const SlotIndex slot : {1, 2}) nodes[0][slot]->process.SetPaused(true);
+  RestartNodes(0b1, [&](SlotIndex) { return stale_disk; });
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+  nodes[0][1]->process.SetPaused(false);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 300s);
+}
+
+TEST_F(StreamServiceTest, RecentAndArchivedPositionsSurviveTheReplacementOfEveryNode) {
+  const Admission archived = AdmitStream().value();
+  ReportPosition(archived, {.media_time = 100s, .is_closed = true}, 0b111);
+  world.RunFor(140min);
+  const Admission recent = AdmitStream().value();
+  ReportPosition(recent, {.media_time = 200s}, 0b111);
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+    RestartNodes(GetSlotBit(slot), [](SlotIndex) { return SimulatedFileSystem(); });
+    ASSERT_TRUE(world.RunUntil([&] { return nodes[0][slot]->positions->HasCopiedRecords(); }));
+  }
+  EXPECT_EQ(ResumeStream(archived).value().start_time, 100s);
+  EXPECT_EQ(ResumeStream(recent).value().start_time, 200s);
+}
+
+TEST_F(StreamServiceTest, StreamMovesBetweenGroupsAndOutlivesItsHomeGroup) {
+  Admission admission = AdmitStream().value();
+  for (const int group : {1, 0, 1, 0}) {
+    const Duration position = admission.start_time + 10s;
+    ReportPosition(admission, {.media_time = position, .is_closed = true});
+    SetServingGroup(group);
+    admission = ResumeStream(admission).value();
+    EXPECT_EQ(admission.group.group(), group);
+    EXPECT_EQ(admission.start_time, position);
+  }
+  const auto try_removal = [&] {
+    for (int attempt = 0; attempt < 5 && !headends[0]->check_removal(0); ++attempt) world.RunFor(200ms);
+    return headends[0]->check_removal(0);
+  };
+  EXPECT_FALSE(try_removal());
+  ReportPosition(admission, {.media_time = 2s, .is_closed = true});
+  ASSERT_TRUE(try_removal());
+  for (auto& headend : headends) headend->InstallConfig({});
+  for (auto& node : nodes[0]) node.reset();
+  SetServingGroup(1);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 2s);
+}
+
+TEST_F(StreamServiceTest, ConcurrentAndLaterRepetitionsOfAKeyGetOneStream) {
+  std::set<std::pair<StreamId, uint64_t>> grants;
+  for (size_t round = 0; round < 2; ++round) {
+    SetOwner(0, round);
+    for (int index = 0; index < 5; ++index) {
+      api.AdmitStream({.title = "film", .idempotency_key = "order-1"}, [&](const AdmissionResult& admission) {
+        grants.emplace(admission.value().stream_id, ReadTicket(*admission).resume_epoch());
+      });
+    }
+    world.RunFor(1s);
+    EXPECT_EQ(CountReservations(round), 1);
+  }
+  ASSERT_EQ(grants.size(), 1);
+  EXPECT_NE(AdmitStream("order-2").value().stream_id, grants.begin()->first);
+}
+
+TEST_F(StreamServiceTest, RevocationReachesANodeThatMissedIt) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(admission));
+  world.GetHost("headend-0").blocked_destinations.insert("node-0-7");
+  ASSERT_TRUE(world.Await([&](auto done) { api.RevokeStream(admission.stream_id, done); }));
+  EXPECT_EQ(CountReservations(), 0);
+  world.RunFor(20s);
+  world.GetHost("headend-0").blocked_destinations.clear();
+  world.RunFor(10s);
+  EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(admission));
+  ReportPosition(admission, {.mirror_level = 3});
+  for (const uint32_t mirror_level : {0, 3}) {
+    catalog.title.mutable_replicas(0)->mutable_info()->set_mirror_level(mirror_level);
+    world.RunFor(2s);
+    EXPECT_EQ(headends[0]->streams->GetReplicaPins(0, ReplicaId{1})->max_mirror_level, mirror_level);
+  }
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,103 @@
+// Simulated servers for stream_service_test.cc. They run the real stream and position services; the test sets their
+// group configurations and catalog directly.
+#pragma once
+
+#include "headend/streams/stream_service.h"
+#include "metadata/memory_store.h"
+#include "node/position/position_service.h"
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+
+struct TestServer {
+  TestServer(SimulatedWorld& world, const std::string& name, const KeyRing& keys)
+      : process(world, name),
+        rpc_server(*RpcServer::Listen(process.runtime(), name + ":1", keys)),
+        rpc_client(RpcClient::Create(process.runtime(), [&keys] { return IssueToken(keys, Role::kServer); })) {}
+
+  SimulatedProcess process;
+  std::unique_ptr<RpcServer> rpc_server;
+  std::unique_ptr<RpcClient> rpc_client;
+};
+
+struct TestNode : TestServer, Membership {
+  TestNode(SimulatedWorld& world, const KeyRing& keys, const proto::GroupConfig& config, SlotIndex slot)
+      : TestServer(world, config.slots(static_cast<int>(slot)).node_name(), keys), config(config), slot(slot) {
+    positions = PositionService::Open({process.runtime(), process.disk(), options, keys, *rpc_server, *rpc_client},
+                                      *this, [](const Result<>& opened) { opened.value(); });
+    positions->SetEvictionHandler([this](StreamId id, uint64_t, const Error& error) { evictions[id] = error.code; });
+  }
+
+  void Start(std::function<proto::NodeStatus()>) override {}
+  [[nodiscard]] NodeId GetNodeId() const override { return {}; }
+  [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot; }
+  [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config; }
+  [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }
+  [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
+  void AddObserver(Callback<>) override {}
+  void SetLateShare(double) override {}
+  [[nodiscard]] double GetPeerLateShare() const override { return 0; }
+  void SetLagging(bool) override {}
+
+  const proto::GroupConfig& config;
+  SlotIndex slot;
+  NodeOptions options;
+  std::map<StreamId, ErrorCode> evictions;
+  std::unique_ptr<PositionService> positions;
+};
+
+struct TestCatalog : CatalogView {
+  [[nodiscard]] bool IsLoaded() const override { return true; }
+  [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
+    return name == title.name() ? &title : nullptr;
+  }
+  [[nodiscard]] const proto::TitleRecord* FindById(TitleId) const override { return &title; }
+  [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId) const override { return &title; }
+  void Refresh(Completion<> done) override { done({}); }
+  void AddObserver(Callback<const proto::TitleRecord&>) override {}
+
+  proto::TitleRecord title;
+};
+
+struct TestHeadend : TestServer, ClusterView {
+  TestHeadend(SimulatedWorld& world, const std::string& name, const KeyRing& keys, CatalogView& catalog)
+      : TestServer(world, name, keys),
+        http_server(*HttpServer::Listen(process.runtime(), name + ":2")),
+        api(process.runtime(), *http_server, keys),
+        streams(*StreamService::Start({process.runtime(), store, keys, *rpc_server, *rpc_client, api}, *this, catalog,
+                                      {})) {}
+
+  // A configuration without slots removes the group.
+  void InstallConfig(const proto::GroupConfig& config) {
+    GroupView& view = groups[config.group()];
+    if (view.is_owned) on_ownership(config.group(), false);
+    view = {.config = config, .is_owned = config.owner().name() == process.host().name};
+    SlotView slot;
+    slot.properties.set_link_mbit(20);
+    slot.properties.set_disk_mib_s(100);
+    view.slots.assign(config.slots_size(), slot);
+    if (view.is_owned) on_ownership(config.group(), true);
+    if (config.slots().empty()) groups.erase(config.group());
+  }
+
+  [[nodiscard]] bool IsLoaded() const override { return true; }
+  [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups; }
+  [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override { return {}; }
+  void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override { on_ownership = std::move(observer); }
+  void AddConfigObserver(Callback<GroupIndex>) override {}
+  void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> source) override { get_status = source; }
+  void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) override { check_removal = check; }
+  void RecordEvent(const std::string&, const std::string&) override {}
+
+  std::map<GroupIndex, GroupView> groups;
+  Callback<GroupIndex, bool> on_ownership;
+  std::function<proto::AdmissionStatus(GroupIndex)> get_status;
+  std::function<Result<>(GroupIndex)> check_removal;
+  MemoryDatabase database;
+  MemoryStore store{process.loop(), database};
+  std::unique_ptr<HttpServer> http_server;
+  JsonApi api;
+  std::unique_ptr<StreamService> streams;
+};
+
+}  // namespace stripecast
