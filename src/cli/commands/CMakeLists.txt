@@ -2,7 +2,7 @@ if(NOT TARGET stripecast_ingest OR NOT TARGET stripecast_media OR NOT EXISTS ${P
   return()
 endif()
 stripecast_add_library(commands DEPENDS stripecast_ingest stripecast_local_cluster stripecast_media stripecast_viewer
-                                        CLI11::CLI11)
+                                        stripecast_headend_streams CLI11::CLI11)
 
 add_executable(stripecast stripecast_main.cc)
 target_link_libraries(stripecast PRIVATE stripecast_commands)

@@ -40,6 +40,7 @@ void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddStreamCommands(CLI::App& app, CommandContext& context);
 void AddGroupCommands(CLI::App& app, CommandContext& context);
 void AddNodeCommands(CLI::App& app, CommandContext& context);
+void AddSizeCommand(CLI::App& app, CommandContext& context);
 void AddCredentialCommands(CLI::App& app, CommandContext& context);
 
 }  // namespace stripecast

@@ -7,3 +7,6 @@ foreach(server node headend gateway)
   add_executable(stripecast-${server} ${server}_main.cc)
   target_link_libraries(stripecast-${server} PRIVATE stripecast_daemon stripecast_${server})
 endforeach()
+
+stripecast_add_web_page(dashboard GetDashboardAssets)
+target_link_libraries(stripecast-headend PRIVATE stripecast_web_dashboard)

@@ -2,6 +2,7 @@
 
 #include "cli/daemon/daemon.h"
 #include "headend/headend.h"
+#include "web/dashboard.h"
 
 namespace stripecast {
 namespace {
@@ -13,6 +14,7 @@ void ServeHeadend(Daemon& daemon, HeadendOptions options) {
   const auto store = GetValueOrThrow(CreateEtcdStore(daemon.GetRuntime(), options.etcd, daemon.GetKeys().cluster_id));
   const auto headend =
       GetValueOrThrow(Headend::Start(daemon.GetRuntime(), *store, daemon.GetKeys(), std::move(options)));
+  AddWebAssetRoutes(headend->GetHttpServer(), "/", GetDashboardAssets());
   daemon.RunUntilStopped();
 }
 

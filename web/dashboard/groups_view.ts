@@ -1,0 +1,88 @@
+// One panel for each group: its slots, its reconstruction chain and its rebuilds.
+
+import {
+  createElement,
+  createMeter,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatPercent,
+  formatRate,
+  formatSlack,
+} from "./elements.js";
+import { compareSeverities, GROUP_SEVERITY, NODE_SEVERITY } from "./health.js";
+import { type ClusterStatus, findMinSlack, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
+
+function renderSlot(node: NodeStatus): HTMLElement {
+  const detail =
+    node.maintenance_remaining_s === null
+      ? formatRate(node.egress_mbit)
+      : `maintenance, ${formatDuration(node.maintenance_remaining_s)}`;
+  const slot = createElement(
+    "div",
+    `slot ${NODE_SEVERITY[node.state]}`,
+    createElement("span", "name", node.name),
+    createElement("strong", "", node.state === "active" ? formatPercent(node.link_load) : node.state),
+    createMeter(node.link_load),
+    createElement("span", "muted", detail),
+  );
+  slot.title = [
+    `${node.name}: slot ${node.slot}, failure domain ${node.failure_domain}`,
+    `Link load ${formatPercent(node.link_load)}, least slack ${formatSlack(node.min_slack_s)}`,
+    `${formatBytes(node.stored_bytes)} stored, ${formatBytes(node.free_bytes)} free`,
+  ].join("\n");
+  return slot;
+}
+
+function renderChain(nodes: NodeStatus[]): HTMLElement[] {
+  const rate = sumBy(nodes, (node) => node.reconstructions_per_second);
+  if (rate === 0 && nodes.every((node) => node.active_chain_count === 0)) return [];
+  const hops = nodes.map((node) => createElement("span", node.state === "active" ? "hop" : ""));
+  const caption = `XOR chain through the survivors: ${formatCount(rate)} units per second`;
+  return [createElement("div", "chain", ...hops), createElement("p", "chain-caption", caption)];
+}
+
+function renderRebuild({ name, slot, rebuild }: NodeStatus): HTMLElement[] {
+  if (!rebuild) return [];
+  const progress = `${formatBytes(rebuild.done_bytes)} of ${formatBytes(rebuild.total_bytes)} at ${formatRate(rebuild.mbit)}`;
+  const remaining = rebuild.remaining_s === null ? "" : `, ${formatDuration(rebuild.remaining_s)} remaining`;
+  return [
+    createElement(
+      "div",
+      "rebuild warning",
+      createElement("strong", "", `Rebuilding slot ${slot} on ${name}`),
+      createMeter(rebuild.done_bytes / rebuild.total_bytes),
+      createElement("span", "", progress + remaining),
+    ),
+  ];
+}
+
+function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
+  const state = group.redundancy === "full" ? "redundant" : group.redundancy;
+  const heading = createElement(
+    "div",
+    "group-heading",
+    createElement("h3", "", `Group ${group.group}`),
+    createElement("span", "badge", group.is_draining ? `${state}, draining` : state),
+    createElement("span", "muted", `owner ${group.owner} · least slack ${formatSlack(findMinSlack(nodes))}`),
+    `${formatCount(group.admitted_viewers)} of ${formatCount(group.capacity_viewers)} viewers`,
+    createMeter(group.admitted_viewers / group.capacity_viewers),
+  );
+  const slots = createElement("div", "slots", ...nodes.map(renderSlot));
+  return createElement(
+    "article",
+    `panel group ${GROUP_SEVERITY[group.redundancy]}`,
+    heading,
+    slots,
+    ...renderChain(nodes),
+    ...nodes.flatMap(renderRebuild),
+  );
+}
+
+/** Faulty groups come first. */
+export function renderGroups({ groups, nodes }: ClusterStatus): HTMLElement[] {
+  const findNodes = (group: GroupStatus): NodeStatus[] => nodes.filter((node) => node.group === group.group);
+  return [...groups]
+    .sort((first, second) => compareSeverities(GROUP_SEVERITY[first.redundancy], GROUP_SEVERITY[second.redundancy]))
+    .map((group) => renderGroup(group, findNodes(group)));
+}

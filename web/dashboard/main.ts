@@ -1,0 +1,77 @@
+// Signs in, polls the status and updates the page.
+
+import { createElement, formatCount, formatTime, getElement } from "./elements.js";
+import { renderGroups } from "./groups_view.js";
+import { findProblems, type Severity } from "./health.js";
+import { renderMetrics } from "./metrics_view.js";
+import { renderEvents, renderServers } from "./sidebar_view.js";
+import type { ClusterStatus } from "./status.js";
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+
+function showBanner(severity: Severity, headline: string, detail: string): void {
+  const banner = getElement("#banner");
+  if (banner.textContent === headline + detail) return; // A screen reader announces every replacement.
+  banner.className = severity;
+  banner.replaceChildren(createElement("strong", "", headline), detail);
+  document.title = severity === "ok" ? "Stripecast" : `⚠ ${headline} · Stripecast`;
+}
+
+function showStatus(status: ClusterStatus): void {
+  const problems = findProblems(status);
+  const [headline, ...details] = problems.map((problem) => problem.message);
+  if (problems.length > 0) {
+    showBanner(problems[0].severity, headline, details.join(" · "));
+  } else {
+    showBanner("ok", `All ${formatCount(status.nodes.length)} nodes are healthy`, "every group can lose a node");
+  }
+  getElement("#source").textContent = `from ${status.headend} at ${formatTime(status.time_unix_s)}`;
+  getElement("#metrics").replaceChildren(...renderMetrics(status));
+  getElement("#groups").replaceChildren(...renderGroups(status));
+  getElement("#servers").replaceChildren(...renderServers(status));
+  getElement("#events").replaceChildren(...renderEvents(status));
+}
+
+/** Moves a token from the URL's fragment to the tab's storage, so that it does not stay in the address bar. */
+function loadToken(): string | null {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    sessionStorage.setItem("token", token);
+    history.replaceState(null, "", location.pathname);
+  }
+  return sessionStorage.getItem("token");
+}
+
+/** Returns null if the head-end rejects `token`. */
+async function fetchStatus(token: string): Promise<ClusterStatus | null> {
+  const headers = { authorization: `Bearer ${encodeURIComponent(token)}` };
+  const response = await fetch("v1/status", { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (response.ok) return (await response.json()) as ClusterStatus;
+  if (response.status !== 401 && response.status !== 403) throw new Error(`HTTP status ${response.status}`);
+  sessionStorage.removeItem("token");
+  showBanner("warning", "The token was rejected", "it needs the admin role and a current key");
+  return null;
+}
+
+async function pollStatus(): Promise<void> {
+  const content = getElement("main");
+  try {
+    const token = loadToken();
+    const status = token ? await fetchStatus(token) : null;
+    if (status) showStatus(status);
+    getElement("#login").hidden = status !== null;
+    content.hidden = status === null;
+    content.classList.remove("stale");
+  } catch (error) {
+    showBanner("critical", "This head-end does not answer", `the figures below are stale (${String(error)})`);
+    content.classList.add("stale");
+  }
+  setTimeout(() => void pollStatus(), POLL_INTERVAL_MS);
+}
+
+getElement("#login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", getElement<HTMLInputElement>("#token").value.trim());
+});
+void pollStatus();

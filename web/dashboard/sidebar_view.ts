@@ -1,0 +1,40 @@
+// The servers that hold no slot, and the recent events.
+
+import { createElement, formatTime } from "./elements.js";
+import { NODE_SEVERITY, type Severity } from "./health.js";
+import type { ClusterStatus } from "./status.js";
+
+const MAX_EVENT_COUNT = 12;
+
+const EVENT_SEVERITY: Partial<Record<string, Severity>> = {
+  node_suspected: "critical",
+  metadata_unavailable: "critical",
+  spare_assigned: "warning",
+  node_recovered: "ok",
+  metadata_available: "ok",
+  rebuild_completed: "ok",
+  slot_returned: "ok",
+};
+
+function renderServer(name: string, state: string, severity: Severity): HTMLElement {
+  return createElement("li", severity, createElement("span", "name", name), createElement("span", "badge", state));
+}
+
+export function renderServers({ headends, nodes }: ClusterStatus): HTMLElement[] {
+  return [
+    ...headends.map(({ name, state }) => renderServer(name, state, state === "up" ? "ok" : "critical")),
+    ...nodes
+      .filter(({ slot }) => slot === null)
+      .map(({ name, state }) => renderServer(name, state, NODE_SEVERITY[state])),
+  ];
+}
+
+export function renderEvents({ events }: ClusterStatus): HTMLElement[] {
+  return events
+    .slice(-MAX_EVENT_COUNT)
+    .reverse()
+    .map((event) => {
+      const time = createElement("time", "muted", formatTime(event.time_unix_s));
+      return createElement("li", EVENT_SEVERITY[event.type] ?? "", time, event.message);
+    });
+}
