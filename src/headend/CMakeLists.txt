@@ -1,2 +1,2 @@
 stripecast_add_subdirectories(api cluster catalog streams)
-stripecast_add_library(headend DEPENDS stripecast_headend_cluster)
+stripecast_add_library(headend DEPENDS stripecast_headend_catalog stripecast_headend_cluster stripecast_headend_streams)

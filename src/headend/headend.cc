@@ -1,6 +1,8 @@
 #include "headend/headend.h"
 
+#include "headend/catalog/catalog_service.h"
 #include "headend/cluster/cluster_routes.h"
+#include "headend/streams/stream_service.h"
 #include "protocol/address.h"
 
 namespace stripecast {
@@ -18,7 +20,19 @@ class HeadendImpl final : public Headend {
         context_{runtime, store, keys, *rpc_server_, *rpc_client_, api_},
         cluster_(context_, std::move(self), options_.spare_delay),
         cluster_routes_(context_, cluster_, options_.group_size) {
-    AddMonitoringRoutes(*http_server_, runtime, [this] { return cluster_.view().IsLoaded(); });
+    AddMonitoringRoutes(*http_server_, runtime,
+                        [this] { return cluster_.view().IsLoaded() && catalog_store_.IsLoaded(); });
+  }
+
+  Result<> StartServices() {
+    auto streams = StreamService::Start(context_, cluster_.view(), catalog_store_, options_.admission);
+    if (!streams) return ForwardError(streams);
+    streams_ = std::move(*streams);
+    auto catalog = CatalogService::Start(context_, cluster_.view(), catalog_store_, *streams_, options_.catalog,
+                                         /*has_prefix_xor=*/!options_.admission.IsBaseline());
+    if (!catalog) return ForwardError(catalog);
+    catalog_ = std::move(*catalog);
+    return {};
   }
 
   HttpServer& GetHttpServer() override { return *http_server_; }
@@ -32,6 +46,9 @@ class HeadendImpl final : public Headend {
   HeadendContext context_;
   ClusterController cluster_;
   ClusterRoutes cluster_routes_;
+  CatalogStore catalog_store_{context_.runtime.loop, context_.store};
+  std::unique_ptr<StreamService> streams_;
+  std::unique_ptr<CatalogService> catalog_;
 };
 
 }  // namespace
@@ -53,8 +70,10 @@ Result<std::unique_ptr<Headend>> Headend::Start(Runtime runtime, KeyValueStore& 
   for (const std::string& address : {self.rpc_address(), self.http_address()}) {
     if (const auto valid = ValidateServerIdentity(options.name, address); !valid) return ForwardError(valid);
   }
-  return std::make_unique<HeadendImpl>(runtime, store, keys, std::move(options), std::move(*rpc_server),
-                                       std::move(*http_server), std::move(self));
+  auto headend = std::make_unique<HeadendImpl>(runtime, store, keys, std::move(options), std::move(*rpc_server),
+                                               std::move(*http_server), std::move(self));
+  if (const auto started = headend->StartServices(); !started) return ForwardError(started);
+  return headend;
 }
 
 }  // namespace stripecast

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "headend/catalog/catalog_options.h"
+#include "headend/streams/admission_options.h"
 #include "layout/stripe_map.h"
 #include "metadata/etcd_store.h"
 
@@ -17,6 +19,8 @@ struct HeadendOptions {
   uint32_t group_size = 8;     // For new groups.
   Duration spare_delay = 15s;  // How long a slot is suspected before a spare takes it.
   EtcdOptions etcd;
+  AdmissionOptions admission;
+  CatalogOptions catalog;
   int64_t process_id = 0;           // Set by the program, for status output.
   std::string url_scheme = "http";  // Likewise.
 
@@ -28,6 +32,8 @@ struct HeadendOptions {
     visit("group_size", group_size, kMinGroupSize, kMaxGroupSize);
     visit("spare_delay_s", spare_delay);
     visit("etcd", etcd);
+    visit("admission", admission);
+    visit("catalog", catalog);
   }
 };
 

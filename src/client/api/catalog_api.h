@@ -45,7 +45,7 @@ class CatalogApi {
   void SetGroupDraining(GroupIndex group, bool is_draining, Completion<> done);
   void StartRebalance(Completion<> done);
   void GetSummary(Completion<proto::CatalogSummary> done);
-  // Adds the titles that the nodes hold and the catalog lacks.
+  // Merges the nodes' markers into a catalog from an old etcd backup. An empty catalog is restored automatically.
   void RestoreCatalog(Completion<proto::RestoreReport> done);
 
  private:

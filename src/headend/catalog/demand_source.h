@@ -13,7 +13,7 @@ struct ReplicaPins {
   uint32_t max_mirror_level = 0;
 };
 
-// What admission tells the catalog. Each method returns nullopt unless this head-end owns `group` and has recovered
+// What admission tells the catalog. Each getter returns nullopt unless this head-end owns `group` and has recovered
 // its streams.
 class DemandSource {
  public:

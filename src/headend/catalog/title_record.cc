@@ -17,16 +17,48 @@ const proto::TitleInfo* FindCurrentVersion(const proto::TitleRecord& title) {
 
 const proto::ReplicaRecord* FindReplica(const proto::TitleRecord& title, ReplicaId id) {
   for (const auto& replica : title.replicas()) {
-    if (ReplicaId{replica.info().replica_id()} == id) return &replica;
+    if (GetReplicaId(replica) == id) return &replica;
   }
   return nullptr;
+}
+
+proto::ReplicaRecord* FindMutableReplica(proto::TitleRecord& title, ReplicaId id) {
+  for (auto& replica : *title.mutable_replicas()) {
+    if (GetReplicaId(replica) == id) return &replica;
+  }
+  return nullptr;
+}
+
+const proto::RenditionInfo* FindRendition(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  const proto::TitleInfo* version = FindVersion(title, replica.version());
+  return version == nullptr ? nullptr : &version->renditions(static_cast<int>(replica.info().rendition()));
+}
+
+const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, uint32_t rendition, GroupIndex group) {
+  for (const auto& replica : title.replicas()) {
+    const bool is_active = IsServing(replica) || IsCopying(replica);
+    if (is_active && replica.info().rendition() == rendition && replica.info().group() == group) return &replica;
+  }
+  return nullptr;
+}
+
+proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  proto::ReplicaMarker marker;
+  if (const proto::TitleInfo* version = FindVersion(title, replica.version())) *marker.mutable_title() = *version;
+  marker.mutable_title()->set_title_id(title.title_id());
+  marker.mutable_title()->set_name(title.name());
+  *marker.mutable_replica() = replica.info();
+  marker.set_state(replica.state());
+  marker.set_revision(title.revision());
+  marker.set_current_version(title.current_version());
+  marker.set_target_mirror_level(std::max(replica.target_mirror_level(), replica.retained_mirror_level()));
+  return marker;
 }
 
 std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t rendition) {
   std::vector<const proto::ReplicaRecord*> replicas;
   for (const auto& replica : title.replicas()) {
-    if (replica.state() == proto::REPLICA_STATE_SERVING && replica.version() == title.current_version() &&
-        replica.info().rendition() == rendition) {
+    if (IsServing(replica) && replica.info().rendition() == rendition) {
       replicas.push_back(&replica);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/ids.h"
@@ -11,6 +12,27 @@ namespace stripecast {
 const proto::TitleInfo* FindVersion(const proto::TitleRecord& title, uint64_t version);
 const proto::TitleInfo* FindCurrentVersion(const proto::TitleRecord& title);
 const proto::ReplicaRecord* FindReplica(const proto::TitleRecord& title, ReplicaId id);
+proto::ReplicaRecord* FindMutableReplica(proto::TitleRecord& title, ReplicaId id);
+const proto::RenditionInfo* FindRendition(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
+// Finds the replica in `group` that is serving or is being copied.
+const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, uint32_t rendition, GroupIndex group);
+
+inline ReplicaId GetReplicaId(const proto::ReplicaRecord& replica) { return ReplicaId{replica.info().replica_id()}; }
+inline bool IsServing(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_SERVING; }
+inline bool IsWriting(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_WRITING; }
+inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0; }
+
+// Returns the mirror level that `replica` will have when its layers are built and reclaimed.
+inline uint32_t GetPlannedMirrorLevel(const proto::ReplicaRecord& replica) {
+  return std::max(replica.info().mirror_level(), replica.target_mirror_level());
+}
+
+// Returns an upper bound on the bytes of a replica's pieces, over all slots.
+inline uint64_t GetStoredBytes(const proto::RenditionInfo& rendition, uint32_t mirror_level) {
+  return rendition.data_bytes() + ((1 + mirror_level) * rendition.parity_bytes());
+}
+
+proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
 
 // Returns the replicas of a rendition of the current version that may take new streams, each in a different group.
 // Damaged replicas are included only if no other exists.

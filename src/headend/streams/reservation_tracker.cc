@@ -129,7 +129,7 @@ void ReservationTracker::RaiseMirrorLevel(StreamId id, const Reservation& reserv
   const proto::TitleRecord* title = context_.catalog.FindByReplica(reservation.replica);
   if (title == nullptr) return;
   const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica);
-  if (mirror_level <= std::max(replica->info().mirror_level(), replica->stored_mirror_level())) {
+  if (mirror_level <= std::max(replica->info().mirror_level(), replica->retained_mirror_level())) {
     table_.SetMirrorLevel(id, mirror_level);
   }
 }

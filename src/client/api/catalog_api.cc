@@ -1,0 +1,118 @@
+#include "client/api/catalog_api.h"
+
+#include "client/api/headend_client.h"
+#include "io/http.h"
+#include "protocol/proto_json.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+// Outlasts a restart of every head-end, because a failure wastes the whole upload.
+constexpr Duration kPublishTimeout = 45s;
+constexpr Duration kRestoreTimeout = 600s;
+
+template <typename Response>
+void CallApi(HeadendClient& client, ApiRequest request, Completion<Response> done) {
+  client.Call(std::move(request), [done = std::move(done)](const ApiResult& body) mutable {
+    if (!body) return done(std::unexpected<Error>(body.error()));
+    if constexpr (std::is_void_v<Response>) {
+      done({});
+    } else {
+      Response response;
+      if (const auto parsed = ParseMessageFromJson(*body, response); !parsed) return done(ForwardError(parsed));
+      done(std::move(response));
+    }
+  });
+}
+
+// The head-end refuses an invalid name. One that cannot be a path segment is sent in a form that it also refuses.
+std::string GetTitlePath(const std::string& name) {
+  return "/v1/titles/" + EncodeUrlComponent(name.empty() ? "." : name.substr(0, kMaxTitleNameLength + 1));
+}
+
+std::string GetIngestPath(const proto::IngestGrant& grant) {
+  return fmt::format("{}/ingests/{:016x}", GetTitlePath(grant.name()), grant.ingest_id());
+}
+
+ApiRequest MakePageRequest(const std::string& after, const std::string& query) {
+  return {.target = fmt::format("/v1/titles?after={}{}", EncodeUrlComponent(after), query)};
+}
+
+void ListRemainingTitles(HeadendClient& client, const std::string& query, std::vector<proto::TitleInfo> titles,
+                         Completion<std::vector<proto::TitleInfo>> done) {
+  ApiRequest request = MakePageRequest(titles.empty() ? "" : titles.back().name(), query);
+  CallApi<proto::TitlePage>(
+      client, std::move(request),
+      [&client, query, titles = std::move(titles), done = std::move(done)](Result<proto::TitlePage> page) mutable {
+        if (!page) return done(ForwardError(page));
+        std::ranges::move(*page->mutable_titles(), std::back_inserter(titles));
+        if (page->next_after().empty()) return done(std::move(titles));
+        ListRemainingTitles(client, query, std::move(titles), std::move(done));
+      });
+}
+
+}  // namespace
+
+void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Completion<proto::IngestGrant> done) {
+  Json body = ConvertMessageToJson(request);
+  body.erase("name");
+  CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body)}, std::move(done));
+}
+
+void CatalogApi::RenewIngest(const proto::IngestGrant& grant, Completion<> done) {
+  CallApi(client_, {"POST", GetIngestPath(grant) + "/renew"}, std::move(done));
+}
+
+void CatalogApi::PublishIngest(const proto::IngestGrant& grant, const proto::PublishIngestRequest& request,
+                               Completion<proto::TitleInfo> done) {
+  CallApi(client_, {"POST", GetIngestPath(grant) + "/publish", ConvertMessageToJson(request), kPublishTimeout},
+          std::move(done));
+}
+
+void CatalogApi::AbortIngest(const proto::IngestGrant& grant, Completion<> done) {
+  CallApi(client_, {"DELETE", GetIngestPath(grant)}, std::move(done));
+}
+
+void CatalogApi::ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done) {
+  CallApi(client_, MakePageRequest(after, fmt::format("&limit={}", limit)), std::move(done));
+}
+
+void CatalogApi::ListAllTitles(Completion<std::vector<proto::TitleInfo>> done) {
+  ListRemainingTitles(client_, "", {}, std::move(done));
+}
+
+void CatalogApi::ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done) {
+  ListRemainingTitles(client_, "&damaged=true", {}, std::move(done));
+}
+
+void CatalogApi::LocateTitle(const std::string& name, Completion<proto::TitleLocation> done) {
+  CallApi(client_, {"GET", GetTitlePath(name)}, std::move(done));
+}
+
+void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {
+  LocateTitle(
+      name, [&client = client_, name, done = std::move(done)](const Result<proto::TitleLocation>& location) mutable {
+        if (!location) return done(ForwardError(location));
+        CallApi(client, {"DELETE", fmt::format("{}?version={}", GetTitlePath(name), location->title().version())},
+                std::move(done));
+      });
+}
+
+void CatalogApi::SetGroupDraining(GroupIndex group, bool is_draining, Completion<> done) {
+  CallApi(client_, {is_draining ? "PUT" : "DELETE", fmt::format("/v1/groups/{}/drain", group)}, std::move(done));
+}
+
+void CatalogApi::StartRebalance(Completion<> done) {
+  CallApi(client_, {"POST", "/v1/catalog/rebalance"}, std::move(done));
+}
+
+void CatalogApi::GetSummary(Completion<proto::CatalogSummary> done) {
+  CallApi(client_, {"GET", "/v1/catalog"}, std::move(done));
+}
+
+void CatalogApi::RestoreCatalog(Completion<proto::RestoreReport> done) {
+  CallApi(client_, {.method = "POST", .target = "/v1/catalog/restore", .timeout = kRestoreTimeout}, std::move(done));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,93 @@
+#include "headend/catalog/catalog_context.h"
+
+#include <bit>
+
+#include "base/hash.h"
+#include "headend/catalog/placement.h"
+#include "metadata/group_fence.h"
+
+namespace stripecast {
+
+std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done) {
+  struct State {
+    size_t remaining_count;
+    Completion<> done;
+    Result<> result;
+  };
+  return [state = std::make_shared<State>(State{count, std::move(done)})](Result<> result) {
+    if (state->result) state->result = std::move(result);
+    if (--state->remaining_count == 0) state->done(state->result);
+  };
+}
+
+bool CatalogContext::IsRestored(const GroupView& group) const {
+  return std::ranges::count(store.state().restored_group_ids(), group.config.group_id()) != 0;
+}
+
+Result<> CatalogContext::CheckComplete() const {
+  if (!cluster.IsLoaded()) return MakeError(ErrorCode::kUnavailable, "the head-end is starting");
+  for (const auto& [index, group] : cluster.GetGroups()) {
+    if (!IsRestored(group) && std::popcount(group.unreachable_slots) <= 1) {
+      return MakeError(ErrorCode::kUnavailable, "the catalog is reading the markers of group {}", index);
+    }
+  }
+  return {};
+}
+
+const GroupView* CatalogContext::FindOwnedGroup(const proto::ReplicaRecord& replica) const {
+  const GroupView* group = cluster.FindGroup(replica.info().group());
+  return group != nullptr && group->is_owned && store.IsLoaded() ? group : nullptr;
+}
+
+bool CatalogContext::IsIntact(const proto::ReplicaRecord& replica) const {
+  return IsReplicaIntact(cluster.GetGroups(), replica);
+}
+
+ReplicaPredicate CatalogContext::GetIntactPredicate() const { return std::bind_front(&CatalogContext::IsIntact, this); }
+
+proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& title,
+                                                   const proto::TitleInfo& version) const {
+  std::multimap<std::tuple<bool, bool, int>, proto::ReplicaLocation> ranked_replicas;
+  for (const auto& replica : title.replicas()) {
+    const GroupView* group = cluster.FindGroup(replica.info().group());
+    const bool is_retiring = replica.state() == proto::REPLICA_STATE_RETIRING;
+    if (group == nullptr || replica.version() != version.version() || (!IsServing(replica) && !is_retiring)) continue;
+    proto::ReplicaLocation location;
+    *location.mutable_replica() = replica.info();
+    *location.mutable_group() = group->config;
+    location.set_is_damaged(!IsIntact(replica));
+    const std::tuple rank(location.is_damaged(), is_retiring, std::popcount(group->GetFaultySlots()));
+    ranked_replicas.emplace(rank, std::move(location));
+  }
+  proto::TitleLocation location;
+  *location.mutable_title() = version;
+  for (auto& [rank, replica] : ranked_replicas) *location.add_replicas() = std::move(replica);
+  return location;
+}
+
+void CatalogContext::UpdateReplica(ReplicaId id, std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit,
+                                   Completion<> done) const {
+  const proto::TitleRecord* title = store.FindByReplica(id);
+  if (title == nullptr) return PostResult(loop, std::move(done), Result<>());
+  store.UpdateTitle(
+      title->name(),
+      [id, edit = std::move(edit)](CatalogStore::Draft& draft) -> Result<> {
+        if (proto::ReplicaRecord* replica = FindMutableReplica(draft.title, id)) edit(draft, *replica);
+        return {};
+      },
+      std::move(done));
+}
+
+uint64_t HashAssignments(const proto::GroupConfig& group) {
+  uint64_t hash = group.group_id();
+  for (const auto& slot : group.slots()) hash = MixHash(MixHash(hash, slot.node_id()), slot.epoch());
+  return hash;
+}
+
+bool RequireAssignments(const GroupView* group, uint64_t assignment_hash, CatalogStore::Draft& draft) {
+  if (group == nullptr || HashAssignments(group->config) != assignment_hash) return false;
+  draft.conditions.push_back(MakeAssignmentCondition(group->config));
+  return true;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "headend/catalog/catalog_options.h"
+#include "headend/catalog/catalog_store.h"
+#include "headend/catalog/demand_source.h"
+#include "headend/catalog/title_edits.h"
+#include "headend/cluster/cluster_view.h"
+#include "headend/headend_context.h"
+#include "protocol/rpc.pb.h"
+#include "protocol/slot_target.h"
+
+namespace stripecast {
+
+// Returns a function to be called once for each of `count` > 0 operations. The last call runs `done` with the first
+// error.
+std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done);
+
+// What the catalog's components share. The referents outlive the components.
+struct CatalogContext {
+  // Returns whether the catalog lists everything that was ever published to `group`.
+  [[nodiscard]] bool IsRestored(const GroupView& group) const;
+  // Fails while titles may be missing because a reachable group is not restored yet.
+  [[nodiscard]] Result<> CheckComplete() const;
+  // Returns null unless this head-end owns the replica's group.
+  [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
+  [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;
+  [[nodiscard]] ReplicaPredicate GetIntactPredicate() const;
+  // Returns `version` and its published replicas: intact before damaged, and serving before retiring.
+  [[nodiscard]] proto::TitleLocation LocateVersion(const proto::TitleRecord& title,
+                                                   const proto::TitleInfo& version) const;
+
+  // Runs `edit` in a catalog update if the replica still exists.
+  void UpdateReplica(ReplicaId id, std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit,
+                     Completion<> done) const;
+
+  // Sends `request` to every slot of `group`, and completes when all calls have.
+  template <typename Request>
+  void CallAllSlots(const proto::GroupConfig& group, Request request, Duration timeout, Completion<> done) const {
+    const auto on_reply = JoinCompletions(group.slots_size(), std::move(done));
+    for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
+      *request.mutable_target() = GetSlotTarget(group, slot);
+      headend.rpc_client.Call<proto::Empty>(
+          GetSlotAddress(group, slot), request, timeout,
+          [on_reply](const Result<proto::Empty>& reply) { on_reply(reply ? Result<>() : ForwardError(reply)); });
+    }
+  }
+
+  HeadendContext headend;
+  EventLoop& loop;
+  ClusterView& cluster;
+  CatalogStore& store;
+  DemandSource& demand;
+  CatalogOptions options;
+};
+
+// Changes whenever a slot of `group` changes its holder or epoch.
+uint64_t HashAssignments(const proto::GroupConfig& group);
+
+// Returns false if `group` has changed since `assignment_hash` was taken. Otherwise, makes `draft` conditional on it.
+bool RequireAssignments(const GroupView* group, uint64_t assignment_hash, CatalogStore::Draft& draft);
+
+}  // namespace stripecast

@@ -1,0 +1,83 @@
+#include "headend/catalog/catalog_index.h"
+
+namespace stripecast {
+namespace {
+
+bool IsPending(const proto::ReplicaRecord& replica) {
+  return !IsServing(replica) || replica.pending_marker_revision() != 0 || replica.target_mirror_level() != 0 ||
+         replica.retained_mirror_level() != 0;
+}
+
+const proto::TitleRecord* FindTitle(const auto& titles, auto id) {
+  const auto title = titles.find(id);
+  return title == titles.end() ? nullptr : title->second;
+}
+
+}  // namespace
+
+const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint64_t sequence) {
+  Entry& entry = entries_[title.name()];
+  CountBytes(entry.title, -1);
+  for (const auto& replica : entry.title.replicas()) {
+    const ReplicaId id = GetReplicaId(replica);
+    GroupContents& group = groups_[replica.info().group()];
+    group.replicas.erase(id);
+    group.damaged_replicas.erase(id);
+    titles_by_replica_.erase(id);
+    pending_replicas_.erase(id);
+  }
+
+  entry = {std::move(title), sequence};
+  CountBytes(entry.title, 1);
+  titles_by_id_[TitleId{entry.title.title_id()}] = &entry.title;
+  for (const auto& replica : entry.title.replicas()) {
+    const ReplicaId id = GetReplicaId(replica);
+    GroupContents& group = groups_[replica.info().group()];
+    group.replicas[id] = titles_by_replica_[id] = &entry.title;
+    if (replica.is_damaged()) group.damaged_replicas.insert(id);
+    if (IsPending(replica)) pending_replicas_[id] = &entry.title;
+  }
+  return entry.title;
+}
+
+const proto::TitleRecord* CatalogIndex::FindByName(std::string_view name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : &entry->second.title;
+}
+
+const proto::TitleRecord* CatalogIndex::FindById(TitleId id) const { return FindTitle(titles_by_id_, id); }
+
+const proto::TitleRecord* CatalogIndex::FindByReplica(ReplicaId id) const { return FindTitle(titles_by_replica_, id); }
+
+const GroupContents& CatalogIndex::GetGroupContents(GroupIndex group) const {
+  static const GroupContents kEmptyContents;
+  const auto contents = groups_.find(group);
+  return contents == groups_.end() ? kEmptyContents : contents->second;
+}
+
+void CatalogIndex::CountBytes(const proto::TitleRecord& title, int sign) {
+  if (const proto::TitleInfo* version = FindCurrentVersion(title)) {
+    totals_.title_count += sign;
+    for (const auto& rendition : version->renditions()) {
+      totals_.data_bytes += sign * rendition.data_bytes();
+      totals_.parity_bytes += sign * rendition.parity_bytes();
+    }
+  }
+  for (const auto& replica : title.replicas()) {
+    uint64_t planned_bytes = replica.write().estimated_bytes();
+    uint64_t stored_bytes = planned_bytes;
+    uint64_t written_bytes = 0;
+    if (const proto::RenditionInfo* rendition = FindRendition(title, replica)) {
+      planned_bytes = GetStoredBytes(*rendition, GetPlannedMirrorLevel(replica));
+      stored_bytes = std::max(planned_bytes, GetStoredBytes(*rendition, replica.retained_mirror_level()));
+      if (IsServing(replica)) written_bytes = GetStoredBytes(*rendition, replica.info().mirror_level());
+    }
+    if (!IsServing(replica) && !IsWriting(replica)) planned_bytes = 0;
+    GroupContents& group = groups_[replica.info().group()];
+    group.stored_bytes += sign * stored_bytes;
+    group.unwritten_bytes += sign * (planned_bytes - written_bytes);
+    group.reclaiming_bytes += sign * (stored_bytes - planned_bytes);
+  }
+}
+
+}  // namespace stripecast

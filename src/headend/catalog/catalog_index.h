@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "headend/catalog/title_record.h"
+
+namespace stripecast {
+
+// The catalog's replicas in one group. Byte counts are over all slots.
+struct GroupContents {
+  absl::btree_map<ReplicaId, const proto::TitleRecord*> replicas;
+  std::set<ReplicaId> damaged_replicas;
+  // Includes the next two.
+  uint64_t stored_bytes = 0;
+  uint64_t unwritten_bytes = 0;
+  uint64_t reclaiming_bytes = 0;
+};
+
+// Sums over the current versions.
+struct CatalogTotals {
+  uint64_t title_count = 0;
+  uint64_t data_bytes = 0;
+  uint64_t parity_bytes = 0;
+};
+
+// Every title record in memory, with the indexes and sums that keep lookups and periodic work independent of their
+// number.
+class CatalogIndex {
+ public:
+  struct Entry {
+    proto::TitleRecord title;
+    uint64_t sequence = 0;
+  };
+  using EntryMap = std::map<std::string, Entry, std::less<>>;
+
+  // Replaces the record with the same name, and returns the stored one.
+  const proto::TitleRecord& PutTitle(proto::TitleRecord title, uint64_t sequence);
+
+  [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const;
+  [[nodiscard]] const proto::TitleRecord* FindById(TitleId id) const;
+  [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId id) const;
+  [[nodiscard]] const GroupContents& GetGroupContents(GroupIndex group) const;
+
+  [[nodiscard]] const EntryMap& entries() const { return entries_; }
+  [[nodiscard]] const CatalogTotals& totals() const { return totals_; }
+  // The replicas for which a group's owner has work to do.
+  [[nodiscard]] const std::map<ReplicaId, const proto::TitleRecord*>& pending_replicas() const {
+    return pending_replicas_;
+  }
+
+ private:
+  // `sign` is 1 to add the title's bytes and -1 to subtract them.
+  void CountBytes(const proto::TitleRecord& title, int sign);
+
+  EntryMap entries_;
+  absl::flat_hash_map<TitleId, const proto::TitleRecord*> titles_by_id_;
+  absl::flat_hash_map<ReplicaId, const proto::TitleRecord*> titles_by_replica_;
+  std::map<GroupIndex, GroupContents> groups_;
+  std::map<ReplicaId, const proto::TitleRecord*> pending_replicas_;
+  CatalogTotals totals_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,96 @@
+#include "headend/catalog/catalog_service.h"
+
+#include "headend/catalog/catalog_routes.h"
+#include "headend/catalog/ingest_routes.h"
+#include "headend/catalog/repair_service.h"
+#include "headend/catalog/replica_planner.h"
+#include "headend/catalog/replica_reconciler.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kWorkInterval = 100ms;
+constexpr Duration kMonitoringInterval = 1s;
+
+class CatalogServiceImpl final : public CatalogService {
+ public:
+  CatalogServiceImpl(CatalogContext context, bool has_prefix_xor)
+      : context_(std::move(context)), planner_(context_, has_prefix_xor) {
+    AddCatalogRoutes(context_, restorer_);
+    context_.cluster.AddRemovalCheck([this](GroupIndex group) { return CheckRemoval(group); });
+    context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
+        Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });
+    work_timer_->StartAfter(kWorkInterval);
+    monitoring_timer_->StartAfter(kMonitoringInterval);
+  }
+
+ private:
+  void StartDueWork() {
+    work_timer_->StartAfter(kWorkInterval);
+    if (!context_.store.IsLoaded()) return;
+    restorer_.RestoreUnknownGroups();
+    reconciler_.StartSteps();
+    marker_sender_.SendPendingMarkers();
+  }
+
+  void MonitorCatalog() {
+    monitoring_timer_->StartAfter(kMonitoringInterval);
+    if (!context_.store.IsLoaded()) return;
+    repair_service_.RecordDamage();
+    const proto::CatalogSummary summary = SummarizeCatalog(context_);
+    SetGauge("catalog_titles", "Published titles.", summary.title_count());
+    SetGauge("catalog_damaged_titles", "Titles with a rendition that has no intact replica.",
+             summary.damaged_title_count());
+    SetGauge("catalog_title_bytes", "Data bytes of the published titles.", summary.title_bytes());
+    SetGauge("catalog_stored_bytes", "Bytes of all replicas, with parity and mirror layers.", summary.stored_bytes());
+  }
+
+  [[nodiscard]] proto::DemandReport GetDemandReport() const {
+    proto::DemandReport report;
+    for (const auto& [index, group] : context_.cluster.GetGroups()) {
+      if (auto demand = context_.demand.GetGroupDemand(index)) *report.add_groups() = std::move(*demand);
+    }
+    return report;
+  }
+
+  [[nodiscard]] Result<> CheckRemoval(GroupIndex group) const {
+    if (!context_.IsRestored(*context_.cluster.FindGroup(group))) {
+      return MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet", group);
+    }
+    const size_t replica_count = context_.store.index().GetGroupContents(group).replicas.size();
+    if (replica_count == 0) return {};
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "group {} still holds {} replicas; each leaves when a healthy group of the same size has a copy "
+                     "and its streams have ended",
+                     group, replica_count);
+  }
+
+  void SetGauge(const std::string& name, const std::string& help, uint64_t value) const {
+    GetGauge(context_.headend.runtime.metrics, name, help).Set(static_cast<double>(value));
+  }
+
+  CatalogContext context_;
+  ReplicaPlanner planner_;
+  CatalogRestorer restorer_{context_};
+  MarkerSender marker_sender_{context_};
+  ReplicaReconciler reconciler_{context_, restorer_};
+  RepairService repair_service_{context_};
+  IngestRoutes ingest_routes_{context_, marker_sender_};
+  std::unique_ptr<Timer> work_timer_ = context_.loop.CreateTimer([this] { StartDueWork(); });
+  std::unique_ptr<Timer> monitoring_timer_ = context_.loop.CreateTimer([this] { MonitorCatalog(); });
+};
+
+}  // namespace
+
+Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterView& cluster,
+                                                              CatalogStore& store, DemandSource& demand,
+                                                              CatalogOptions options, bool has_prefix_xor) {
+  if (options.mirrors != "graded" && options.mirrors != "full" && options.mirrors != "off") {
+    return MakeError(ErrorCode::kInvalidArgument, R"(catalog.mirrors is "{}", expected "graded", "full" or "off")",
+                     options.mirrors);
+  }
+  return std::make_unique<CatalogServiceImpl>(
+      CatalogContext{headend, headend.runtime.loop, cluster, store, demand, std::move(options)}, has_prefix_xor);
+}
+
+}  // namespace stripecast

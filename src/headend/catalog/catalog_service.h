@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "headend/catalog/catalog_options.h"
+#include "headend/catalog/catalog_store.h"
+#include "headend/catalog/demand_source.h"
+#include "headend/cluster/cluster_view.h"
+#include "headend/headend_context.h"
+
+namespace stripecast {
+
+// Everything that a head-end does with the catalog, apart from admission: its HTTP API and its background work.
+class CatalogService {
+ public:
+  // The referents must outlive the service, and must be destroyed before the event loop runs again after it is.
+  // Without `has_prefix_xor`, streams are priced for the full chain and no mirrors are built.
+  static Result<std::unique_ptr<CatalogService>> Start(HeadendContext headend, ClusterView& cluster,
+                                                       CatalogStore& store, DemandSource& demand,
+                                                       CatalogOptions options, bool has_prefix_xor);
+  virtual ~CatalogService() = default;
+};
+
+}  // namespace stripecast

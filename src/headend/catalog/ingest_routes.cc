@@ -1,0 +1,145 @@
+#include "headend/catalog/ingest_routes.h"
+
+#include <absl/strings/numbers.h>
+
+#include "headend/catalog/placement.h"
+#include "protocol/proto_json.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+using Draft = CatalogStore::Draft;
+
+enum class IngestId : uint64_t {};
+
+Result<uint64_t> GetIngestId(const ApiCall& call) {
+  const auto id = ParseId<IngestId>(call.GetParameter("ingest_id"));
+  if (!id) return ForwardError(id);
+  if (*id == IngestId{}) return MakeError(ErrorCode::kInvalidArgument, "ingest_id must not be zero");
+  return std::to_underlying(*id);
+}
+
+Result<Json> HandleRenew(const ApiCall& call, Draft& draft) {
+  const auto id = GetIngestId(call);
+  if (const auto renewed = id ? RenewIngest(draft.title, *id) : ForwardError(id); !renewed)
+    return ForwardError(renewed);
+  return Json::object();
+}
+
+Result<Json> HandleAbort(const ApiCall& call, Draft& draft) {
+  const auto id = GetIngestId(call);
+  if (!id) return ForwardError(id);
+  AbortIngest(draft.title, *id);
+  return Json::object();
+}
+
+// With the `version` parameter, a repeated request succeeds and leaves a later version in place.
+Result<Json> HandleDelete(const ApiCall& call, Draft& draft) {
+  uint64_t version = draft.title.current_version();
+  if (const std::string text = call.GetParameter("version"); !text.empty() && !absl::SimpleAtoi(text, &version)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the parameter \"version\" must be a positive integer");
+  }
+  if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
+  if (version == draft.title.current_version()) draft.title.clear_current_version();
+  return Json::object();
+}
+
+}  // namespace
+
+IngestRoutes::IngestRoutes(const CatalogContext& context, MarkerSender& marker_sender)
+    : context_(context), marker_sender_(marker_sender) {
+  AddRoute("POST", "/ingests", Role::kIngest, std::bind_front(&IngestRoutes::HandleBegin, this));
+  AddRoute("POST", "/ingests/{ingest_id}/renew", Role::kIngest, HandleRenew);
+  AddRoute("POST", "/ingests/{ingest_id}/publish", Role::kIngest, std::bind_front(&IngestRoutes::HandlePublish, this));
+  AddRoute("DELETE", "/ingests/{ingest_id}", Role::kIngest, HandleAbort);
+  AddRoute("DELETE", "", Role::kAdmin, HandleDelete);
+}
+
+void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler) {
+  context_.headend.api.AddRoute(method, "/v1/titles/{name}" + suffix, role, [this, handler](const ApiCall& call) {
+    const std::string name = call.GetParameter("name");
+    if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
+    const auto response = std::make_shared<Json>();
+    const auto edit = [handler, call, response](Draft& draft) -> Result<> {
+      Result<Json> result = handler(call, draft);
+      if (!result) return ForwardError(result);
+      *response = std::move(*result);
+      return {};
+    };
+    context_.store.UpdateTitle(name, edit, [this, name, call, response](const Result<>& result) {
+      if (!result) return call.Fail(ForwardError(result));
+      marker_sender_.SendTitleMarkers(name, [call, response] { call.Reply(std::move(*response)); });
+    });
+  });
+}
+
+Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
+  proto::BeginIngestRequest request;
+  if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
+  if (const auto valid = ValidateIngestRequest(request); !valid) return ForwardError(valid);
+  if (const auto complete = context_.CheckComplete(); !complete) return ForwardError(complete);
+  const auto is_needed = IsIngestNeeded(draft.title, request, context_.GetIntactPredicate());
+  if (!is_needed) return ForwardError(is_needed);
+  proto::IngestGrant grant;
+  if (!*is_needed) {
+    *grant.mutable_existing_title() = *FindCurrentVersion(draft.title);
+    return ConvertMessageToJson(grant);
+  }
+
+  const auto index = ChooseGroup(request);
+  if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);
+  const proto::GroupConfig& group = *grant.mutable_group() = context_.cluster.FindGroup(*index)->config;
+  grant.set_ingest_id(context_.loop.GenerateRandom());
+  grant.set_name(draft.title.name());
+  grant.set_title_id(draft.title.title_id());
+  for (uint32_t rendition = 0; rendition < request.rendition_count(); ++rendition) {
+    auto& replica = AddReplica(draft.title, ReplicaId{context_.loop.GenerateRandom()}, rendition, group);
+    replica.set_ingest_id(grant.ingest_id());
+    proto::PendingWrite& write = *replica.mutable_write();
+    write.set_may_replace(request.replace());
+    write.set_estimated_bytes(
+        EstimateStoredBytes(request.estimated_bytes() / request.rendition_count(), group.slots_size()));
+    write.set_assignment_hash(HashAssignments(group));
+    *grant.add_replicas() = replica.info();
+  }
+  return ConvertMessageToJson(grant);
+}
+
+Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
+  const auto id = GetIngestId(call);
+  if (!id) return ForwardError(id);
+  proto::PublishIngestRequest request;
+  if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
+  for (const auto& replica : draft.title.replicas()) {
+    const GroupIndex group = replica.info().group();
+    if (IsWriting(replica) && replica.ingest_id() == *id &&
+        !RequireAssignments(context_.cluster.FindGroup(group), replica.write().assignment_hash(), draft)) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       "cannot save \"{}\": a slot of group {} changed its node during the ingest; ingest it again",
+                       draft.title.name(), group);
+    }
+  }
+  const auto version = PublishIngest(draft.title, *id, request, context_.GetIntactPredicate());
+  if (!version) return ForwardError(version);
+  return ConvertMessageToJson(*version);
+}
+
+Result<GroupIndex> IngestRoutes::ChooseGroup(const proto::BeginIngestRequest& request) const {
+  GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
+  for (auto& [index, space] : spaces) {
+    std::string& cause = space.refusal_cause;
+    if (cause.empty() && std::ranges::count(request.excluded_groups(), index) != 0) cause = "failed an earlier attempt";
+  }
+  for (const auto& [name, title] : context_.store.uncommitted_titles()) {
+    for (const auto& replica : title.replicas()) {
+      const auto space = spaces.find(replica.info().group());
+      if (space != spaces.end() && context_.store.FindByReplica(GetReplicaId(replica)) == nullptr) {
+        space->second.AddBytes(replica.write().estimated_bytes());
+      }
+    }
+  }
+  return ChooseIngestGroup(spaces, request.estimated_bytes());
+}
+
+}  // namespace stripecast

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/marker_sender.h"
+
+namespace stripecast {
+
+// The HTTP routes that change titles: ingest and deletion.
+class IngestRoutes {
+ public:
+  IngestRoutes(const CatalogContext& context, MarkerSender& marker_sender);
+
+ private:
+  using Handler = std::function<Result<Json>(const ApiCall&, CatalogStore::Draft&)>;
+
+  // Adds a route under /v1/titles/{name} whose handler runs as a catalog edit.
+  void AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler);
+  Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
+  Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
+  [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::BeginIngestRequest& request) const;
+
+  const CatalogContext& context_;
+  MarkerSender& marker_sender_;
+};
+
+}  // namespace stripecast

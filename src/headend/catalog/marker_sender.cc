@@ -1,0 +1,90 @@
+#include "headend/catalog/marker_sender.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kAttemptTimeout = 1s;
+constexpr Duration kRetryDelay = 1s;
+constexpr int kMaxMarkersPerRequest = 256;
+
+}  // namespace
+
+void MarkerSender::SendPendingMarkers() {
+  const auto& pending_replicas = context_.store.index().pending_replicas();
+  std::erase_if(deliveries_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
+  std::erase_if(next_send_times_, [&](const auto& item) { return item.second <= context_.loop.Now(); });
+
+  std::map<uint64_t, std::pair<std::string, proto::PutMarkersRequest>> requests;
+  for (const auto& [id, title] : pending_replicas) {
+    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    const GroupView* group = context_.FindOwnedGroup(replica);
+    if (group == nullptr || replica.pending_marker_revision() == 0) continue;
+    Delivery& delivery = deliveries_[id];
+    if (delivery.revision != replica.pending_marker_revision()) delivery = {replica.pending_marker_revision()};
+
+    bool is_delivered = true;
+    for (SlotIndex slot = 0; slot < group->slots.size(); ++slot) {
+      const proto::SlotTarget target = GetSlotTarget(group->config, slot);
+      if (delivery.acknowledging_node_ids.contains(target.node_id())) continue;
+      is_delivered = false;
+      if (next_send_times_.contains(target.node_id())) continue;
+      auto& [address, request] = requests[target.node_id()];
+      address = GetSlotAddress(group->config, slot);
+      *request.mutable_target() = target;
+      if (request.markers_size() < kMaxMarkersPerRequest) *request.add_markers() = MakeMarker(*title, replica);
+    }
+    if (is_delivered && !std::exchange(delivery.is_finishing, true)) FinishDelivery(id, delivery.revision);
+  }
+  for (const auto& [node_id, call] : requests) SendRequest(call.first, call.second);
+}
+
+void MarkerSender::SendTitleMarkers(const std::string& name, Callback<> on_done) {
+  std::map<GroupIndex, proto::PutMarkersRequest> requests;
+  const proto::TitleRecord& title = *context_.store.FindByName(name);
+  for (const auto& replica : title.replicas()) {
+    if (replica.pending_marker_revision() != 0 && context_.cluster.FindGroup(replica.info().group()) != nullptr) {
+      *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
+    }
+  }
+  if (requests.empty()) return on_done();
+  const auto on_sent = JoinCompletions(requests.size(), [on_done = std::move(on_done)](auto&&) mutable { on_done(); });
+  for (auto& [group, request] : requests) {
+    context_.CallAllSlots(context_.cluster.FindGroup(group)->config, std::move(request), kAttemptTimeout, on_sent);
+  }
+}
+
+void MarkerSender::SendRequest(const std::string& address, const proto::PutMarkersRequest& request) {
+  const uint64_t node_id = request.target().node_id();
+  std::vector<std::pair<ReplicaId, uint64_t>> revisions;
+  for (const auto& marker : request.markers()) {
+    revisions.emplace_back(ReplicaId{marker.replica().replica_id()}, marker.revision());
+  }
+  next_send_times_[node_id] = TimePoint::max();
+  context_.headend.rpc_client.Call<proto::Empty>(
+      address, request, kRequestTimeout,
+      lifetime_.Bind([this, node_id, revisions = std::move(revisions)](const Result<proto::Empty>& reply) {
+        next_send_times_[node_id] = context_.loop.Now() + (reply ? Duration() : kRetryDelay);
+        if (!reply) return;
+        for (const auto& [id, revision] : revisions) {
+          const auto delivery = deliveries_.find(id);
+          if (delivery != deliveries_.end() && delivery->second.revision <= revision) {
+            delivery->second.acknowledging_node_ids.insert(node_id);
+          }
+        }
+      }));
+}
+
+void MarkerSender::FinishDelivery(ReplicaId id, uint64_t revision) {
+  context_.UpdateReplica(
+      id,
+      [id, revision](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
+        if (replica.pending_marker_revision() != revision) return;
+        replica.clear_pending_marker_revision();
+        if (replica.state() != proto::REPLICA_STATE_DELETED) return;
+        EraseIf(*draft.title.mutable_replicas(), [id](const auto& other) { return GetReplicaId(other) == id; });
+      },
+      lifetime_.Bind([this, id](const Result<>&) { deliveries_[id].is_finishing = false; }));
+}
+
+}  // namespace stripecast

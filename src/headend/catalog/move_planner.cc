@@ -1,0 +1,109 @@
+#include "headend/catalog/move_planner.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace stripecast {
+namespace {
+
+// A group takes no further move while this much is in progress, so that a copy of a hot title does not wait long.
+constexpr size_t kMaxIncomingCount = 32;
+constexpr uint64_t kMaxIncomingBytes = 1 << 30;
+// Bounds the work of one plan for each source group.
+constexpr size_t kMaxExaminedCount = 256;
+
+class MovePlanner {
+ public:
+  MovePlanner(GroupSpaces groups, const CatalogIndex& index) : groups_(std::move(groups)), index_(index) {
+    for (const auto& [id, title] : index.pending_replicas()) {
+      const proto::ReplicaRecord& copy = *FindReplica(*title, id);
+      const proto::ReplicaRecord* source = FindReplica(*title, ReplicaId{copy.write().replaced_replica_id()});
+      if (source != nullptr && IsServing(*source)) CountMove(*title, *source, copy.info().group());
+    }
+  }
+
+  MovePlan PlanMoves(bool is_rebalancing) {
+    std::vector<GroupIndex> sources;
+    for (const auto& [index, group] : groups_) {
+      if (group.is_draining || is_rebalancing) sources.push_back(index);
+    }
+    std::ranges::stable_sort(sources, std::greater(), [&](GroupIndex index) {
+      return std::pair(groups_[index].is_draining, groups_[index].GetFill());
+    });
+    for (const GroupIndex source : sources) {
+      size_t examined_count = 0;
+      for (const auto& [id, title] : index_.GetGroupContents(source).replicas) {
+        const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+        if (!IsServing(replica)) continue;
+        if (!replica.is_damaged() && ++examined_count > kMaxExaminedCount) break;
+        PlanMove(*title, replica);
+      }
+    }
+    plan_.is_complete = incoming_.empty() && std::ranges::all_of(groups_ | std::views::values, [](const auto& group) {
+                          return group.is_draining || group.refusal_cause.empty();
+                        });
+    return plan_;
+  }
+
+ private:
+  struct Incoming {
+    size_t move_count = 0;
+    uint64_t byte_count = 0;
+  };
+
+  static uint64_t GetMovedBytes(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+    return GetStoredBytes(*FindRendition(title, replica), GetPlannedMirrorLevel(replica));
+  }
+
+  void CountMove(const proto::TitleRecord& title, const proto::ReplicaRecord& source, GroupIndex target) {
+    const uint64_t byte_count = GetMovedBytes(title, source);
+    groups_[source.info().group()].used_bytes -= byte_count;
+    ++incoming_[target].move_count;
+    incoming_[target].byte_count += byte_count;
+    moving_titles_.insert(title.title_id());
+  }
+
+  void PlanMove(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+    if (moving_titles_.contains(title.title_id())) return;
+    const GroupSpace& source = groups_[replica.info().group()];
+    const uint64_t byte_count = GetMovedBytes(title, replica);
+    std::optional<GroupIndex> target;
+    for (const auto& [index, group] : groups_) {
+      if (!group.refusal_cause.empty()) continue;
+      if (const auto* existing = FindActiveReplica(title, replica.info().rendition(), index)) {
+        if (source.is_draining && IsServing(*existing) && !existing->is_damaged()) {
+          return plan_.moves.push_back({GetReplicaId(replica)});
+        }
+      } else if (group.group_size == source.group_size && group.free_bytes > byte_count &&
+                 (!target || group.GetFill() < groups_[*target].GetFill())) {
+        target = index;
+      }
+    }
+    if (!target || replica.is_damaged() || IsSaturated(*target)) return;
+    const auto moved_bytes = static_cast<double>(byte_count);
+    if (!source.is_draining && groups_[*target].GetFill(moved_bytes) > source.GetFill(-moved_bytes / 2)) return;
+    plan_.moves.push_back({GetReplicaId(replica), target});
+    groups_[*target].AddBytes(byte_count);
+    CountMove(title, replica, *target);
+  }
+
+  [[nodiscard]] bool IsSaturated(GroupIndex target) const {
+    const auto incoming = incoming_.find(target);
+    return incoming != incoming_.end() &&
+           (incoming->second.move_count >= kMaxIncomingCount || incoming->second.byte_count >= kMaxIncomingBytes);
+  }
+
+  GroupSpaces groups_;
+  const CatalogIndex& index_;
+  std::map<GroupIndex, Incoming> incoming_;
+  std::set<uint64_t> moving_titles_;
+  MovePlan plan_;
+};
+
+}  // namespace
+
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing) {
+  return MovePlanner(std::move(groups), index).PlanMoves(is_rebalancing);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "headend/catalog/placement.h"
+
+namespace stripecast {
+
+struct ReplicaMove {
+  ReplicaId replica{};
+  // Absent if another group already has the rendition.
+  std::optional<GroupIndex> target;
+};
+
+struct MovePlan {
+  std::vector<ReplicaMove> moves;
+  // No move is planned or in progress, and no group was left out for being unhealthy.
+  bool is_complete = false;
+};
+
+// Returns the next moves out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing);
+
+}  // namespace stripecast

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "headend/catalog/catalog_index.h"
+#include "headend/cluster/cluster_view.h"
+
+namespace stripecast {
+
+// The storage of one group, over all slots.
+struct GroupSpace {
+  void AddBytes(uint64_t byte_count);
+  [[nodiscard]] double GetFill(double added_bytes = 0) const;
+
+  uint32_t group_size = 0;
+  bool is_draining = false;
+  // Why the group accepts no writes, such as "slot 5 is down"; empty if it does.
+  std::string refusal_cause;
+  uint64_t total_bytes = 0;
+  // Both count the writes in progress as complete.
+  uint64_t used_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+using GroupSpaces = std::map<GroupIndex, GroupSpace>;
+
+GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index);
+
+// A replica is intact if no node reports it as damaged and its group has at most one faulty slot.
+bool IsReplicaIntact(const std::map<GroupIndex, GroupView>& groups, const proto::ReplicaRecord& replica);
+
+// Returns the bytes that `data_bytes` take with parity, at a constant bitrate.
+uint64_t EstimateStoredBytes(uint64_t data_bytes, uint32_t group_size);
+
+// Returns the least filled group that accepts writes and has room. The error names each group's cause.
+Result<GroupIndex> ChooseIngestGroup(const GroupSpaces& groups, uint64_t data_bytes);
+
+}  // namespace stripecast

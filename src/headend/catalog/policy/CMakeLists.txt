@@ -1,0 +1,1 @@
+stripecast_add_library(catalog_policy DEPENDS stripecast_layout)

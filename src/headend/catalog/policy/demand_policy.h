@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "headend/catalog/policy/snapshot.h"
+
+namespace stripecast {
+
+struct PolicySettings {
+  // The storage budget: all stored bytes over title bytes.
+  double max_storage_overhead = 1.39;
+  // Build all of a replica's mirror layers or none.
+  bool has_full_mirrors_only = false;
+};
+
+// Decides which replicas and mirror layers to add and to reclaim. It adds nothing while every group is expected to be
+// lightly loaded. Otherwise, in this order:
+//
+// 1. While the forecast load is uneven, it copies the rendition with the most arriving bitrate per byte from the most
+//    utilized group to the least utilized. A copy that prevents refusals may exceed the budget.
+// 2. It adds the mirror layers that save the most degraded traffic per byte. The budget for them is released in
+//    proportion to the load, because early demand figures are noisy and reservations pin what has been built.
+// 3. If the budget is exceeded or blocks an addition, it reclaims what is worth much less than that addition.
+std::vector<PolicyAction> PlanForDemand(const PolicySettings& settings, DemandSnapshot snapshot);
+
+}  // namespace stripecast

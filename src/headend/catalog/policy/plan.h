@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "headend/catalog/policy/demand_policy.h"
+#include "headend/catalog/policy/load_forecast.h"
+
+namespace stripecast {
+
+// The steps of PlanForDemand and the state that they share.
+
+// Below this forecast utilization, a group gets no help.
+constexpr double kBusyUtilization = 0.6;
+
+// An addition that did not fit in the budget. Values are in saved bits per second for each byte.
+struct BlockedAddition {
+  double value = 0;
+  uint64_t byte_count = 0;
+};
+
+struct Plan {
+  [[nodiscard]] double GetBudgetBytes() const {
+    return settings.max_storage_overhead * static_cast<double>(snapshot.title_bytes);
+  }
+  [[nodiscard]] double GetUnspentBytes() const { return GetBudgetBytes() - static_cast<double>(snapshot.stored_bytes); }
+  // Returns the part of the budget that is for extra replicas and mirror layers.
+  [[nodiscard]] double GetAdditionBytes() const {
+    return std::max(0.0, GetBudgetBytes() - static_cast<double>(snapshot.base_bytes));
+  }
+  // Returns what is kept free for a sudden demand, because reclaiming takes as long as the streams that pin the data.
+  [[nodiscard]] double GetReserveBytes() const { return 0.04 * GetAdditionBytes(); }
+
+  void SpendBytes(GroupIndex group, uint64_t byte_count) {
+    snapshot.groups[group].writable_bytes -= byte_count;
+    snapshot.stored_bytes += byte_count;
+  }
+  void AddAction(PolicyAction::Kind kind, const RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
+    actions.push_back({kind, rendition.title_id, rendition.rendition, replica.group, replica.mirror_level});
+  }
+
+  PolicySettings settings;
+  // Reflects the additions in `actions`.
+  DemandSnapshot snapshot;
+  LoadForecast forecast;
+  std::vector<BlockedAddition> blocked_additions;
+  std::vector<PolicyAction> actions;
+};
+
+inline uint64_t GetReplicaBytes(const RenditionSnapshot& rendition, uint32_t mirror_level) {
+  return rendition.data_bytes + ((1 + mirror_level) * rendition.parity_bytes);
+}
+
+// Returns the value of an extra replica that serves `bitrate`, on the scale of the values of mirror layers.
+inline double GetReplicaValue(double bitrate, uint64_t byte_count) {
+  constexpr double kEquivalentCostSaving = 0.2;
+  return bitrate * kEquivalentCostSaving / static_cast<double>(byte_count);
+}
+
+void PlanCopies(Plan& plan);
+void PlanMirrors(Plan& plan);
+void PlanReclamation(Plan& plan);
+
+}  // namespace stripecast

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+
+namespace stripecast {
+
+// The input of the demand policy. Bitrates are in bits per second and are not weighted by any cost.
+
+struct GroupSnapshot {
+  // The limit on the sum of bitrate times degraded cost; 0 if the group admits nobody.
+  double capacity = 0;
+  // The degraded cost at each mirror level that the policy may build, starting with level 0.
+  std::vector<double> level_costs{1};
+  // Every slot is up and complete.
+  bool is_healthy = false;
+  // 0 if the group accepts no writes.
+  uint64_t writable_bytes = 0;
+  // A replica can be copied only between groups of one size.
+  uint32_t group_size = 0;
+  uint32_t active_copy_count = 0;
+  uint32_t active_mirror_count = 0;
+};
+
+struct ReplicaSnapshot {
+  GroupIndex group = 0;
+  // Includes the layers that are being built.
+  uint32_t mirror_level = 0;
+  // A copy or a mirror layer is being written.
+  bool is_busy = false;
+  double admitted_bitrate = 0;
+};
+
+struct RenditionSnapshot {
+  TitleId title_id{};
+  uint32_t rendition = 0;
+  uint64_t data_bytes = 0;
+  uint64_t parity_bytes = 0;
+  // Not empty; excludes the replicas that are retiring.
+  std::vector<ReplicaSnapshot> replicas;
+  // Of admitted and refused viewers.
+  double demand = 0;
+
+  // The next two are set by DemandHistory.
+  double recent_peak_demand = 0;
+  bool is_reclaimable = false;
+};
+
+struct DemandSnapshot {
+  // Indexed by group.
+  std::vector<GroupSnapshot> groups;
+  // Every rendition with demand, and any others that may be reclaimed from.
+  std::vector<RenditionSnapshot> renditions;
+  uint64_t title_bytes = 0;
+  // Of one replica of each title, without mirror layers.
+  uint64_t base_bytes = 0;
+  // Includes writes in progress and `reclaiming_bytes`.
+  uint64_t stored_bytes = 0;
+  // What will be freed when the reservations that pin it have ended.
+  uint64_t reclaiming_bytes = 0;
+  // The expected demand over the current demand; set by DemandHistory.
+  double growth_factor = 1;
+};
+
+struct PolicyAction {
+  enum class Kind : uint8_t { kCopy, kAddLayers, kDropLayers, kRetire };
+
+  [[nodiscard]] bool IsAddition() const { return kind == Kind::kCopy || kind == Kind::kAddLayers; }
+
+  Kind kind = Kind::kCopy;
+  TitleId title_id{};
+  uint32_t rendition = 0;
+  // The group of the replica to create or change.
+  GroupIndex group = 0;
+  uint32_t mirror_level = 0;
+};
+
+}  // namespace stripecast

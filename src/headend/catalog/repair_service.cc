@@ -1,0 +1,90 @@
+#include "headend/catalog/repair_service.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kMarkerPageSize = 1000;
+constexpr size_t kMaxConcurrentUpdates = 256;
+
+}  // namespace
+
+RepairService::RepairService(const CatalogContext& context) : context_(context) {
+  RpcServer& server = context.headend.rpc_server;
+  server.AddMethod<proto::ListGroupReplicasRequest>(Role::kServer, [this](auto request, RpcResponder responder) {
+    context_.store.Refresh(lifetime_.Bind(
+        [this, request = std::move(request), responder = std::move(responder)](const Result<>& refreshed) {
+          const auto page = refreshed ? ListGroupReplicas(request) : ForwardError(refreshed);
+          if (!page) return responder.Fail(ForwardError(page));
+          responder.Reply(*page);
+        }));
+  });
+  server.AddMethod<proto::LocateAlternatesRequest>(Role::kServer, [this](const auto& request, const auto& responder) {
+    responder.Reply(LocateAlternates(request.marker()));
+  });
+}
+
+void RepairService::RecordDamage() {
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (!group.is_owned) continue;
+    const GroupContents& contents = context_.store.index().GetGroupContents(index);
+    std::set<ReplicaId> reported_replicas;
+    for (const SlotView& slot : group.slots) {
+      for (const uint64_t id : slot.status.storage().damaged_replica_ids()) reported_replicas.insert(ReplicaId{id});
+    }
+    for (const ReplicaId id : reported_replicas) {
+      if (contents.replicas.contains(id) && !contents.damaged_replicas.contains(id)) SetDamaged(id, true);
+    }
+    if (group.GetFaultySlots() != 0) continue;  // A silent or rebuilding node may not have reported its damage.
+    for (const ReplicaId id : contents.damaged_replicas) {
+      if (!reported_replicas.contains(id)) SetDamaged(id, false);
+    }
+  }
+}
+
+Result<proto::MarkerPage> RepairService::ListGroupReplicas(const proto::ListGroupReplicasRequest& request) {
+  const GroupView* group = context_.cluster.FindGroup(request.group());
+  if (group == nullptr || !context_.IsRestored(*group)) {
+    return MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet", request.group());
+  }
+  std::map<ReplicaId, double> popularities;
+  const proto::GroupDemand demand = context_.demand.GetGroupDemand(request.group()).value_or(proto::GroupDemand());
+  for (const auto& replica : demand.replicas()) {
+    popularities[ReplicaId{replica.replica_id()}] = replica.admitted_bits_per_second();
+  }
+
+  proto::MarkerPage page;
+  const auto& replicas = context_.store.index().GetGroupContents(request.group()).replicas;
+  for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
+    const auto& [id, title] = *it;
+    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    if (IsWriting(replica)) continue;
+    *page.add_markers() = MakeMarker(*title, replica);
+    page.add_popularities(popularities[id]);
+    if (page.markers_size() == kMarkerPageSize) {
+      page.set_next_after_replica_id(std::to_underlying(id));
+      break;
+    }
+  }
+  return page;
+}
+
+proto::TitleLocation RepairService::LocateAlternates(const proto::ReplicaMarker& marker) const {
+  const proto::TitleRecord* title = context_.store.FindById(TitleId{marker.title().title_id()});
+  const proto::TitleInfo* version = title == nullptr ? nullptr : FindVersion(*title, marker.title().version());
+  if (version == nullptr) return {};
+  proto::TitleLocation location = context_.LocateVersion(*title, *version);
+  EraseIf(*location.mutable_replicas(), [&](const proto::ReplicaLocation& other) {
+    return other.replica().rendition() != marker.replica().rendition() ||
+           other.replica().replica_id() == marker.replica().replica_id();
+  });
+  return location;
+}
+
+void RepairService::SetDamaged(ReplicaId id, bool is_damaged) {
+  if (updating_replicas_.size() >= kMaxConcurrentUpdates || !updating_replicas_.insert(id).second) return;
+  context_.UpdateReplica(
+      id, [is_damaged](CatalogStore::Draft&, proto::ReplicaRecord& replica) { replica.set_is_damaged(is_damaged); },
+      lifetime_.Bind([this, id](const Result<>&) { updating_replicas_.erase(id); }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/move_planner.h"
+#include "headend/catalog/policy/demand_history.h"
+#include "headend/catalog/snapshot_builder.h"
+
+namespace stripecast {
+
+// Runs the demand policy, drains and rebalancing while this head-end owns the lowest group. It only records in the
+// catalog which replicas and layers should exist; each group's ReplicaReconciler does the work.
+class ReplicaPlanner {
+ public:
+  ReplicaPlanner(const CatalogContext& context, bool has_prefix_xor);
+
+ private:
+  void CollectDemand();
+  void RunRound(const proto::DemandReport& report);
+  DemandSnapshot BuildSnapshot(const proto::DemandReport& report);
+  // `replaced_replica` retires when the copy that `action` starts is published.
+  void RecordAction(const PolicyAction& action, ReplicaId replaced_replica, Completion<> done);
+  void RecordMove(const ReplicaMove& move, Completion<> done);
+
+  const CatalogContext& context_;
+  CostModel cost_model_;
+  // Absent while another head-end plans.
+  std::optional<DemandHistory> history_;
+  // The first name of the next titles that are examined for replicas and layers to reclaim.
+  std::string scan_cursor_;
+  std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,160 @@
+#include "headend/catalog/replica_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/group_fence.h"
+
+namespace stripecast {
+namespace {
+
+// A job that takes longer continues on the nodes, and its request is repeated.
+constexpr Duration kJobTimeout = 30s;
+constexpr Duration kRetryDelay = 1s;
+// Covers a viewer that has adopted a mirror level which its reservation does not show yet.
+constexpr Duration kLayerReleaseDelay = 10s;
+
+using Draft = CatalogStore::Draft;
+
+// Returns whether the retiring `replica` may hold the only readable copy of a current rendition.
+bool IsIndispensable(const CatalogContext& context, const proto::TitleRecord& title,
+                     const proto::ReplicaRecord& replica) {
+  return replica.version() == title.current_version() &&
+         std::ranges::none_of(ListServingReplicas(title, replica.info().rendition()),
+                              [&](const auto* other) { return context.IsIntact(*other); });
+}
+
+}  // namespace
+
+void ReplicaReconciler::StartSteps() {
+  const TimePoint now = context_.loop.Now();
+  const auto& pending_replicas = context_.store.index().pending_replicas();
+  std::erase_if(tasks_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
+  for (const auto& [id, title] : pending_replicas) {
+    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    const GroupView* group = context_.FindOwnedGroup(replica);
+    if (group == nullptr) continue;
+    const decltype(Task::phase) phase(replica.state(), replica.write().renewal_count(), replica.info().mirror_level());
+    Task& task = tasks_.try_emplace(id, phase, now, now).first->second;
+    if (std::exchange(task.phase, phase) != phase) task.phase_start_time = now;
+    if (task.next_step_time > now) continue;
+
+    auto on_done = [this, id = id](const Result<>& result) {
+      if (!result) spdlog::info("replica {}: {}", FormatId(id), result.error().message);
+      if (const auto finished = tasks_.find(id); finished != tasks_.end()) {
+        finished->second.phase_start_time = context_.loop.Now();
+        finished->second.next_step_time = context_.loop.Now() + (result ? Duration() : kRetryDelay);
+      }
+    };
+    if (StartStep(*title, replica, *group, now - task.phase_start_time, lifetime_.Bind(on_done))) {
+      task.next_step_time = TimePoint::max();
+    }
+  }
+}
+
+bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+                                  const GroupView& group, Duration phase_age, Completion<> done) {
+  const bool is_healthy = group.GetFaultySlots() == 0;
+  if (IsCopying(replica)) {
+    CopyReplica(title, replica, group, std::move(done));
+  } else if (IsWriting(replica)) {
+    if (phase_age < context_.options.ingest_timeout) return false;
+    ExpireIngest(replica, group, std::move(done));
+  } else if (replica.target_mirror_level() != 0 && is_healthy) {
+    BuildMirror(title, replica, group, std::move(done));
+  } else {
+    const bool has_expired_layers =
+        IsServing(replica) && replica.retained_mirror_level() != 0 && phase_age >= kLayerReleaseDelay;
+    return (has_expired_layers || replica.state() == proto::REPLICA_STATE_RETIRING) &&
+           ReleaseUnpinned(title, replica, group, std::move(done));
+  }
+  return true;
+}
+
+bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+                                        const GroupView& group, Completion<> done) {
+  const auto pins = context_.demand.GetReplicaPins(group.config.group(), GetReplicaId(replica));
+  if (!pins || (IsServing(replica) ? pins->max_mirror_level > replica.info().mirror_level()
+                                   : pins->reservation_count > 0 || IsIndispensable(context_, title, replica))) {
+    return false;
+  }
+  // Only the owner admits, so the pins are valid only if this head-end still is the owner.
+  auto release = [owner_condition = MakeOwnerCondition(group.config), revision = title.revision()](
+                     Draft& draft, proto::ReplicaRecord& current) {
+    if (draft.title.revision() != revision) return;
+    draft.conditions.push_back(owner_condition);
+    current.clear_retained_mirror_level();
+    if (!IsServing(current)) current.set_state(proto::REPLICA_STATE_DELETED);
+  };
+  context_.UpdateReplica(GetReplicaId(replica), std::move(release), std::move(done));
+  return true;
+}
+
+void ReplicaReconciler::ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done) {
+  const auto abort = [renewal_count = replica.write().renewal_count()](Draft& draft, proto::ReplicaRecord& current) {
+    if (current.write().renewal_count() == renewal_count) AbortIngest(draft.title, current.ingest_id());
+  };
+  // A catalog from an etcd backup may show an ingest as unfinished that was published afterward.
+  const ReplicaId id = GetReplicaId(replica);
+  restorer_.RestoreReplica(group.config, id,
+                           lifetime_.Bind([this, id, abort, done = std::move(done)](const Result<>& result) mutable {
+                             if (!result) return done(result);
+                             context_.UpdateReplica(id, abort, std::move(done));
+                           }));
+}
+
+void ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+                                    const GroupView& group, Completion<> done) {
+  auto on_copied = lifetime_.Bind([this, id = GetReplicaId(replica), assignment_hash = HashAssignments(group.config),
+                                   done = std::move(done)](const Result<>& result) mutable {
+    if (!result && result.error().code == ErrorCode::kTimeout) return done({});
+    if (!result) spdlog::warn("cannot copy replica {}: {}", FormatId(id), result.error().message);
+    const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
+      if (!IsCopying(copy)) return;
+      if (!result) return copy.set_state(proto::REPLICA_STATE_DELETED);
+      if (!RequireAssignments(context_.cluster.FindGroup(copy.info().group()), assignment_hash, draft)) return;
+      copy.set_state(proto::REPLICA_STATE_SERVING);
+      auto* replaced = FindMutableReplica(draft.title, ReplicaId{copy.write().replaced_replica_id()});
+      if (replaced != nullptr && IsServing(*replaced)) replaced->set_state(proto::REPLICA_STATE_RETIRING);
+    };
+    context_.UpdateReplica(id, finish, std::move(done));
+  });
+
+  const proto::TitleLocation location = context_.LocateVersion(title, *FindVersion(title, replica.version()));
+  const auto source = std::ranges::find_if(location.replicas(), [&](const proto::ReplicaLocation& candidate) {
+    return !candidate.is_damaged() && candidate.replica().rendition() == replica.info().rendition() &&
+           candidate.replica().group_size() == replica.info().group_size();
+  });
+  if (source == location.replicas().end() || group.GetFaultySlots() != 0) {
+    return on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
+  }
+  proto::CopyReplicaRequest request;
+  *request.mutable_replica() = replica.info();
+  request.set_manifest_sha256(FindRendition(title, replica)->manifest_sha256());
+  *request.mutable_source() = *source;
+  context_.CallAllSlots(group.config, std::move(request), kJobTimeout, std::move(on_copied));
+}
+
+void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+                                    const GroupView& group, Completion<> done) {
+  auto on_built = [this, id = GetReplicaId(replica), level = replica.target_mirror_level(),
+                   assignment_hash = HashAssignments(group.config),
+                   done = std::move(done)](const Result<>& result) mutable {
+    if (!result && (result.error().code == ErrorCode::kTimeout || result.error().code == ErrorCode::kUnavailable)) {
+      return done(result);
+    }
+    if (!result) spdlog::warn("cannot mirror replica {}: {}", FormatId(id), result.error().message);
+    const auto finish = [this, level, assignment_hash, result](Draft& draft, proto::ReplicaRecord& current) {
+      if (current.target_mirror_level() != level) return;
+      if (!result) return current.clear_target_mirror_level();
+      if (RequireAssignments(context_.cluster.FindGroup(current.info().group()), assignment_hash, draft)) {
+        current.mutable_info()->set_mirror_level(level);
+      }
+    };
+    context_.UpdateReplica(id, finish, std::move(done));
+  };
+  proto::BuildMirrorRequest request;
+  *request.mutable_marker() = MakeMarker(title, replica);
+  context_.CallAllSlots(group.config, std::move(request), kJobTimeout, lifetime_.Bind(std::move(on_built)));
+}
+
+}  // namespace stripecast

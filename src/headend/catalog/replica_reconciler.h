@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/catalog_restorer.h"
+
+namespace stripecast {
+
+// Does, for the owned groups, the work that the catalog records: it copies replicas, builds mirror layers, expires
+// abandoned ingests, and deletes retired replicas and layers when no reservation pins them. Every step is safe to
+// repeat, so a new owner continues from the records alone.
+class ReplicaReconciler {
+ public:
+  ReplicaReconciler(const CatalogContext& context, CatalogRestorer& restorer)
+      : context_(context), restorer_(restorer) {}
+
+  // Starts the steps that are due. Call it periodically.
+  void StartSteps();
+
+ private:
+  struct Task {
+    // Identifies the state in which the replica has been since `phase_start_time`.
+    std::tuple<int, uint32_t, uint32_t> phase;
+    TimePoint phase_start_time;
+    TimePoint next_step_time;
+  };
+
+  // Each returns false, and drops `done`, if there is nothing to do yet.
+  bool StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
+                 Duration phase_age, Completion<> done);
+  bool ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
+                       Completion<> done);
+
+  void ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done);
+  void CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
+                   Completion<> done);
+  void BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
+                   Completion<> done);
+
+  const CatalogContext& context_;
+  CatalogRestorer& restorer_;
+  std::map<ReplicaId, Task> tasks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,87 @@
+#include "headend/catalog/snapshot_builder.h"
+
+#include "layout/reconstruction_plan.h"
+
+namespace stripecast {
+namespace {
+
+bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }
+
+}  // namespace
+
+SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index,
+                                 CostModel cost_model)
+    : groups_(groups), index_(index) {
+  snapshot_.title_bytes = index.totals().data_bytes;
+  snapshot_.base_bytes = index.totals().data_bytes + index.totals().parity_bytes;
+  for (const auto& [group_index, space] : GetGroupSpaces(groups, index)) {
+    snapshot_.stored_bytes += index.GetGroupContents(group_index).stored_bytes;
+    snapshot_.reclaiming_bytes += index.GetGroupContents(group_index).reclaiming_bytes;
+    snapshot_.groups.resize(group_index + 1);
+    GroupSnapshot& group = snapshot_.groups.back();
+    group.group_size = space.group_size;
+    group.is_healthy = space.refusal_cause.empty();
+    group.writable_bytes = group.is_healthy ? space.free_bytes : 0;
+    group.level_costs.resize(cost_model.has_mirrors ? GetMaxMirrorLevel(space.group_size) + 1 : 1);
+    for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
+      group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.has_prefix_xor).transfer_count;
+    }
+  }
+  for (const auto& [id, title] : index.pending_replicas()) {
+    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+    if (!groups.contains(replica.info().group())) continue;
+    GroupSnapshot& group = snapshot_.groups[replica.info().group()];
+    if (IsMove(replica)) {
+      snapshot_.reclaiming_bytes += GetStoredBytes(*FindRendition(*title, replica), GetPlannedMirrorLevel(replica));
+    } else if (IsCopying(replica)) {
+      ++group.active_copy_count;
+    } else if (IsWriting(replica)) {
+      snapshot_.stored_bytes -= replica.write().estimated_bytes();  // An ingest is not in title_bytes either.
+    } else if (replica.target_mirror_level() != 0) {
+      ++group.active_mirror_count;
+    }
+  }
+}
+
+void SnapshotBuilder::AddDemand(const proto::GroupDemand& demand) {
+  if (!groups_.contains(demand.group())) return;
+  snapshot_.groups[demand.group()].capacity = demand.capacity_bits_per_second();
+  for (const proto::ReplicaDemand& entry : demand.replicas()) {
+    const ReplicaId id{entry.replica_id()};
+    const proto::TitleRecord* title = index_.FindByReplica(id);
+    RenditionSnapshot* rendition =
+        title == nullptr ? nullptr : AddRendition(*title, FindReplica(*title, id)->info().rendition());
+    if (rendition == nullptr) continue;
+    rendition->demand += entry.admitted_bits_per_second() + entry.refused_bits_per_second();
+    const auto replica = std::ranges::find(rendition->replicas, demand.group(), &ReplicaSnapshot::group);
+    if (replica != rendition->replicas.end()) replica->admitted_bitrate += entry.admitted_bits_per_second();
+  }
+}
+
+void SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
+  for (const auto& replica : title.replicas()) AddRendition(title, replica.info().rendition());
+}
+
+RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title, uint32_t rendition) {
+  const std::pair key(TitleId{title.title_id()}, rendition);
+  if (const auto known = rendition_indexes_.find(key); known != rendition_indexes_.end()) {
+    return &snapshot_.renditions[known->second];
+  }
+  RenditionSnapshot added{key.first, rendition};
+  for (const auto& replica : title.replicas()) {
+    if (replica.info().rendition() != rendition || !IsReplicaIntact(groups_, replica)) continue;
+    if (IsServing(replica)) {
+      added.data_bytes = FindRendition(title, replica)->data_bytes();
+      added.parity_bytes = FindRendition(title, replica)->parity_bytes();
+    } else if (!IsCopying(replica) || IsMove(replica)) {
+      continue;
+    }
+    const bool is_busy = IsCopying(replica) || replica.target_mirror_level() != 0;
+    added.replicas.push_back({replica.info().group(), GetPlannedMirrorLevel(replica), is_busy});
+  }
+  if (added.data_bytes == 0) return nullptr;
+  rendition_indexes_[key] = snapshot_.renditions.size();
+  return &snapshot_.renditions.emplace_back(std::move(added));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,248 @@
+#include "headend/catalog/title_edits.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/hash.h"
+#include "layout/manifest.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint64_t kMaxTitleBytes = uint64_t{1} << 50;
+constexpr int kMaxUnpublishedReplicaCount = 256;
+
+bool IsSha256(std::string_view text) {
+  return text.size() == 64 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+Result<> ValidateRendition(const proto::RenditionInfo& info) {
+  for (const auto& [field, is_valid] : std::initializer_list<std::pair<const char*, bool>>{
+           {"manifest_sha256", IsSha256(info.manifest_sha256())},
+           {"sha256", IsSha256(info.sha256())},
+           {"source_sha256", IsSha256(info.source_sha256())},
+           {"duration_us", info.duration_us() > 0},
+           {"unit_count", info.unit_count() > 0},
+           {"data_bytes", info.data_bytes() > 0 && info.data_bytes() <= kMaxTitleBytes},
+           {"parity_bytes", info.parity_bytes() > 0 && info.parity_bytes() <= info.data_bytes()},
+           {"max_unit_length", info.max_unit_length() <= kMaxUnitLength},
+           {"peak_stripe_bits_per_second", info.peak_stripe_bits_per_second() >= 0},
+           {"stripe_bits_per_second_deviation", info.stripe_bits_per_second_deviation() >= 0}}) {
+    if (!is_valid) return MakeError(ErrorCode::kInvalidArgument, "a rendition's \"{}\" is missing or invalid", field);
+  }
+  return {};
+}
+
+std::vector<proto::ReplicaRecord*> ListUnpublishedReplicas(proto::TitleRecord& title, uint64_t ingest_id) {
+  std::vector<proto::ReplicaRecord*> replicas;
+  for (auto& replica : *title.mutable_replicas()) {
+    if (IsWriting(replica) && !IsCopying(replica) && replica.ingest_id() == ingest_id) replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+std::unexpected<Error> MakeExistsError(const proto::TitleRecord& title) {
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "cannot save \"{}\": a title with this name already exists; replace it or choose another name",
+                   title.name());
+}
+
+std::unexpected<Error> MakeAbortedError(const proto::TitleRecord& title, uint64_t ingest_id) {
+  return MakeError(ErrorCode::kFailedPrecondition, "cannot save \"{}\": ingest {:016x} was aborted or has expired",
+                   title.name(), ingest_id);
+}
+
+// Adds each of `replicas` to the current version if its rendition has no intact replica, and discards the others.
+void RepairCurrentVersion(proto::TitleRecord& title, std::span<proto::ReplicaRecord* const> replicas,
+                          const ReplicaPredicate& is_intact) {
+  for (proto::ReplicaRecord* replica : replicas) {
+    const auto existing_replicas = ListServingReplicas(title, replica->info().rendition());
+    if (std::ranges::any_of(existing_replicas, [&](const auto* existing) { return is_intact(*existing); })) {
+      replica->set_state(proto::REPLICA_STATE_DELETED);
+      continue;
+    }
+    for (auto& other : *title.mutable_replicas()) {
+      if (IsServing(other) && other.info().rendition() == replica->info().rendition()) {
+        other.set_state(proto::REPLICA_STATE_RETIRING);
+      }
+    }
+    replica->set_version(title.current_version());
+    replica->set_state(proto::REPLICA_STATE_SERVING);
+  }
+}
+
+void NormalizeReplica(uint64_t current_version, proto::ReplicaRecord& replica) {
+  if (replica.version() != current_version) {
+    if (IsServing(replica)) replica.set_state(proto::REPLICA_STATE_RETIRING);
+    if (IsCopying(replica)) replica.set_state(proto::REPLICA_STATE_DELETED);
+  }
+  const uint32_t level = replica.info().mirror_level();
+  if (replica.target_mirror_level() <= level || (!IsServing(replica) && !IsWriting(replica))) {
+    replica.clear_target_mirror_level();
+  }
+  if (replica.retained_mirror_level() <= level) replica.clear_retained_mirror_level();
+  if (!IsWriting(replica)) replica.clear_write();
+}
+
+}  // namespace
+
+bool IsTitleDamaged(const proto::TitleRecord& title, const ReplicaPredicate& is_intact) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  uint32_t intact_renditions = 0;
+  for (const auto& replica : title.replicas()) {
+    if (IsServing(replica) && is_intact(replica)) intact_renditions |= 1U << replica.info().rendition();
+  }
+  return version != nullptr && std::popcount(intact_renditions) < version->renditions_size();
+}
+
+Result<> ValidateIngestRequest(const proto::BeginIngestRequest& request) {
+  if (request.rendition_count() < 1 || request.rendition_count() > kMaxRenditionCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "rendition_count is {}, expected 1 to {}", request.rendition_count(),
+                     kMaxRenditionCount);
+  }
+  if (request.estimated_bytes() > kMaxTitleBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "estimated_bytes is {}, expected at most {}",
+                     request.estimated_bytes(), kMaxTitleBytes);
+  }
+  return {};
+}
+
+Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginIngestRequest& request,
+                            const ReplicaPredicate& is_intact) {
+  if (const proto::TitleInfo* current = FindCurrentVersion(title)) {
+    const bool has_same_sources =
+        std::ranges::equal(current->renditions(), request.source_sha256s(), {}, &proto::RenditionInfo::source_sha256);
+    if (has_same_sources && !IsTitleDamaged(title, is_intact)) return false;
+    if (!has_same_sources && !request.replace()) return MakeExistsError(title);
+  }
+  if (std::ranges::count_if(title.replicas(), IsWriting) >= kMaxUnpublishedReplicaCount) {
+    return MakeError(ErrorCode::kResourceExhausted, "cannot save \"{}\": {} replicas of it are already being written",
+                     title.name(), kMaxUnpublishedReplicaCount);
+  }
+  return true;
+}
+
+proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32_t rendition,
+                                 const proto::GroupConfig& group) {
+  proto::ReplicaRecord& replica = *title.add_replicas();
+  replica.set_state(proto::REPLICA_STATE_WRITING);
+  proto::ReplicaInfo& info = *replica.mutable_info();
+  info.set_replica_id(std::to_underlying(id));
+  info.set_rendition(rendition);
+  info.set_group(group.group());
+  info.set_group_size(group.slots_size());
+  info.set_seed(MixHash(info.replica_id(), 0));
+  return replica;
+}
+
+Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t ingest_id,
+                                       const proto::PublishIngestRequest& request, const ReplicaPredicate& is_intact) {
+  for (const auto& rendition : request.renditions()) {
+    if (const auto valid = ValidateRendition(rendition); !valid) return ForwardError(valid);
+  }
+  for (const auto& replica : title.replicas()) {
+    if (replica.ingest_id() == ingest_id && replica.version() != 0) return *FindVersion(title, replica.version());
+  }
+  const auto replicas = ListUnpublishedReplicas(title, ingest_id);
+  const proto::TitleInfo* current = FindCurrentVersion(title);
+  const auto matches_current = [&](auto get_checksum) {
+    return current != nullptr &&
+           std::ranges::equal(current->renditions(), request.renditions(), {}, get_checksum, get_checksum);
+  };
+  const bool is_damaged = IsTitleDamaged(title, is_intact);
+  const bool has_same_content = matches_current(&proto::RenditionInfo::manifest_sha256);
+  if (replicas.empty()) {
+    if (has_same_content && !is_damaged) return *current;
+    return MakeAbortedError(title, ingest_id);
+  }
+  if (std::ssize(replicas) != request.renditions_size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the request has {} renditions, expected {}",
+                     request.renditions_size(), replicas.size());
+  }
+  if (current != nullptr && !replicas.front()->write().may_replace()) {
+    if (has_same_content) {
+      RepairCurrentVersion(title, replicas, is_intact);
+      return *current;
+    }
+    if (!is_damaged || !matches_current(&proto::RenditionInfo::source_sha256)) return MakeExistsError(title);
+  }
+
+  title.set_last_version(title.last_version() + 1);
+  title.set_current_version(title.last_version());
+  for (proto::ReplicaRecord* replica : replicas) {
+    replica->set_version(title.current_version());
+    replica->set_state(proto::REPLICA_STATE_SERVING);
+  }
+  proto::TitleInfo& version = *title.add_versions();
+  version.set_title_id(title.title_id());
+  version.set_version(title.current_version());
+  version.set_name(title.name());
+  *version.mutable_renditions() = request.renditions();
+  return version;
+}
+
+Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id) {
+  const auto replicas = ListUnpublishedReplicas(title, ingest_id);
+  if (replicas.empty()) return MakeAbortedError(title, ingest_id);
+  for (auto* replica : replicas) replica->mutable_write()->set_renewal_count(replica->write().renewal_count() + 1);
+  return {};
+}
+
+void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id) {
+  for (auto* replica : ListUnpublishedReplicas(title, ingest_id)) replica->set_state(proto::REPLICA_STATE_DELETED);
+}
+
+void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers) {
+  const uint64_t known_revision = title.revision();
+  // Versions only rise and a deleted version never returns, so the greatest (version, is_deleted) is the latest state.
+  std::pair latest(title.last_version(), title.current_version() == 0);
+  for (const proto::ReplicaMarker& marker : markers) {
+    const uint64_t version = marker.title().version();
+    latest = std::max(latest, {std::max(version, marker.current_version()), marker.current_version() == 0});
+    title.set_revision(std::max(title.revision(), marker.revision()));
+
+    proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});
+    if (marker.state() == proto::REPLICA_STATE_DELETED) {
+      if (replica != nullptr) replica->set_state(marker.state());
+      continue;
+    }
+    if (replica == nullptr) {
+      replica = title.add_replicas();
+    } else if (marker.revision() <= known_revision || replica->state() == proto::REPLICA_STATE_DELETED) {
+      continue;
+    }
+    *replica->mutable_info() = marker.replica();
+    replica->set_version(version);
+    replica->set_state(marker.state());
+    replica->set_retained_mirror_level(marker.target_mirror_level());
+    if (FindVersion(title, version) == nullptr) {
+      proto::TitleInfo& info = *title.add_versions() = marker.title();
+      info.set_name(title.name());
+    }
+  }
+  title.set_last_version(latest.first);
+  title.set_current_version(latest.second ? 0 : latest.first);
+}
+
+bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title) {
+  for (auto& replica : *title.mutable_replicas()) NormalizeReplica(title.current_version(), replica);
+  if (title.SerializeAsString() == previous.SerializeAsString()) return false;
+
+  EraseIf(*title.mutable_versions(), [&](const proto::TitleInfo& info) {
+    return std::ranges::count(title.replicas(), info.version(), &proto::ReplicaRecord::version) == 0;
+  });
+
+  const uint64_t revision = title.revision() + 1;
+  for (auto& replica : *title.mutable_replicas()) {
+    if (IsWriting(replica)) continue;
+    const proto::ReplicaRecord* old = FindReplica(previous, GetReplicaId(replica));
+    if (old == nullptr ||
+        MakeMarker(previous, *old).SerializeAsString() != MakeMarker(title, replica).SerializeAsString()) {
+      replica.set_pending_marker_revision(revision);
+    }
+  }
+  title.set_revision(revision);
+  return true;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "headend/catalog/title_record.h"
+#include "protocol/catalog_api.pb.h"
+
+namespace stripecast {
+
+// The state changes of a title record, as pure functions.
+
+constexpr uint32_t kMaxRenditionCount = 16;
+
+template <typename T>
+void EraseIf(google::protobuf::RepeatedPtrField<T>& field, const auto& predicate) {
+  field.erase(std::remove_if(field.begin(), field.end(), predicate), field.end());
+}
+
+// Returns whether every unit of a replica can be read at present.
+using ReplicaPredicate = std::function<bool(const proto::ReplicaRecord&)>;
+
+// Returns whether some rendition of the current version has no intact replica.
+bool IsTitleDamaged(const proto::TitleRecord& title, const ReplicaPredicate& is_intact);
+
+Result<> ValidateIngestRequest(const proto::BeginIngestRequest& request);
+
+// Returns false if `title` is already saved, intact, from the request's sources.
+Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginIngestRequest& request,
+                            const ReplicaPredicate& is_intact);
+
+// Appends a replica in the state WRITING.
+proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32_t rendition,
+                                 const proto::GroupConfig& group);
+
+// Returns the version that holds the ingest's content: a new one, or the current one if the ingest repaired or
+// duplicated it. A repeated call changes nothing.
+Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t ingest_id,
+                                       const proto::PublishIngestRequest& request, const ReplicaPredicate& is_intact);
+Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id);
+void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id);
+
+// Merges the newest marker of each of several replicas of `title`. The resulting current version does not depend on the
+// order in which groups are merged.
+void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers);
+
+// Completes any edit of `previous` into `title`: retires the replicas of superseded versions, raises the revision and
+// flags the markers that changed. Returns false if the edit changed nothing.
+bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title);
+
+}  // namespace stripecast
