@@ -1,0 +1,5 @@
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+stripecast_add_library(transport_probe DEPENDS stripecast_io PkgConfig::uring)
+target_include_directories(stripecast_transport_probe PUBLIC ${PROJECT_SOURCE_DIR})
+add_executable(transport-probe transport_probe_main.cc)
+target_link_libraries(transport-probe PRIVATE stripecast_transport_probe)
