@@ -29,7 +29,11 @@ std::vector<const proto::NodeReport*> ClusterState::GetGroupReports(const proto:
 }
 
 bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint now) const {
-  return std::ssize(GetGroupReports(config, now)) >= GetMajority(config.slots_size());
+  const auto is_direct = [&](const proto::NodeReport* report) {
+    const auto& time = nodes.at(NodeId{report->node_id()}).direct_receive_time;
+    return time && now - *time < kReportTimeout;
+  };
+  return std::ranges::count_if(GetGroupReports(config, now), is_direct) >= GetMajority(config.slots_size());
 }
 
 Duration ClusterState::GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const {

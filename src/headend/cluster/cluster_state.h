@@ -14,6 +14,7 @@ constexpr Duration kReportTimeout = 2s;
 struct NodeObservation {
   proto::NodeReport report;
   TimePoint receive_time;
+  std::optional<TimePoint> direct_receive_time;  // Of the last report that no other head-end relayed.
 };
 
 struct Spare {
@@ -28,6 +29,7 @@ struct ClusterState {
   // Returns the reports of the reachable holders of the slots of `config` that know of that group.
   [[nodiscard]] std::vector<const proto::NodeReport*> GetGroupReports(const proto::GroupConfig& config,
                                                                       TimePoint now) const;
+  // Returns whether a majority of those holders answers this head-end directly.
   [[nodiscard]] bool CanReachMajority(const proto::GroupConfig& config, TimePoint now) const;
   // Returns how long a majority of the group has suspected the current holder of `slot`; zero if it does not.
   [[nodiscard]] Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const;

@@ -52,8 +52,9 @@ void HeadendPoller::ApplyReport(const std::string& name, proto::HeadendReport re
   const TimePoint now = context_.runtime.loop.Now();
   state_.headend_response_times[name] = now;
   for (proto::NodeReport& node : *report.mutable_nodes()) {
-    const NodeId id{node.node_id()};
-    state_.nodes[id] = {std::move(node), now};
+    NodeObservation& observation = state_.nodes[NodeId{node.node_id()}];
+    observation.report = std::move(node);
+    observation.receive_time = now;
   }
   for (const auto& group : report.groups()) state_.admission[group.group()] = group.admission();
   for (const proto::ClusterEvent& event : report.events()) {

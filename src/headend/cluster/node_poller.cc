@@ -21,7 +21,7 @@ void UpdateObservation(proto::NodeReport report, TimePoint now, NodeObservation&
     report.set_rebuild_bytes_per_second(previous_rate > 0 ? std::lerp(previous_rate, sample, kRateSampleWeight)
                                                           : sample);
   }
-  observation = {std::move(report), now};
+  observation = {std::move(report), now, now};
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace stripecast {
 namespace {
 
 constexpr uint32_t kSilenceIntervalCount = 4;
+// The last heartbeat counts until the other peers have reported the silence too, so that suspicion has no gap.
+constexpr uint32_t kHealthExpiryIntervalCount = 7;
 
 }  // namespace
 
@@ -28,8 +30,8 @@ void FailureDetector::RecordHeartbeat(SlotIndex slot, const PeerHealth& health) 
 
 void FailureDetector::AdvanceInterval() {
   for (Peer& peer : peers_) {
-    peer.missed_interval_count = std::min(peer.missed_interval_count + 1, kSilenceIntervalCount);
-    if (peer.missed_interval_count == kSilenceIntervalCount) peer.health.reset();
+    peer.missed_interval_count = std::min(peer.missed_interval_count + 1, kHealthExpiryIntervalCount);
+    if (peer.missed_interval_count == kHealthExpiryIntervalCount) peer.health.reset();
   }
 }
 
@@ -74,12 +76,12 @@ std::vector<Duration> FailureDetector::GetSuspicionDurations(TimePoint now) cons
 
 SlotMask FailureDetector::GetSilentSlots() const {
   return SelectSlots([this](SlotIndex slot) {
-    return slot != own_slot_ && peers_[slot].missed_interval_count == kSilenceIntervalCount;
+    return slot != own_slot_ && peers_[slot].missed_interval_count >= kSilenceIntervalCount;
   });
 }
 
 SlotMask FailureDetector::GetConnectedSlots() const {
-  return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); });
+  return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); }) & ~GetSilentSlots();
 }
 
 SlotMask FailureDetector::GetLaggingPeers() const {

@@ -50,7 +50,7 @@ class FailureDetector {
  private:
   struct Peer {
     uint32_t missed_interval_count = 0;
-    std::optional<PeerHealth> health;  // Absent before the first heartbeat and while the peer is silent.
+    std::optional<PeerHealth> health;  // Absent before the first heartbeat and after a long silence.
     std::optional<TimePoint> suspicion_start_time;
   };
 
