@@ -18,4 +18,14 @@ Buffer Buffer::CopyFrom(ByteSpan bytes) {
   return buffer;
 }
 
+Buffer Buffer::Concatenate(std::span<const Buffer> parts) {
+  if (parts.size() == 1) return parts.front();
+  size_t size = 0;
+  for (const Buffer& part : parts) size += part.size();
+  Buffer buffer = Allocate(size);
+  auto output = buffer.mutable_span().begin();
+  for (const Buffer& part : parts) output = std::ranges::copy(part.span(), output).out;
+  return buffer;
+}
+
 }  // namespace stripecast

@@ -25,6 +25,8 @@ class Buffer {
   // Returns `size` uninitialized bytes. `alignment` is a power of two.
   static Buffer Allocate(size_t size, size_t alignment = 64);
   static Buffer CopyFrom(ByteSpan bytes);
+  // A single part is shared instead of copied.
+  static Buffer Concatenate(std::span<const Buffer> parts);
 
   [[nodiscard]] Buffer Slice(size_t offset, size_t size) const { return {{data_, data_.get() + offset}, size}; }
 
