@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace stripecast {
 
 struct DeliveryOptions {
@@ -34,6 +36,7 @@ struct NodeOptions {
   double link_mbit = 1000;            // The raw rate of the link, in each direction.
   double disk_mib_s = 1000;           // The sustained read rate of the disk.
   uint32_t cache_mib = 128;           // The unit cache.
+  Duration scrub_interval = 168h;     // Every stored piece is verified once in this period.
   int64_t process_id = 0;             // Set by the program, for status output.
   DeliveryOptions delivery;
 
@@ -51,6 +54,7 @@ struct NodeOptions {
     visit("disk_mib_s", disk_mib_s);
     visit("cache_mib", cache_mib);
     visit("delivery", delivery);
+    visit("scrub_interval_s", scrub_interval);
   }
 };
 

@@ -1,52 +1,98 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
-#include "base/ids.h"
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
 #include "node/membership/membership.h"
 #include "node/node_context.h"
+#include "node/storage/layout_cache.h"
+#include "node/storage/marker_log.h"
+#include "node/storage/replica_directory.h"
+#include "protocol/catalog_api.pb.h"
 
 namespace stripecast {
-
-// What is needed to locate, verify and reconstruct the pieces of a replica.
-struct ReplicaLayout {
-  ReplicaId id{};
-  Manifest manifest;
-  StripeMap map;
-};
-
-using ReplicaHandle = std::shared_ptr<const ReplicaLayout>;
 
 struct PieceLocation {
   std::string path;
   uint64_t offset = 0;
 };
 
-// The replicas on this node's disk.
+// The replicas on this node's disk, as seen from the slot that the node holds now.
 class ReplicaStore {
  public:
-  static void Open(NodeContext context, Membership& membership, Completion<std::unique_ptr<ReplicaStore>> done);
-  virtual ~ReplicaStore() = default;
+  ReplicaStore(NodeContext context, Membership& membership);
+
+  // Call once, and wait for the completion before any other call.
+  void Recover(Completion<> done);
 
   // Loads a replica whose files for this node's current slot are complete. Concurrent callers share one copy, which
   // stays in memory while a handle exists. Fails with kNotFound after a tombstone, and otherwise with kUnavailable.
-  virtual void LoadReplica(ReplicaId id, Completion<ReplicaHandle> done) = 0;
+  void LoadReplica(ReplicaId id, Completion<ReplicaHandle> done);
+  // LoadReplica for coroutines.
+  Task<ReplicaHandle> LoadLayout(ReplicaId id);
 
-  // `replica` comes from LoadReplica. Fails if the piece is not stored here. Takes O(1) time.
-  [[nodiscard]] virtual Result<PieceLocation> LocatePiece(const ReplicaLayout& replica, PieceId piece) = 0;
+  // Fails if the piece is not stored here. Needs no disk access.
+  [[nodiscard]] Result<PieceLocation> LocatePiece(const ReplicaLayout& replica, PieceId piece) const;
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
-  [[nodiscard]] virtual uint32_t GetMirrorLevel(ReplicaId id) const = 0;
-
-  // Returns how many mirror layers are on this node. A rebuild restores them last, so this may be below GetMirrorLevel;
-  // the node must not accept a viewer whose stream is priced on a higher level.
-  [[nodiscard]] virtual uint32_t GetStoredMirrorLevel(ReplicaId id) const = 0;
+  [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
+  // Returns how many mirror layers are on this node. A rebuild restores them last, so this may be below GetMirrorLevel.
+  [[nodiscard]] uint32_t GetStoredMirrorLevel(ReplicaId id) const;
 
   // Queues the repair of a piece that could not be read or failed its checksum.
-  virtual void ReportDamage(ReplicaId id, PieceId piece) = 0;
+  void ReportDamage(ReplicaId id, PieceId piece);
+
+  // The remaining methods are for the components of StorageService.
+
+  void SetDamageHandler(Callback<ReplicaId, PieceId> handler) { damage_handler_ = std::move(handler); }
+
+  // Returns the key for the current slot. Fails if the node holds no slot or the replica has a tombstone.
+  [[nodiscard]] Result<ReplicaKey> GetKey(ReplicaId id) const;
+  // Fails unless GetKey still returns `key`.
+  [[nodiscard]] Result<> CheckKey(ReplicaKey key) const;
+  // Returns whether layer 0 and the manifest are stored for the current slot.
+  [[nodiscard]] bool HasReplica(ReplicaId id) const;
+
+  // Reads and verifies the stored manifest, bypassing the cache.
+  Task<ManifestFile> ReadManifest(ReplicaKey key);
+  Task<> StoreManifest(ReplicaKey key, const ManifestFile& file);
+  // Returns the manifest that the replica's commit marker names, from a peer or else from another replica.
+  Task<ManifestFile> FetchManifest(ReplicaKey key);
+  // Replaces the stored manifest with a peer's copy.
+  Task<ManifestFile> RepairManifest(ReplicaKey key);
+  Task<ReplicaHandle> ComputeLayout(ReplicaKey key, ManifestFile file);
+
+  // Asks the group's owner for other replicas with the same rendition and group size. Never fails.
+  Task<std::vector<proto::ReplicaLocation>> LocateAlternates(ReplicaId id);
+  Task<> SetDamageFlag(ReplicaKey key, bool is_damaged);
+
+  // Whoever creates files of a replica holds its lock.
+  Task<Permit> LockReplica(ReplicaId id);
+  [[nodiscard]] bool IsLocked(ReplicaId id) const;
+
+  [[nodiscard]] const NodeContext& context() const { return context_; }
+  [[nodiscard]] EventLoop& loop() const { return context_.runtime.loop; }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
+  ReplicaDirectory& directory() { return directory_; }
+  MarkerLog& marker_log() { return marker_log_; }
+
+ private:
+  Task<> LoadState(Completion<> done);
+  Task<> ReadLayout(ReplicaKey key);
+
+  NodeContext context_;
+  Membership& membership_;
+  ReplicaDirectory directory_;
+  MarkerLog marker_log_;
+  LayoutCache cache_;
+  std::map<ReplicaKey, std::vector<Completion<ReplicaHandle>>> pending_loads_;
+  std::map<ReplicaId, Semaphore> replica_locks_;
+  Semaphore manifest_repair_lock_;
+  Callback<ReplicaId, PieceId> damage_handler_;
+  Lifetime lifetime_;
+  TaskGroup tasks_;
 };
 
 }  // namespace stripecast

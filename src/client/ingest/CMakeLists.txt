@@ -1,0 +1,1 @@
+stripecast_add_library(ingest DEPENDS stripecast_client_api)

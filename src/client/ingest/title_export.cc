@@ -1,0 +1,127 @@
+#include "client/ingest/title_operations.h"
+#include "client/ingest/worker_sequence.h"
+#include "io/loop_tasks.h"
+#include "io/semaphore.h"
+#include "protocol/replica_reader.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMinBatchBytes = size_t{1} << 20;
+constexpr size_t kWindowBytes = size_t{48} << 20;
+// Consecutive rounds over all replicas in which no unit was exported.
+constexpr int kMaxFailedRoundCount = 3;
+constexpr Duration kRetryDelay = 1s;
+
+// Exports one rendition. After a failure it continues at the same unit, from another replica or with new slot
+// assignments.
+class Export {
+ public:
+  Export(const TitleContext& context, const ExportRequest& request, const proto::RenditionInfo& rendition)
+      : context_(context),
+        request_(request),
+        rendition_(rendition),
+        sink_(std::make_shared<UnitSink>(request.sink)),
+        window_(context.loop, kWindowBytes),
+        sink_stage_(context.loop) {}
+
+  Task<> RunRounds(proto::TitleLocation title) {
+    Result<> status;
+    for (int failed_round_count = 0;;) {
+      const UnitIndex first_unit = next_unit_;
+      status = MakeError(ErrorCode::kUnavailable, "rendition {} has no replica", request_.rendition);
+      for (const proto::ReplicaLocation& location : title.replicas()) {
+        if (!status && location.replica().rendition() == request_.rendition && IsValidLocation(location)) {
+          status = co_await ReadReplica(location);
+        }
+      }
+      failed_round_count = next_unit_ == first_unit ? failed_round_count + 1 : 1;
+      if (status || failed_round_count == kMaxFailedRoundCount) break;
+
+      co_await SleepFor(context_.loop, kRetryDelay);
+      const auto current =
+          co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
+      if (current && current->title().version() == title.title().version()) title = *current;
+    }
+    // The sink must be idle before the caller learns of a failure.
+    const auto written = co_await writes_.WaitForResult();
+    co_return written ? status : written;
+  }
+
+ private:
+  // Passes units to the sink until the end of the rendition or until the sink has failed.
+  Task<> ReadReplica(const proto::ReplicaLocation& location) {
+    ReplicaReader reader(context_.loop, context_.nodes, location);
+    const auto manifest_bytes = co_await reader.FetchManifest(rendition_.manifest_sha256());
+    if (!manifest_bytes) co_return ForwardError(manifest_bytes);
+    const auto manifest = Manifest::Parse(manifest_bytes->span());
+    if (!manifest) co_return ForwardError(manifest);
+
+    Semaphore order_lock(context_.loop, 1);
+    TaskGroup batches;
+    for (UnitIndex unit = next_unit_; unit < manifest->unit_count() && !batches.HasFailed() && !writes_.HasFailed();) {
+      std::vector<PieceId> pieces;
+      size_t length = 0;
+      for (; unit < manifest->unit_count() && length < kMinBatchBytes && pieces.size() < kMaxReadPieceCount; ++unit) {
+        pieces.push_back(PieceId::ForUnit(unit));
+        length += manifest->unit_lengths[unit];
+      }
+      auto permit = co_await window_.Acquire(std::max(length, kMinBatchBytes));
+      batches.AddTask(
+          ForwardBatch(pieces.front().index, reader.ReadPieces(*manifest, pieces), order_lock, std::move(*permit)));
+    }
+    co_return co_await batches.WaitForResult();
+  }
+
+  Task<> ForwardBatch(UnitIndex first_unit, Task<std::vector<Buffer>> read, Semaphore& order_lock, Permit permit) {
+    const auto lock = co_await order_lock.Acquire();
+    if (first_unit != next_unit_) co_return MakeError(ErrorCode::kUnavailable, "unit {} was not read", next_unit_);
+    auto units = co_await read;
+    if (!units) co_return ForwardError(units);
+    next_unit_ += units->size();
+    writes_.AddTask(WriteUnits(std::move(*units), std::move(permit)));
+    co_return {};
+  }
+
+  Task<> WriteUnits(std::vector<Buffer> units, [[maybe_unused]] Permit permit) {
+    const auto write = sink_stage_.RunJob([sink = sink_, units]() -> Result<> {
+      for (const Buffer& unit : units) {
+        if (auto written = (*sink)(unit.span()); !written) return written;
+      }
+      return {};
+    });
+    auto written = co_await write;
+    for (const Buffer& unit : units) done_bytes_ += unit.size();
+    if (written && request_.on_progress) request_.on_progress(done_bytes_, rendition_.data_bytes());
+    co_return written;
+  }
+
+  const TitleContext& context_;
+  const ExportRequest& request_;
+  const proto::RenditionInfo& rendition_;
+  std::shared_ptr<UnitSink> sink_;
+  UnitIndex next_unit_ = 0;  // The first unit that is not yet queued for the sink.
+  uint64_t done_bytes_ = 0;
+  Semaphore window_;
+  WorkerSequence sink_stage_;
+  TaskGroup writes_;
+};
+
+}  // namespace
+
+Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request) {
+  const auto location =
+      co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, request.name);
+  if (!location) co_return ForwardError(location);
+  const proto::TitleInfo& title = location->title();
+  if (std::cmp_greater_equal(request.rendition, title.renditions_size())) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "title {:?} has no rendition {}; it has {}", request.name,
+                        request.rendition, title.renditions_size());
+  }
+  Export operation(context, request, title.renditions(static_cast<int>(request.rendition)));
+  const auto exported = co_await operation.RunRounds(*location);
+  if (!exported) co_return ForwardError(exported);
+  co_return title;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,149 @@
+#include <spdlog/spdlog.h>
+
+#include "client/ingest/rendition_info.h"
+#include "client/ingest/rendition_upload.h"
+#include "client/ingest/title_operations.h"
+#include "io/loop_tasks.h"
+#include "protocol/replica_reader.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kMaxAttemptCount = 4;
+// Lets the head-end notice a failed node before the same group is tried again.
+constexpr Duration kSameGroupRetryDelay = 2s;
+
+// Saves one title. Each attempt begins an ingest in the catalog, uploads and prepares every rendition, and publishes.
+class Ingest {
+ public:
+  Ingest(const TitleContext& context, const IngestRequest& request) : context_(context), request_(request) {
+    begin_request_.set_name(request.name);
+    begin_request_.set_rendition_count(request.renditions.size());
+    begin_request_.set_replace(request.replace);
+  }
+
+  Task<IngestResult> RunAttempts() {
+    Result<IngestResult> result;
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      if (!result) spdlog::warn("retrying the ingest of {:?}: {}", request_.name, result.error().message);
+      const auto grant = co_await BeginAttempt();
+      if (!grant && result) co_return ForwardError(grant);
+      if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);
+      if (grant->has_existing_title()) co_return IngestResult{grant->existing_title(), attempt == 0};
+
+      result = co_await WriteAndPublish(*grant);
+      if (result) break;
+      // A publish whose response was lost may have succeeded. The abort then does nothing, and the next attempt finds
+      // the title.
+      co_await CallAsync(&CatalogApi::AbortIngest, context_.catalog, *grant);
+      if (!IsClusterFailure(result.error())) break;
+      begin_request_.add_excluded_groups(grant->group().group());
+    }
+    co_return result;
+  }
+
+ private:
+  [[nodiscard]] bool IsClusterFailure(const Error& error) const {
+    return !has_source_failed_ && error.code != ErrorCode::kInvalidArgument &&
+           error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kPermissionDenied;
+  }
+
+  Task<proto::IngestGrant> BeginAttempt() {
+    sources_.clear();
+    begin_request_.clear_estimated_bytes();
+    for (const UnitSourceFactory& factory : request_.renditions) {
+      auto source = co_await ComputeOnWorker(context_.loop, factory);
+      if (!source) co_return ForwardError(source);
+      begin_request_.set_estimated_bytes(begin_request_.estimated_bytes() + (*source)->EstimateLength());
+      sources_.push_back(std::move(*source));
+    }
+
+    auto grant = co_await RequestGrant();
+    if (!grant && grant.error().code == ErrorCode::kAlreadyExists && begin_request_.source_sha256s().empty()) {
+      for (const UnitSourceFactory& factory : request_.renditions) {
+        const auto digest = co_await HashOnWorker(factory);
+        if (!digest) co_return ForwardError(digest);
+        begin_request_.add_source_sha256s(*digest);
+      }
+      grant = co_await RequestGrant();
+    }
+    if (!grant && grant.error().code != ErrorCode::kAlreadyExists && !begin_request_.excluded_groups().empty()) {
+      begin_request_.clear_excluded_groups();
+      co_await SleepFor(context_.loop, kSameGroupRetryDelay);
+      grant = co_await RequestGrant();
+    }
+    co_return grant;
+  }
+
+  Task<proto::IngestGrant> RequestGrant() {
+    return CallAsync<proto::IngestGrant>(&CatalogApi::BeginIngest, context_.catalog, begin_request_);
+  }
+
+  Task<std::string> HashOnWorker(const UnitSourceFactory& factory) {
+    return ComputeOnWorker(context_.loop, [factory] {
+      const auto source = factory();
+      return source ? HashSource(**source) : ForwardError(source);
+    });
+  }
+
+  // The results are not needed: an aborted ingest fails at its next write or at its publish.
+  Task<> RenewPeriodically(const proto::IngestGrant& grant) {
+    while (true) {
+      co_await SleepFor(context_.loop, kIngestRenewalInterval);
+      context_.catalog.RenewIngest(grant, [](const Result<>&) {});
+    }
+  }
+
+  Task<IngestResult> WriteAndPublish(const proto::IngestGrant& grant) {
+    const auto renewal = RenewPeriodically(grant);
+    const std::function<void(size_t)> on_written = [this, done_bytes = uint64_t{0}](size_t length) mutable {
+      done_bytes += length;
+      if (request_.on_progress)
+        request_.on_progress(done_bytes, std::max(done_bytes, begin_request_.estimated_bytes()));
+    };
+    IngestResult result;
+    proto::PublishIngestRequest publish_request;
+    for (int index = 0; std::cmp_less(index, sources_.size()); ++index) {
+      proto::ReplicaLocation location;
+      *location.mutable_group() = grant.group();
+      if (index < grant.replicas_size()) *location.mutable_replica() = grant.replicas(index);
+      if (!IsValidLocation(location)) {
+        co_return MakeError(ErrorCode::kInternal, "the head-end granted no valid replica for rendition {}", index);
+      }
+
+      ReplicaWriter writer(context_.loop, context_.nodes, location);
+      const auto rendition = co_await UploadRendition(context_.loop, std::move(sources_[index]), writer, on_written);
+      has_source_failed_ = !rendition && !writer.has_failed();
+      if (!rendition) co_return ForwardError(rendition);
+      const auto prepared = co_await writer.PrepareReplica(rendition->manifest);
+      if (!prepared) co_return ForwardError(prepared);
+
+      const SourceSummary& summary = rendition->summary;
+      proto::RenditionInfo& info = *publish_request.add_renditions();
+      info = SummarizeRendition(rendition->manifest, location.replica().group_size());
+      if (!summary.source_sha256.empty()) info.set_source_sha256(summary.source_sha256);
+      result.warnings.insert(result.warnings.end(), summary.warnings.begin(), summary.warnings.end());
+    }
+
+    auto title =
+        co_await CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, publish_request);
+    if (!title) co_return ForwardError(title);
+    result.title = std::move(*title);
+    co_return result;
+  }
+
+  const TitleContext& context_;
+  const IngestRequest& request_;
+  proto::BeginIngestRequest begin_request_;
+  std::vector<std::shared_ptr<UnitSource>> sources_;
+  bool has_source_failed_ = false;
+};
+
+}  // namespace
+
+Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request) {
+  Ingest ingest(context, request);
+  co_return co_await ingest.RunAttempts();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/task.h"
+#include "client/api/catalog_api.h"
+#include "client/ingest/title_client.h"
+#include "protocol/rpc.h"
+
+namespace stripecast {
+
+// What the operations of one TitleClient share. The referents outlive them.
+struct TitleContext {
+  EventLoop& loop;
+  CatalogApi& catalog;
+  RpcClient& nodes;
+};
+
+// The implementations of TitleClient's methods.
+Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request);
+Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request);
+Task<VerifyResult> RunVerification(const TitleContext& context, std::string name);
+
+}  // namespace stripecast

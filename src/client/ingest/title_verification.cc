@@ -1,0 +1,48 @@
+#include "client/ingest/title_operations.h"
+#include "protocol/rpc_tasks.h"
+#include "protocol/slot_target.h"
+
+namespace stripecast {
+namespace {
+
+// A dead or silent node fails within seconds; this allows for a long title on a busy disk.
+constexpr Duration kScrubTimeout = 1h;
+
+Task<> VerifySlot(RpcClient& nodes, const proto::ReplicaLocation& location, SlotIndex slot, VerifyResult& total) {
+  proto::ScrubReplicaRequest request;
+  *request.mutable_target() = GetSlotTarget(location.group(), slot);
+  request.set_replica_id(location.replica().replica_id());
+  const auto result =
+      co_await CallRpc<proto::ScrubResult>(nodes, GetSlotAddress(location.group(), slot), request, kScrubTimeout);
+  const std::string slot_name = fmt::format("group {} slot {}", location.group().group(), slot);
+  if (!result) {
+    total.problems.push_back(fmt::format("{} was not checked: {}", slot_name, result.error().message));
+    co_return {};
+  }
+  total.checked_bytes += result->checked_bytes();
+  total.damaged_piece_count += result->damaged_piece_count();
+  total.repaired_piece_count += result->repaired_piece_count();
+  if (const uint32_t lost_count = result->damaged_piece_count() - result->repaired_piece_count(); lost_count > 0) {
+    total.problems.push_back(fmt::format("{} has {} damaged pieces that cannot be repaired", slot_name, lost_count));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
+  const auto title = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
+  if (!title) co_return ForwardError(title);
+  VerifyResult total;
+  TaskGroup scrubs;
+  for (const proto::ReplicaLocation& location : title->replicas()) {
+    for (SlotIndex slot = 0; std::cmp_less(slot, location.group().slots_size()); ++slot) {
+      scrubs.AddTask(VerifySlot(context.nodes, location, slot, total));
+    }
+  }
+  co_await scrubs.WaitForResult();
+  std::ranges::sort(total.problems);
+  co_return total;
+}
+
+}  // namespace stripecast

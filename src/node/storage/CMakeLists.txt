@@ -1,0 +1,1 @@
+stripecast_add_library(storage DEPENDS stripecast_protocol)

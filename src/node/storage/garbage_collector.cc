@@ -1,0 +1,49 @@
+#include "node/storage/garbage_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+
+void GarbageCollector::CollectReplica(ReplicaId id) {
+  for (const ReplicaFile& file : store_.directory().ListFiles(id)) QueueIfGarbage(file);
+}
+
+void GarbageCollector::CollectAllReplicas() {
+  if (store_.membership().GetSlot()) store_.marker_log().EraseOtherGroups(store_.membership().GetGroupConfig().group());
+  for (const auto& [file, size] : store_.directory().file_sizes()) QueueIfGarbage(file);
+}
+
+bool GarbageCollector::IsGarbage(const ReplicaFile& file) const {
+  if (!store_.membership().GetSlot()) return false;
+  if (!store_.CheckKey(file.key)) return true;
+  const proto::ReplicaMarker* marker = store_.marker_log().FindMarker(file.key.id);
+  // Removing a partial file under its writer would leave zeros in the finished layer.
+  if (file.kind != FileKind::kLayer && store_.IsLocked(file.key.id)) return false;
+  if (marker != nullptr && IsCommitMarker(*marker)) {
+    return file.layer > std::max(marker->replica().mirror_level(), marker->target_mirror_level());
+  }
+  return file.kind == FileKind::kPartialLayer || file.kind == FileKind::kTemporaryManifest;
+}
+
+void GarbageCollector::QueueIfGarbage(const ReplicaFile& file) {
+  if (!IsGarbage(file)) return;
+  queued_files_.insert(file);
+  if (removal_.running_count() == 0) removal_.AddTask(RemoveQueuedFiles());
+}
+
+// Removes one file at a time, which leaves the disk's other workers to the position log.
+Task<> GarbageCollector::RemoveQueuedFiles() {
+  // The caller may be iterating over the index.
+  co_await SleepFor(store_.loop(), Duration::zero());
+  while (!queued_files_.empty()) {
+    const ReplicaFile file = queued_files_.extract(queued_files_.begin()).value();
+    if (!IsGarbage(file)) continue;
+    const auto removed = co_await store_.directory().RemoveFile(file);
+    if (!removed) spdlog::warn("{}", removed.error().message);
+  }
+  co_return {};
+}
+
+}  // namespace stripecast

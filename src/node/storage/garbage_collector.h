@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "node/storage/replica_store.h"
+
+namespace stripecast {
+
+// The only code that removes pieces. It removes a file when:
+//   - its replica has a tombstone;
+//   - it is a mirror layer above the levels of its replica's marker;
+//   - the node has been assigned another slot (a node with no slot keeps everything); or
+//   - it is incomplete, so it was never acknowledged, and nothing will continue it.
+class GarbageCollector {
+ public:
+  explicit GarbageCollector(ReplicaStore& store) : store_(store) {}
+
+  // Both return before the files are removed.
+  void CollectReplica(ReplicaId id);
+  void CollectAllReplicas();
+
+ private:
+  [[nodiscard]] bool IsGarbage(const ReplicaFile& file) const;
+  void QueueIfGarbage(const ReplicaFile& file);
+  Task<> RemoveQueuedFiles();
+
+  ReplicaStore& store_;
+  std::set<ReplicaFile> queued_files_;
+  TaskGroup removal_;
+};
+
+}  // namespace stripecast

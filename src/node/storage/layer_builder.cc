@@ -1,0 +1,103 @@
+#include "node/storage/layer_builder.h"
+
+#include "layout/piece_info.h"
+#include "protocol/replica_reader.h"
+
+namespace stripecast {
+namespace {
+
+// Small pieces are fetched and written in batches.
+constexpr size_t kMinBatchBytes = size_t{256} << 10;
+constexpr size_t kMaxBatchPieceCount = 32;
+
+// The window holds what the link carries in kWindowDuration, but between these numbers of batches and at most these
+// bytes.
+constexpr Duration kWindowDuration = 100ms;
+constexpr size_t kMinWindowBatchCount = 4;
+constexpr size_t kMaxWindowPieceCount = 256;
+constexpr size_t kMaxWindowBytes = size_t{48} << 20;
+
+size_t ComputeWindowBytes(const NodeOptions& options) {
+  const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
+  return std::clamp(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMinBatchBytes,
+                    kMaxWindowBytes);
+}
+
+}  // namespace
+
+LayerBuilder::LayerBuilder(ReplicaStore& store, BackgroundIo& background_io, BackgroundClass priority,
+                           Callback<size_t> on_written)
+    : store_(store),
+      background_io_(background_io),
+      priority_(priority),
+      on_written_(std::move(on_written)),
+      window_bytes_(ComputeWindowBytes(store.context().options)),
+      window_(store.loop(), window_bytes_) {}
+
+Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source) {
+  if (store_.directory().HasFile(GetLayerFile(replica->key, layer))) co_return {};
+  const std::vector<Batch> batches = SplitIntoBatches(*replica, layer);
+  LayerWriter writer(store_, background_io_, replica->key, layer, priority_);
+
+  auto batch = batches.begin();
+  for (; batch != batches.end() && store_.directory().HasFile(writer.partial_file()); ++batch) {
+    const auto verified = co_await VerifyWrittenBatch(*replica, *batch, writer.partial_file());
+    if (!verified) break;
+  }
+
+  TaskGroup transfers;
+  for (; batch != batches.end() && !transfers.HasFailed(); ++batch) {
+    const size_t min_weight = window_bytes_ * batch->pieces.size() / kMaxWindowPieceCount;
+    const size_t weight = std::clamp(batch->length, min_weight, window_bytes_ / kMinWindowBatchCount);
+    auto permit = co_await window_.Acquire(weight);
+    transfers.AddTask(TransferBatch(*batch, source, writer, std::move(*permit)));
+  }
+  auto built = co_await transfers.WaitForResult();
+  if (built) built = co_await writer.FinishLayer();
+  co_return built;
+}
+
+Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level) {
+  const auto lock = co_await store_.LockReplica(id);
+  const auto replica = co_await store_.LoadLayout(id);
+  if (!replica) co_return ForwardError(replica);
+  if (const uint32_t max_level = GetMaxMirrorLevel((*replica)->map.group_size); level > max_level) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "mirror level {} exceeds the maximum of {}", level, max_level);
+  }
+  const PieceSource source = CreateChainSource(background_io_, *replica, priority_);
+  Result<> built;
+  for (uint32_t layer = 1; built && layer <= level; ++layer) built = co_await BuildLayer(*replica, layer, source);
+  co_return built;
+}
+
+std::vector<LayerBuilder::Batch> LayerBuilder::SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer) {
+  std::vector<Batch> batches;
+  for (const PieceId piece : replica.map.ListPieces(replica.key.slot, layer)) {
+    if (batches.empty() || batches.back().length >= kMinBatchBytes ||
+        batches.back().pieces.size() == kMaxBatchPieceCount) {
+      batches.push_back({.offset = replica.GetPieceOffset(piece)});
+    }
+    batches.back().pieces.push_back(piece);
+    batches.back().length += GetPieceLength(replica.manifest, replica.map, piece);
+  }
+  return batches;
+}
+
+Task<> LayerBuilder::VerifyWrittenBatch(const ReplicaLayout& replica, const Batch& batch, ReplicaFile file) {
+  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, batch.length, priority_);
+  const auto read =
+      co_await CallAsync<DiskRead>(&Disk::Read, store_.context().disk, file.GetPath(), batch.offset, batch.length);
+  if (!read) co_return ForwardError(read);
+  co_return VerifyPieces(replica.manifest, replica.map, batch.pieces, read->data.buffer.span());
+}
+
+Task<> LayerBuilder::TransferBatch(const Batch& batch, const PieceSource& source, LayerWriter& writer,
+                                   [[maybe_unused]] Permit permit) {
+  const auto pieces = co_await source(batch.pieces);
+  if (!pieces) co_return ForwardError(pieces);
+  auto written = co_await writer.WriteRange(batch.offset, Buffer::Concatenate(*pieces));
+  if (written) on_written_(batch.length);
+  co_return written;
+}
+
+}  // namespace stripecast

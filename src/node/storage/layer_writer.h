@@ -1,0 +1,34 @@
+#pragma once
+
+#include "node/storage/background_io.h"
+
+namespace stripecast {
+
+// Writes one layer under its partial name, and syncs in small steps so that other syncs on the disk never wait for much
+// data. The caller holds the replica's lock.
+class LayerWriter {
+ public:
+  LayerWriter(ReplicaStore& store, BackgroundIo& background_io, ReplicaKey key, uint32_t layer,
+              BackgroundClass priority);
+
+  [[nodiscard]] const ReplicaFile& partial_file() const { return partial_file_; }
+
+  // Calls run one at a time, in order. After a failure, every later call fails.
+  Task<> WriteRange(uint64_t offset, Buffer data);
+  // Makes the layer durable under its final name.
+  Task<> FinishLayer();
+
+ private:
+  Task<> SyncFile();
+
+  ReplicaStore& store_;
+  BackgroundIo& background_io_;
+  ReplicaFile partial_file_;
+  BackgroundClass priority_;
+  Result<> status_;
+  uint64_t unsynced_bytes_ = 0;
+  Semaphore lock_;
+  TaskGroup syncs_;
+};
+
+}  // namespace stripecast

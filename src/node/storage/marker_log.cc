@@ -1,0 +1,97 @@
+#include "node/storage/marker_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/storage/record_file.h"
+#include "protocol/channel.h"
+
+namespace stripecast {
+namespace {
+
+const std::string kPath = "markers.log";
+constexpr std::string_view kFormat = "stripecast-markers";
+constexpr size_t kMinObsoleteRecordCount = 1000;
+
+}  // namespace
+
+const proto::RenditionInfo& GetMarkerRendition(const proto::ReplicaMarker& marker) {
+  const auto& renditions = marker.title().renditions();
+  const uint32_t index = marker.replica().rendition();
+  return std::cmp_less(index, renditions.size()) ? renditions[static_cast<int>(index)]
+                                                 : proto::RenditionInfo::default_instance();
+}
+
+Task<> MarkerLog::LoadMarkers() {
+  const auto bytes = co_await CallAsync<Buffer>(&Disk::ReadFile, disk_, kPath);
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) co_return {};
+  if (!bytes) co_return ForwardError(bytes);
+  const auto file = ParseRecordFile(bytes->span(), kFormat);
+  if (!file) co_return ForwardError(file);
+  if (!file->is_intact) spdlog::warn("{} is torn or corrupt after {} records", kPath, file->records.size());
+
+  proto::ReplicaMarker marker;
+  for (const std::string_view record : file->records) {
+    if (ParseMessage(AsBytes(record), marker)) markers_[GetReplicaId(marker)] = marker;
+  }
+  record_count_ = file->records.size();
+  file_length_ = bytes->size();
+  is_file_intact_ = file->is_intact;
+  // The previous process may have ended between an append and its sync.
+  co_return co_await CallAsync(&Disk::SyncFile, disk_, kPath);
+}
+
+const proto::ReplicaMarker* MarkerLog::FindMarker(ReplicaId id) const {
+  const auto entry = markers_.find(id);
+  return entry == markers_.end() ? nullptr : &entry->second;
+}
+
+bool MarkerLog::IsCommitted(ReplicaId id) const {
+  const proto::ReplicaMarker* marker = FindMarker(id);
+  return marker != nullptr && IsCommitMarker(*marker);
+}
+
+void MarkerLog::EraseOtherGroups(GroupIndex group) {
+  std::erase_if(markers_, [group](const auto& entry) { return entry.second.replica().group() != group; });
+}
+
+void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
+  const auto get_rank = [](const proto::ReplicaMarker& value) {
+    return std::pair(IsTombstone(value), value.revision());
+  };
+  const proto::ReplicaMarker* present_marker = FindMarker(GetReplicaId(marker));
+  if (present_marker != nullptr && get_rank(*present_marker) >= get_rank(marker)) return;
+  markers_[GetReplicaId(marker)] = marker;
+  AppendRecord(marker.SerializeAsString(), unwritten_records_);
+  ++record_count_;
+}
+
+Task<> MarkerLog::SyncMarkers() {
+  // The log owns the write, because a cancelled caller must not release the lock while the disk is still writing.
+  return CallAsync([this](Completion<> done) { writes_.AddTask(WriteRecords(std::move(done))); });
+}
+
+Task<> MarkerLog::WriteRecords(Completion<> done) {
+  const auto lock = co_await write_lock_.Acquire();
+  const Buffer records = Buffer::CopyFrom(AsBytes(std::exchange(unwritten_records_, {})));
+  Result<> written;
+  if (!is_file_intact_ || record_count_ > (2 * markers_.size()) + kMinObsoleteRecordCount) {
+    written = co_await RewriteFile();
+  } else if (!records.empty()) {
+    written = co_await CallAsync(&Disk::Write, disk_, kPath, file_length_, records);
+    if (written) written = co_await CallAsync(&Disk::SyncFile, disk_, kPath);
+    file_length_ += records.size();
+  }
+  is_file_intact_ = written.has_value();
+  PostResult(loop_, std::move(done), std::move(written));
+  co_return {};
+}
+
+Task<> MarkerLog::RewriteFile() {
+  std::string file = EncodeFileHeader(kFormat);
+  for (const auto& [id, marker] : markers_) AppendRecord(marker.SerializeAsString(), file);
+  record_count_ = markers_.size();
+  file_length_ = file.size();
+  return CallAsync(ReplaceFile, disk_, kPath, Buffer::CopyFrom(AsBytes(file)));
+}
+
+}  // namespace stripecast

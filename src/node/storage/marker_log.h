@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "base/ids.h"
+#include "io/disk.h"
+#include "io/semaphore.h"
+#include "protocol/catalog.pb.h"
+
+namespace stripecast {
+
+inline ReplicaId GetReplicaId(const proto::ReplicaMarker& marker) { return ReplicaId{marker.replica().replica_id()}; }
+inline bool IsTombstone(const proto::ReplicaMarker& marker) { return marker.state() == proto::REPLICA_STATE_DELETED; }
+inline bool IsCommitMarker(const proto::ReplicaMarker& marker) {
+  return !IsTombstone(marker) && marker.state() != proto::REPLICA_STATE_WRITING;
+}
+// Returns an empty message for the marker of an ingest that was not published.
+const proto::RenditionInfo& GetMarkerRendition(const proto::ReplicaMarker& marker);
+
+// A node's commit markers and tombstones: all in memory, and in an append-only file. Concurrent changes share one sync.
+class MarkerLog {
+ public:
+  MarkerLog(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk), write_lock_(loop, 1) {}
+
+  // Call once, first. Markers after a corrupt record are dropped; the group's owner and the peers supply them again.
+  Task<> LoadMarkers();
+
+  [[nodiscard]] const std::map<ReplicaId, proto::ReplicaMarker>& markers() const { return markers_; }
+  // Returns null if the replica has no marker.
+  [[nodiscard]] const proto::ReplicaMarker* FindMarker(ReplicaId id) const;
+  [[nodiscard]] bool IsCommitted(ReplicaId id) const;
+
+  // Applies `marker` in memory unless the present one is newer. Only a tombstone replaces a tombstone.
+  void MergeMarker(const proto::ReplicaMarker& marker);
+  // The markers may reappear after a restart.
+  void EraseOtherGroups(GroupIndex group);
+  // Makes every earlier merge durable.
+  Task<> SyncMarkers();
+
+ private:
+  Task<> WriteRecords(Completion<> done);
+  Task<> RewriteFile();
+
+  EventLoop& loop_;
+  Disk& disk_;
+  std::map<ReplicaId, proto::ReplicaMarker> markers_;
+  std::string unwritten_records_;
+  size_t record_count_ = 0;
+  uint64_t file_length_ = 0;
+  bool is_file_intact_ = false;
+  Semaphore write_lock_;
+  TaskGroup writes_;
+};
+
+}  // namespace stripecast

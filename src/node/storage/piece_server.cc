@@ -1,0 +1,65 @@
+#include "node/storage/piece_server.h"
+
+#include "layout/piece_info.h"
+#include "protocol/replica_reader.h"
+#include "protocol/rpc_limits.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kWindowBytes = size_t{16} << 20;
+
+}  // namespace
+
+PieceServer::PieceServer(ReplicaStore& store, BackgroundIo& background_io)
+    : store_(store),
+      background_io_(background_io),
+      rebuild_window_(store.loop(), kWindowBytes),
+      idle_window_(store.loop(), kWindowBytes) {}
+
+Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
+  const auto key = store_.GetKey(id);
+  if (!key) co_return ForwardError(key);
+  const auto file = co_await store_.ReadManifest(*key);
+  if (!file) co_return ForwardError(file);
+  co_return file->manifest;
+}
+
+Task<Buffer> PieceServer::ReadPieces(proto::ReadPiecesRequest request) {
+  const auto replica = co_await store_.LoadLayout(static_cast<ReplicaId>(request.replica_id()));
+  if (!replica) co_return ForwardError(replica);
+  size_t length = 0;
+  for (const uint64_t code : request.pieces()) {
+    if (!(*replica)->map.IsValidPiece(PieceId::Decode(code))) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "replica {:016x} has no piece {:#x}", request.replica_id(),
+                          code);
+    }
+    length += GetPieceLength((*replica)->manifest, (*replica)->map, PieceId::Decode(code));
+  }
+  if (std::cmp_greater(request.pieces_size(), kMaxReadPieceCount) || length > kRpcLimits.max_payload_length) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "a read of {} pieces and {} bytes exceeds the limits of {} and {}",
+                        request.pieces_size(), length, kMaxReadPieceCount, kRpcLimits.max_payload_length);
+  }
+
+  const BackgroundClass priority = request.is_for_rebuild() ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
+  Semaphore& window = request.is_for_rebuild() ? rebuild_window_ : idle_window_;
+  const auto permit = co_await window.Acquire(length);
+  std::vector<Task<Buffer>> reads;
+  for (const uint64_t code : request.pieces()) {
+    reads.push_back(ReadOrReconstructPiece(*replica, PieceId::Decode(code), priority));
+  }
+  const auto pieces = co_await CollectResults(std::move(reads));
+  if (!pieces) co_return ForwardError(pieces);
+  co_await CallAsync(&BackgroundIo::AcquireEgress, background_io_, length, priority);
+  co_return Buffer::Concatenate(*pieces);
+}
+
+Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
+  if (store_.LocatePiece(*replica, piece)) {
+    auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, background_io_, replica, piece, priority);
+    if (bytes) co_return bytes;
+  }
+  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPiece, background_io_, replica, piece, priority);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "node/storage/background_io.h"
+#include "protocol/storage.pb.h"
+
+namespace stripecast {
+
+// The node's side of ReplicaReader.
+class PieceServer {
+ public:
+  PieceServer(ReplicaStore& store, BackgroundIo& background_io);
+
+  Task<Buffer> GetManifest(ReplicaId id);
+  Task<Buffer> ReadPieces(proto::ReadPiecesRequest request);
+
+ private:
+  Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
+
+  ReplicaStore& store_;
+  BackgroundIo& background_io_;
+  // Bound the bytes of the responses that are being assembled, for each class.
+  Semaphore rebuild_window_;
+  Semaphore idle_window_;
+};
+
+}  // namespace stripecast

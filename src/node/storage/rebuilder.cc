@@ -1,0 +1,106 @@
+#include "node/storage/rebuilder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+namespace {
+
+// Enough that the window stays full while some replicas wait for their manifests or their syncs.
+constexpr size_t kWorkerCount = 6;
+// A worker waits this long after a failure, and between checks for a job whose retry is due.
+constexpr Duration kWorkerDelay = 50ms;
+constexpr uint32_t kLoggedFailureCount = 3;
+
+}  // namespace
+
+Rebuilder::Rebuilder(ReplicaStore& store, BackgroundIo& background_io, Scrubber& scrubber)
+    : store_(store),
+      rebuild_bytes_(
+          GetCounter(store.context().runtime.metrics, "rebuild_bytes_total", "Bytes rebuilt onto this node.")),
+      rebuild_seconds_(GetCounter(store.context().runtime.metrics, "rebuild_seconds_total",
+                                  "Time from the start of each rebuild to its latest progress.")),
+      builder_(store, background_io, BackgroundClass::kRebuild, [this](size_t length) { RecordProgress(length); }),
+      restorer_(store, background_io, builder_, scrubber) {}
+
+void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
+  if (!store_.marker_log().IsCommitted(id)) return;
+  const proto::ReplicaMarker& marker = *store_.marker_log().FindMarker(id);
+  const proto::RenditionInfo& rendition = GetMarkerRendition(marker);
+  const uint64_t slot_count = store_.membership().GetGroupConfig().slots_size();
+  const uint32_t missing_layer_count = store_.GetMirrorLevel(id) - store_.GetStoredMirrorLevel(id);
+  QueueJob({id, false}, popularity, (rendition.data_bytes() + rendition.parity_bytes()) / slot_count);
+  QueueJob({id, true}, popularity, missing_layer_count * rendition.parity_bytes() / slot_count);
+}
+
+bool Rebuilder::IsJobNeeded(RebuildJob job) const {
+  if (job.is_mirror) return store_.GetStoredMirrorLevel(job.id) < store_.GetMirrorLevel(job.id);
+  return store_.marker_log().IsCommitted(job.id) && !store_.HasReplica(job.id);
+}
+
+void Rebuilder::QueueJob(RebuildJob job, double popularity, uint64_t estimated_bytes) {
+  const bool was_complete = IsComplete();
+  if (!IsJobNeeded(job) || !queue_.AddJob(job, popularity)) return;
+  if (was_complete) {
+    total_bytes_ = done_bytes_ = 0;
+    progress_time_ = store_.loop().Now();
+  }
+  total_bytes_ += estimated_bytes;
+  if (workers_.running_count() < kWorkerCount) workers_.AddTask(RunWorker());
+}
+
+Task<> Rebuilder::RunWorker() {
+  // Lets the caller queue all its jobs before the first is chosen.
+  co_await SleepFor(store_.loop(), Duration::zero());
+  while (queue_.job_count() > 0) {
+    const auto job = queue_.StartNextJob(store_.loop().Now());
+    Result<> result;
+    if (job) result = co_await RunJob(*job);
+    if (job) RecordResult(*job, result);
+    if (!job || !result) co_await SleepFor(store_.loop(), kWorkerDelay);
+  }
+  co_return {};
+}
+
+Task<> Rebuilder::RunJob(RebuildJob job) {
+  const auto key = store_.GetKey(job.id);
+  if (!key) co_return ForwardError(key);
+  if (!job.is_mirror) co_return co_await restorer_.RestoreReplica(*key);
+  if (lost_jobs_.contains({job.id, false})) co_return MakeError(ErrorCode::kDataLoss, "its layer 0 is lost");
+  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetMirrorLevel(job.id));
+}
+
+void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
+  if (!IsJobNeeded(job)) {
+    queue_.RemoveJob(job);
+    lost_jobs_.erase(job);
+    if (queue_.job_count() == 0) spdlog::info("the rebuild is complete after {} bytes", done_bytes_);
+    return;
+  }
+  const uint32_t failure_count = queue_.RetryJob(job, store_.loop().Now());
+  if (result) return;
+  if (result.error().code == ErrorCode::kDataLoss) lost_jobs_.insert(job);
+  if (failure_count == kLoggedFailureCount) {
+    spdlog::warn("cannot rebuild replica {} yet: {}", FormatId(job.id), result.error().message);
+  }
+}
+
+void Rebuilder::RecordProgress(size_t length) {
+  const TimePoint now = store_.loop().Now();
+  done_bytes_ += length;
+  rebuild_bytes_.Increment(static_cast<double>(length));
+  rebuild_seconds_.Increment(ToSeconds(now - std::exchange(progress_time_, now)));
+}
+
+void Rebuilder::FillStatus(proto::StorageStatus& status) const {
+  if (!IsComplete()) {
+    status.set_rebuild_total_bytes(std::max(total_bytes_, done_bytes_));
+    status.set_rebuild_done_bytes(done_bytes_);
+  }
+  for (const RebuildJob& job : lost_jobs_) {
+    if (!job.is_mirror) status.add_damaged_replica_ids(std::to_underlying(job.id));
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,96 @@
+#include "node/storage/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/loop_tasks.h"
+#include "node/storage/piece_source.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxConcurrentRepairCount = 8;
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 16s;
+// The flag is set after the attempt that precedes this delay, 7.5 s after the first, so a paused peer does not cause
+// it.
+constexpr Duration kFlaggingRetryDelay = 8s;
+// A damaged piece leaves its stripe without redundancy, like a lost slot.
+constexpr BackgroundClass kPriority = BackgroundClass::kRebuild;
+
+}  // namespace
+
+Repairer::Repairer(ReplicaStore& store, BackgroundIo& background_io)
+    : store_(store),
+      background_io_(background_io),
+      repaired_piece_count_(GetCounter(store.context().runtime.metrics, "repaired_pieces_total",
+                                       "Damaged units and parities that were rewritten.")),
+      repair_limit_(store.loop(), kMaxConcurrentRepairCount) {}
+
+void Repairer::RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempted) {
+  const bool was_repairing = damaged_pieces_.contains(id);
+  auto& completions = damaged_pieces_[id][piece];
+  if (on_attempted) completions.push_back(std::move(on_attempted));
+  if (!was_repairing) tasks_.AddTask(RepairReplica(id));
+}
+
+Task<> Repairer::RepairReplica(ReplicaId id) {
+  const auto key = store_.GetKey(id);
+  const auto& pieces = damaged_pieces_[id];
+  for (Duration delay = kMinRetryDelay; !pieces.empty();) {
+    std::vector<PieceId> attempted_pieces;
+    for (const auto& [piece, completions] : pieces) attempted_pieces.push_back(piece);
+    TaskGroup attempts;
+    for (const PieceId piece : attempted_pieces) {
+      auto permit = co_await repair_limit_.Acquire();
+      attempts.AddTask(AttemptRepair(id, piece, std::move(*permit)));
+    }
+    co_await attempts.WaitForResult();
+
+    std::erase_if(attempted_pieces, [&](PieceId piece) { return !pieces.contains(piece); });
+    const bool has_lost_data = std::ranges::count(attempted_pieces, 0, &PieceId::layer) > 0;
+    if (key && has_lost_data && delay >= kFlaggingRetryDelay) co_await store_.SetDamageFlag(*key, true);
+    if (attempted_pieces.empty()) continue;
+    co_await SleepFor(store_.loop(), delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
+  }
+  damaged_pieces_.erase(id);
+  co_return {};
+}
+
+Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Permit permit) {
+  const auto rewritten = co_await RewritePiece(id, piece);
+  auto& pieces = damaged_pieces_[id];
+  for (auto& done : std::exchange(pieces[piece], {})) PostResult(store_.loop(), std::move(done), rewritten);
+  const bool is_stored = store_.HasReplica(id) && piece.layer <= store_.GetStoredMirrorLevel(id);
+  if (rewritten || !is_stored) pieces.erase(piece);
+  if (rewritten) repaired_piece_count_.Increment();
+  spdlog::debug("repair of piece {:#x} of replica {}: {}", piece.Encode(), FormatId(id),
+                rewritten ? "done" : rewritten.error().message);
+  co_return {};
+}
+
+Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
+  const auto replica = co_await store_.LoadLayout(id);
+  if (!replica) co_return ForwardError(replica);
+  const std::vector<PieceId> pieces{piece};
+  const PieceSource chain = CreateChainSource(background_io_, *replica, kPriority);
+  auto buffers = co_await chain(pieces);
+  if (!buffers) {
+    const auto alternates = co_await store_.LocateAlternates(id);
+    for (const proto::ReplicaLocation& location : *alternates) {
+      const PieceSource alternate = CreateRemoteSource(store_.context(), *replica, location, kPriority);
+      if (!buffers) buffers = co_await alternate(pieces);
+    }
+  }
+  if (!buffers) co_return ForwardError(buffers);
+
+  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, buffers->front().size(), kPriority);
+  const auto location = store_.LocatePiece(**replica, piece);
+  if (!location) co_return ForwardError(location);
+  const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);
+  auto written = co_await store_.directory().WriteFile(file, location->offset, buffers->front());
+  if (written) written = co_await CallAsync(&Disk::SyncFile, store_.context().disk, location->path);
+  co_return written;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,93 @@
+#include "node/storage/replica_directory.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
+constexpr uint64_t kSmallDiskReserveDivisor = 10;
+
+}  // namespace
+
+Task<> ReplicaDirectory::LoadIndex() {
+  auto prepared = co_await CallAsync(&Disk::CreateDirectory, disk_, kReplicaDirectory);
+  // The previous process may have ended between a rename and its sync.
+  if (prepared) prepared = co_await CallAsync(&Disk::SyncDirectory, disk_, ".");
+  if (prepared) prepared = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  if (!prepared) co_return prepared;
+  const auto entries = co_await CallAsync<std::vector<FileInfo>>(&Disk::ListDirectory, disk_, kReplicaDirectory);
+  if (!entries) co_return ForwardError(entries);
+  for (const FileInfo& entry : *entries) {
+    if (const auto file = ReplicaFile::ParseName(entry.name)) SetFileSize(*file, entry.size);
+  }
+  co_return co_await RefreshSpace();
+}
+
+std::vector<ReplicaFile> ReplicaDirectory::ListFiles(ReplicaId id) const {
+  std::vector<ReplicaFile> files;
+  for (auto entry = file_sizes_.lower_bound({{id}}); entry != file_sizes_.end() && entry->first.key.id == id; ++entry) {
+    files.push_back(entry->first);
+  }
+  return files;
+}
+
+Task<> ReplicaDirectory::RefreshSpace() {
+  const auto space = co_await CallAsync<DiskSpace>(&Disk::GetSpace, disk_);
+  if (!space) co_return ForwardError(space);
+  space_ = *space;
+  space_.free_bytes -= std::min({space_.free_bytes, kMaxReserveBytes, space_.total_bytes / kSmallDiskReserveDivisor});
+  co_return {};
+}
+
+Task<> ReplicaDirectory::WriteFile(ReplicaFile file, uint64_t offset, Buffer data) {
+  const uint64_t old_size = file_sizes_[file];
+  const uint64_t growth = std::max(old_size, offset + data.size()) - old_size;
+  if (growth > space_.free_bytes) {
+    co_return MakeError(ErrorCode::kResourceExhausted,
+                        "the disk is full: {} bytes are needed and {} are free; delete titles or add a group", growth,
+                        space_.free_bytes);
+  }
+  space_.free_bytes -= growth;
+  SetFileSize(file, old_size + growth);
+  co_return co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, std::move(data));
+}
+
+Task<> ReplicaDirectory::CreateEmptyFile(ReplicaFile file) {
+  auto created = co_await WriteFile(file, 0, Buffer());
+  if (created) created = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  co_return created;
+}
+
+Task<> ReplicaDirectory::ReplaceFile(ReplicaFile file, Buffer data) {
+  auto replaced = co_await CallAsync(stripecast::ReplaceFile, disk_, file.GetPath(), data);
+  if (replaced) SetFileSize(file, data.size());
+  co_return replaced;
+}
+
+Task<> ReplicaDirectory::RenameFile(ReplicaFile old_file, ReplicaFile new_file) {
+  auto renamed = co_await CallAsync(&Disk::Rename, disk_, old_file.GetPath(), new_file.GetPath());
+  if (renamed) renamed = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  if (renamed) SetFileSize(new_file, EraseFromIndex(old_file));
+  co_return renamed;
+}
+
+Task<> ReplicaDirectory::RemoveFile(ReplicaFile file) {
+  EraseFromIndex(file);
+  return CallAsync(&Disk::Remove, disk_, file.GetPath());
+}
+
+void ReplicaDirectory::SetFileSize(const ReplicaFile& file, uint64_t size) {
+  if (file.kind == FileKind::kDamageFlag) flagged_keys_.insert(file.key);
+  stored_bytes_ += size - std::exchange(file_sizes_[file], size);
+}
+
+uint64_t ReplicaDirectory::EraseFromIndex(const ReplicaFile& file) {
+  if (file.kind == FileKind::kDamageFlag) flagged_keys_.erase(file.key);
+  const auto entry = file_sizes_.extract(file);
+  const uint64_t size = entry ? entry.mapped() : 0;
+  stored_bytes_ -= size;
+  return size;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,70 @@
+#include "node/storage/replica_layout.h"
+
+#include "layout/piece_info.h"
+#include "node/storage/record_file.h"
+#include "protocol/channel.h"
+#include "protocol/replica_reader.h"
+
+namespace stripecast {
+namespace {
+
+constexpr std::string_view kFormat = "stripecast-replica";
+// A length, a checksum, a start time and a share of the piece offsets.
+constexpr size_t kMemoryBytesPerUnit = 24;
+
+}  // namespace
+
+uint64_t ReplicaLayout::GetPieceOffset(PieceId piece) const {
+  const StripeIndex stripe = piece.is_parity ? piece.index : map.GetStripe(piece.index);
+  return piece_offsets[piece.layer][piece.layer == 0 ? stripe : stripe / map.group_size];
+}
+
+size_t ReplicaLayout::EstimateMemoryUsage() const {
+  return sizeof(*this) + (kMemoryBytesPerUnit * map.unit_count) + manifest.media_description.size() +
+         manifest.timeline.init_segment().size();
+}
+
+Result<ManifestFile> ManifestFile::Parse(const Buffer& bytes) {
+  const auto file = ParseRecordFile(bytes.span(), kFormat);
+  if (!file) return ForwardError(file);
+  ManifestFile result;
+  if (!file->is_intact || file->records.size() != 2 || !ParseMessage(AsBytes(file->records[0]), result.replica)) {
+    return MakeError(ErrorCode::kDataLoss, "the manifest file of {} bytes is corrupt", bytes.size());
+  }
+  const size_t manifest_length = file->records[1].size();
+  result.manifest = bytes.Slice(bytes.size() - manifest_length, manifest_length);
+  return result;
+}
+
+Buffer ManifestFile::Serialize() const {
+  std::string file = EncodeFileHeader(kFormat);
+  AppendRecord(replica.SerializeAsString(), file);
+  AppendRecord(AsText(manifest.span()), file);
+  return Buffer::CopyFrom(AsBytes(file));
+}
+
+Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
+  const uint32_t group_size = replica.group_size();
+  if (ReplicaId{replica.replica_id()} != key.id || replica.group() != key.group || key.slot >= group_size ||
+      group_size < kMinGroupSize || group_size > kMaxGroupSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "replica {:016x} of group {} with {} slots does not belong in {}",
+                     replica.replica_id(), replica.group(), group_size, GetManifestFile(key).GetPath());
+  }
+  auto parsed_manifest = Manifest::Parse(manifest.span());
+  if (!parsed_manifest) return ForwardError(parsed_manifest);
+  const StripeMap map = GetStripeMap(replica, parsed_manifest->unit_count());
+
+  const uint32_t layer_count = GetMaxMirrorLevel(group_size) + 1;
+  std::vector<std::vector<uint64_t>> piece_offsets(layer_count);
+  std::vector<uint64_t> file_lengths(layer_count);
+  for (PieceId piece : map.ListPieces(key.slot, 0)) {
+    for (; piece.layer < (piece.is_parity ? layer_count : 1); ++piece.layer) {
+      piece_offsets[piece.layer].push_back(file_lengths[piece.layer]);
+      file_lengths[piece.layer] += GetPieceLength(*parsed_manifest, map, piece);
+    }
+  }
+  return std::make_shared<const ReplicaLayout>(
+      ReplicaLayout{key.id, std::move(*parsed_manifest), map, key, std::move(piece_offsets)});
+}
+
+}  // namespace stripecast

@@ -1,0 +1,205 @@
+#include "node/storage/replica_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/loop_tasks.h"
+#include "protocol/replica_reader.h"
+#include "protocol/rpc_tasks.h"
+#include "protocol/storage.pb.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kLayoutCacheBytes = size_t{32} << 20;
+constexpr Duration kLocateTimeout = 3s;
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(NodeContext context, Membership& membership)
+    : context_(context),
+      membership_(membership),
+      directory_(context.disk),
+      marker_log_(context.runtime.loop, context.disk),
+      cache_(kLayoutCacheBytes),
+      manifest_repair_lock_(context.runtime.loop, 1) {}
+
+void ReplicaStore::Recover(Completion<> done) { tasks_.AddTask(LoadState(std::move(done))); }
+
+Task<> ReplicaStore::LoadState(Completion<> done) {
+  auto loaded = co_await directory_.LoadIndex();
+  if (loaded) loaded = co_await marker_log_.LoadMarkers();
+  PostResult(loop(), Completion<>(lifetime_.Bind(std::move(done))), std::move(loaded));
+  co_return {};
+}
+
+Result<ReplicaKey> ReplicaStore::GetKey(ReplicaId id) const {
+  const proto::ReplicaMarker* marker = marker_log_.FindMarker(id);
+  if (marker != nullptr && IsTombstone(*marker)) {
+    return MakeError(ErrorCode::kNotFound, "replica {} was deleted", FormatId(id));
+  }
+  const auto slot = membership_.GetSlot();
+  if (!slot) return MakeError(ErrorCode::kUnavailable, "node {} holds no slot", context_.options.name);
+  return ReplicaKey{id, membership_.GetGroupConfig().group(), *slot};
+}
+
+Result<> ReplicaStore::CheckKey(ReplicaKey key) const {
+  const auto current_key = GetKey(key.id);
+  if (!current_key) return ForwardError(current_key);
+  if (*current_key == key) return {};
+  return MakeError(ErrorCode::kUnavailable, "node {} no longer holds slot {} of group {}", context_.options.name,
+                   key.slot, key.group);
+}
+
+bool ReplicaStore::HasReplica(ReplicaId id) const {
+  const auto key = GetKey(id);
+  return key && directory_.HasFile(GetLayerFile(*key, 0)) && directory_.HasFile(GetManifestFile(*key));
+}
+
+void ReplicaStore::LoadReplica(ReplicaId id, Completion<ReplicaHandle> done) {
+  done = lifetime_.Bind(std::move(done));
+  const auto key = GetKey(id);
+  if (!key) return PostResult(loop(), std::move(done), ForwardError(key));
+  if (!HasReplica(id)) {
+    return PostResult(loop(), std::move(done),
+                      MakeError(ErrorCode::kUnavailable, "slot {} of group {} does not hold replica {} yet", key->slot,
+                                key->group, FormatId(id)));
+  }
+  if (auto layout = cache_.FindLayout(*key)) return PostResult(loop(), std::move(done), std::move(layout));
+  auto& completions = pending_loads_[*key];
+  completions.push_back(std::move(done));
+  if (completions.size() == 1) tasks_.AddTask(ReadLayout(*key));
+}
+
+Task<ReplicaHandle> ReplicaStore::LoadLayout(ReplicaId id) {
+  return CallAsync<ReplicaHandle>(&ReplicaStore::LoadReplica, this, id);
+}
+
+Task<> ReplicaStore::ReadLayout(ReplicaKey key) {
+  auto file = co_await ReadManifest(key);
+  if (!file && file.error().code != ErrorCode::kFailedPrecondition) file = co_await RepairManifest(key);
+  Result<ReplicaHandle> layout;
+  if (file) layout = co_await ComputeLayout(key, *file);
+  if (file && layout) {
+    cache_.AddLayout(*layout);
+  } else {
+    layout = MakeError(ErrorCode::kUnavailable, "cannot load {}: {}", GetManifestFile(key).GetPath(),
+                       file ? layout.error().message : file.error().message);
+  }
+  auto completions = pending_loads_.extract(key);
+  for (auto& done : completions.mapped()) PostResult(loop(), std::move(done), layout);
+  co_return {};
+}
+
+Task<ReplicaHandle> ReplicaStore::ComputeLayout(ReplicaKey key, ManifestFile file) {
+  return ComputeOnWorker(loop(), [key, file = std::move(file)] { return file.ComputeLayout(key); });
+}
+
+Task<ManifestFile> ReplicaStore::ReadManifest(ReplicaKey key) {
+  const auto bytes = co_await CallAsync<Buffer>(&Disk::ReadFile, context_.disk, GetManifestFile(key).GetPath());
+  if (!bytes) co_return ForwardError(bytes);
+  co_return ManifestFile::Parse(*bytes);
+}
+
+Task<> ReplicaStore::StoreManifest(ReplicaKey key, const ManifestFile& file) {
+  const auto stored = co_await directory_.ReplaceFile(GetManifestFile(key), file.Serialize());
+  co_return stored ? CheckKey(key) : stored;
+}
+
+Task<ManifestFile> ReplicaStore::FetchManifest(ReplicaKey key) {
+  if (const auto valid = CheckKey(key); !valid) co_return ForwardError(valid);
+  const proto::ReplicaMarker* marker = marker_log_.FindMarker(key.id);
+  if (marker == nullptr) {
+    co_return MakeError(ErrorCode::kUnavailable, "replica {} has no commit marker yet", FormatId(key.id));
+  }
+  proto::ReplicaLocation location;
+  *location.mutable_replica() = marker->replica();
+  *location.mutable_group() = membership_.GetGroupConfig();
+  ReplicaReader peers(loop(), context_.rpc_client, location);
+  for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
+    if (slot == key.slot || HasSlot(membership_.GetSuspectedSlots(), slot)) peers.AvoidSlot(slot);
+  }
+  const std::string manifest_sha256 = GetMarkerRendition(*marker).manifest_sha256();
+  auto manifest = co_await peers.FetchManifest(manifest_sha256);
+  if (!manifest) {
+    const auto alternates = co_await LocateAlternates(key.id);
+    for (const proto::ReplicaLocation& alternate : *alternates) {
+      ReplicaReader reader(loop(), context_.rpc_client, alternate);
+      if (!manifest) manifest = co_await reader.FetchManifest(manifest_sha256);
+    }
+  }
+  if (!manifest) co_return ForwardError(manifest);
+  co_return ManifestFile{location.replica(), *manifest};
+}
+
+Task<ManifestFile> ReplicaStore::RepairManifest(ReplicaKey key) {
+  auto file = co_await FetchManifest(key);
+  if (!file) co_return file;
+  const auto lock = co_await manifest_repair_lock_.Acquire();
+  const auto replaced = co_await StoreManifest(key, *file);
+  if (!replaced) co_return ForwardError(replaced);
+  spdlog::warn("replaced the unreadable {} with a peer's copy", GetManifestFile(key).GetPath());
+  co_return file;
+}
+
+Task<std::vector<proto::ReplicaLocation>> ReplicaStore::LocateAlternates(ReplicaId id) {
+  std::vector<proto::ReplicaLocation> alternates;
+  const std::string owner_address = membership_.GetOwnerAddress();
+  if (owner_address.empty() || !marker_log_.IsCommitted(id)) co_return alternates;
+  proto::LocateAlternatesRequest request;
+  *request.mutable_marker() = *marker_log_.FindMarker(id);
+  const auto title =
+      co_await CallRpc<proto::TitleLocation>(context_.rpc_client, owner_address, request, kLocateTimeout);
+  if (!title) co_return alternates;
+  for (const proto::ReplicaLocation& location : title->replicas()) {
+    if (IsValidLocation(location) && ReplicaId{location.replica().replica_id()} != id &&
+        location.replica().group_size() == request.marker().replica().group_size()) {
+      alternates.push_back(location);
+    }
+  }
+  co_return alternates;
+}
+
+Task<> ReplicaStore::SetDamageFlag(ReplicaKey key, bool is_damaged) {
+  const ReplicaFile flag{key, FileKind::kDamageFlag};
+  if (directory_.HasFile(flag) == is_damaged) co_return {};
+  if (is_damaged) co_return co_await directory_.CreateEmptyFile(flag);
+  co_return co_await directory_.RemoveFile(flag);
+}
+
+Result<PieceLocation> ReplicaStore::LocatePiece(const ReplicaLayout& replica, PieceId piece) const {
+  if (const auto valid = CheckKey(replica.key); !valid) return ForwardError(valid);
+  const ReplicaFile file = GetLayerFile(replica.key, piece.layer);
+  if (!replica.map.IsValidPiece(piece) || replica.map.GetSlot(piece) != replica.key.slot || !directory_.HasFile(file)) {
+    return MakeError(ErrorCode::kUnavailable, "slot {} of group {} does not hold piece {:#x} of replica {}",
+                     replica.key.slot, replica.key.group, piece.Encode(), FormatId(replica.id));
+  }
+  return PieceLocation{file.GetPath(), replica.GetPieceOffset(piece)};
+}
+
+uint32_t ReplicaStore::GetMirrorLevel(ReplicaId id) const {
+  const proto::ReplicaMarker* marker = marker_log_.FindMarker(id);
+  return marker != nullptr && IsCommitMarker(*marker) ? marker->replica().mirror_level() : 0;
+}
+
+uint32_t ReplicaStore::GetStoredMirrorLevel(ReplicaId id) const {
+  const auto key = GetKey(id);
+  uint32_t level = 0;
+  while (key && directory_.HasFile(GetLayerFile(*key, level + 1))) ++level;
+  return level;
+}
+
+void ReplicaStore::ReportDamage(ReplicaId id, PieceId piece) {
+  if (damage_handler_) damage_handler_(id, piece);
+}
+
+Task<Permit> ReplicaStore::LockReplica(ReplicaId id) {
+  std::erase_if(replica_locks_, [](const auto& entry) { return entry.second.IsIdle(); });
+  return replica_locks_.try_emplace(id, loop(), 1).first->second.Acquire();
+}
+
+bool ReplicaStore::IsLocked(ReplicaId id) const {
+  const auto lock = replica_locks_.find(id);
+  return lock != replica_locks_.end() && !lock->second.IsIdle();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,55 @@
+#include "node/storage/replicator.h"
+
+#include "protocol/replica_reader.h"
+
+namespace stripecast {
+namespace {
+
+// A slot's mirror layer of a short title is only a piece or two, so its syncs dominate unless many overlap.
+constexpr size_t kMaxConcurrentMirrorCount = 16;
+constexpr size_t kMaxConcurrentCopyCount = 4;
+
+Callback<size_t> CreateByteCounter(prometheus::Registry& metrics) {
+  return [&counter = GetCounter(metrics, "replication_bytes_total", "Bytes written for mirror layers and copies.")](
+             size_t length) { counter.Increment(static_cast<double>(length)); };
+}
+
+}  // namespace
+
+Replicator::Replicator(ReplicaStore& store, BackgroundIo& background_io)
+    : store_(store),
+      builder_(store, background_io, BackgroundClass::kIdle, CreateByteCounter(store.context().runtime.metrics)),
+      mirror_limit_(store.loop(), kMaxConcurrentMirrorCount),
+      copy_limit_(store.loop(), kMaxConcurrentCopyCount) {}
+
+Task<> Replicator::BuildMirror(ReplicaId id, uint32_t level) {
+  const auto permit = co_await mirror_limit_.Acquire();
+  auto built = co_await builder_.BuildMirrorLayers(id, level);
+  if (!built || store_.GetStoredMirrorLevel(id) >= level) co_return built;
+  co_return MakeError(ErrorCode::kFailedPrecondition, "a newer marker removed mirror layers of replica {}",
+                      FormatId(id));
+}
+
+Task<> Replicator::CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request) {
+  if (!IsValidLocation(request.source()) || request.source().replica().group_size() != request.replica().group_size()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "cannot copy from a group of {} slots to a group of {}",
+                        request.source().group().slots_size(), request.replica().group_size());
+  }
+  const auto lock = co_await store_.LockReplica(key.id);
+  if (store_.HasReplica(key.id)) co_return store_.CheckKey(key);
+  const auto permit = co_await copy_limit_.Acquire();
+
+  ReplicaReader reader(store_.loop(), store_.context().rpc_client, request.source());
+  const auto manifest = co_await reader.FetchManifest(request.manifest_sha256());
+  if (!manifest) co_return ForwardError(manifest);
+  const ManifestFile file{request.replica(), *manifest};
+  const auto replica = co_await store_.ComputeLayout(key, file);
+  if (!replica) co_return ForwardError(replica);
+
+  const PieceSource source = CreateRemoteSource(store_.context(), *replica, request.source(), BackgroundClass::kIdle);
+  auto stored = co_await builder_.BuildLayer(*replica, 0, source);
+  if (stored) stored = co_await store_.StoreManifest(key, file);
+  co_return stored;
+}
+
+}  // namespace stripecast

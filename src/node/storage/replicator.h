@@ -1,0 +1,23 @@
+#pragma once
+
+#include "node/storage/layer_builder.h"
+#include "protocol/storage.pb.h"
+
+namespace stripecast {
+
+// Builds the mirror layers and the copies that the group's owner requests, in arrival order and with idle capacity.
+class Replicator {
+ public:
+  Replicator(ReplicaStore& store, BackgroundIo& background_io);
+
+  Task<> BuildMirror(ReplicaId id, uint32_t level);
+  Task<> CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request);
+
+ private:
+  ReplicaStore& store_;
+  LayerBuilder builder_;
+  Semaphore mirror_limit_;
+  Semaphore copy_limit_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,111 @@
+#include "node/storage/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "io/loop_tasks.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 2;
+constexpr Duration kMaxSchedulingPeriod = 60s;
+constexpr Duration kRetryDelay = 2s;
+
+}  // namespace
+
+Scrubber::Scrubber(ReplicaStore& store, BackgroundIo& background_io)
+    : store_(store),
+      background_io_(background_io),
+      scrubbed_bytes_(
+          GetCounter(store.context().runtime.metrics, "scrubbed_bytes_total", "Bytes that scrubs found intact.")),
+      repairer_(store, background_io),
+      queue_lock_(store.loop(), 1),
+      read_limit_(store.loop(), kMaxConcurrentReadCount) {
+  store_.SetDamageHandler([this](ReplicaId id, PieceId piece) {
+    if (!repairer_.HasDamage(id)) QueueScrub(id);
+    repairer_.RepairPiece(id, piece, nullptr);
+  });
+  tasks_.AddTask(QueueDueScrubs());
+}
+
+Task<> Scrubber::QueueDueScrubs() {
+  const Duration interval = std::max<Duration>(store_.context().options.scrub_interval, 1s);
+  const uint64_t seed = std::to_underlying(store_.membership().GetNodeId());
+  Duration previous_time = store_.loop().GetWallTime().time_since_epoch();
+  while (true) {
+    co_await SleepFor(store_.loop(), std::min(interval / 8, kMaxSchedulingPeriod));
+    const Duration time = store_.loop().GetWallTime().time_since_epoch();
+    for (const auto& [file, size] : store_.directory().file_sizes()) {
+      const Duration phase(MixHash(seed, std::to_underlying(file.key.id)) % interval.count());
+      if ((previous_time + phase) / interval < (time + phase) / interval) QueueScrub(file.key.id);
+    }
+    previous_time = time;
+  }
+}
+
+void Scrubber::QueueScrub(ReplicaId id) {
+  if (queued_replicas_.insert(id).second) tasks_.AddTask(RunQueuedScrub(id));
+}
+
+Task<> Scrubber::RunQueuedScrub(ReplicaId id) {
+  while (store_.HasReplica(id)) {
+    auto lock = co_await queue_lock_.Acquire();
+    const auto result = co_await ScrubReplica(id);
+    lock->reset();
+    if (result && !repairer_.HasDamage(id)) break;
+    do {
+      co_await SleepFor(store_.loop(), kRetryDelay);
+    } while (repairer_.HasDamage(id));
+  }
+  queued_replicas_.erase(id);
+  co_return {};
+}
+
+Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id) {
+  const auto replica = co_await store_.LoadLayout(id);
+  if (!replica) co_return ForwardError(replica);
+  const ReplicaKey key = (*replica)->key;
+  proto::ScrubResult result;
+  auto manifest = co_await store_.ReadManifest(key);
+  if (!manifest) {
+    manifest = co_await store_.RepairManifest(key);
+    result.set_damaged_piece_count(1);
+    result.set_repaired_piece_count(manifest ? 1 : 0);
+  }
+
+  TaskGroup checks;
+  for (uint32_t layer = 0; layer <= store_.GetStoredMirrorLevel(id); ++layer) {
+    const std::vector<PieceId> pieces = (*replica)->map.ListPieces(key.slot, layer);
+    for (const PieceId piece : pieces) {
+      auto permit = co_await read_limit_.Acquire();
+      checks.AddTask(ScrubPiece(*replica, piece, std::move(*permit), result));
+    }
+  }
+  co_await checks.WaitForResult();
+  if (const auto valid = store_.CheckKey(key); !valid) co_return ForwardError(valid);
+
+  if (result.damaged_piece_count() > 0) {
+    spdlog::warn("replica {} had {} damaged pieces on slot {}; {} were repaired", FormatId(id),
+                 result.damaged_piece_count(), key.slot, result.repaired_piece_count());
+  }
+  if (!repairer_.HasDamage(id)) co_await store_.SetDamageFlag(key, false);
+  co_return result;
+}
+
+Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, Permit permit, proto::ScrubResult& result) {
+  auto bytes =
+      co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, background_io_, replica, piece, BackgroundClass::kIdle);
+  permit.reset();
+  if (bytes) {
+    result.set_checked_bytes(result.checked_bytes() + bytes->size());
+    scrubbed_bytes_.Increment(static_cast<double>(bytes->size()));
+  } else if (store_.LocatePiece(*replica, piece)) {
+    const auto repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
+    result.set_damaged_piece_count(result.damaged_piece_count() + 1);
+    result.set_repaired_piece_count(result.repaired_piece_count() + (repaired ? 1 : 0));
+  }
+  co_return {};
+}
+
+}  // namespace stripecast

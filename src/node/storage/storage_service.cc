@@ -1,0 +1,256 @@
+#include "node/storage/storage_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/loop_tasks.h"
+#include "node/storage/garbage_collector.h"
+#include "node/storage/marker_sync.h"
+#include "node/storage/piece_server.h"
+#include "node/storage/rebuilder.h"
+#include "node/storage/replicator.h"
+#include "node/storage/upload_receiver.h"
+#include "protocol/rpc_tasks.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kStatusRefreshInterval = 1s;
+constexpr Duration kCollectionInterval = 15s;
+constexpr Duration kMarkerSyncInterval = 60s;
+constexpr Duration kMarkerSyncRetryDelay = 250ms;
+constexpr int kMarkerPageSize = 1000;
+
+class StorageServiceImpl final : public StorageService {
+ public:
+  StorageServiceImpl(NodeContext context, Membership& membership, ReplicaStore& store, BackgroundIo& background_io)
+      : context_(context),
+        membership_(membership),
+        store_(store),
+        background_io_(background_io),
+        collector_(store),
+        uploads_(store, background_io),
+        piece_server_(store, background_io),
+        replicator_(store, background_io),
+        scrubber_(store, background_io) {
+    AddClientMethods();
+    AddServerMethods();
+    membership.AddObserver(lifetime_.Bind([this] { UpdateAssignment(); }));
+    UpdateAssignment();
+    tasks_.AddTask(RefreshStatusPeriodically());
+    tasks_.AddTask(CollectPeriodically());
+  }
+
+  [[nodiscard]] proto::StorageStatus GetStatus() const override {
+    proto::StorageStatus status;
+    const ReplicaDirectory& directory = store_.directory();
+    status.set_total_bytes(directory.space().total_bytes);
+    status.set_free_bytes(directory.space().free_bytes);
+    status.set_stored_bytes(directory.stored_bytes());
+    if (!slot_state_) return status;
+    if (slot_state_->has_owner_list && slot_state_->rebuilder.IsComplete()) {
+      status.set_complete_epoch(slot_state_->assignment.epoch);
+    }
+    slot_state_->rebuilder.FillStatus(status);
+    for (const ReplicaKey& key : directory.flagged_keys()) {
+      if (store_.CheckKey(key) && store_.HasReplica(key.id)) status.add_damaged_replica_ids(std::to_underlying(key.id));
+    }
+    std::sort(status.mutable_damaged_replica_ids()->begin(), status.mutable_damaged_replica_ids()->end());
+    return status;
+  }
+
+ private:
+  struct Assignment {
+    GroupIndex group = 0;
+    SlotIndex slot = 0;
+    uint64_t epoch = 0;
+    bool operator==(const Assignment&) const = default;
+  };
+
+  // The work that ends when the node loses its slot.
+  struct SlotState {
+    SlotState(Assignment new_assignment, ReplicaStore& store, BackgroundIo& background_io, Scrubber& scrubber)
+        : assignment(new_assignment), rebuilder(store, background_io, scrubber) {}
+
+    Assignment assignment;
+    Rebuilder rebuilder;
+    bool has_owner_list = false;
+    TaskGroup tasks;
+  };
+
+  // Serves `Request` with `handler(request)`, which returns a Task.
+  template <typename Request>
+  void AddMethod(Role role, auto handler) {
+    context_.rpc_server.AddMethod<Request>(role, lifetime_.Bind([=, this](Request request, RpcResponder responder) {
+      tasks_.AddTask(RespondWithResult(std::move(responder), handler(std::move(request))));
+    }));
+  }
+
+  // Serves a `Request` whose target must be this node with `handler(request, payload)`, which returns a Task.
+  template <typename Request>
+  void AddSlotMethod(Role role, auto handler) {
+    context_.rpc_server.AddMethodWithPayload<Request>(
+        role, lifetime_.Bind([=, this](const Request& request, const Buffer& payload, RpcResponder responder) {
+          if (const auto valid = CheckTarget(request.target()); !valid) return responder.Fail(ForwardError(valid));
+          tasks_.AddTask(RespondWithResult(std::move(responder), handler(request, payload)));
+        }));
+  }
+
+  static ReplicaKey GetTargetKey(const proto::SlotTarget& target, uint64_t replica_id) {
+    return {ReplicaId{replica_id}, target.group(), target.slot()};
+  }
+
+  void AddClientMethods() {
+    AddSlotMethod<proto::WritePiecesRequest>(Role::kIngest, [this](const auto& request, const Buffer& pieces) {
+      return uploads_.WritePieces(GetTargetKey(request.target(), request.replica_id()), request, pieces);
+    });
+    AddSlotMethod<proto::PrepareReplicaRequest>(Role::kIngest, [this](const auto& request, const Buffer& manifest) {
+      return uploads_.PrepareReplica(GetTargetKey(request.target(), request.replica().replica_id()), request, manifest);
+    });
+    AddMethod<proto::GetManifestRequest>(Role::kIngest, [this](const auto& request) {
+      return piece_server_.GetManifest(ReplicaId{request.replica_id()});
+    });
+    AddMethod<proto::ReadPiecesRequest>(Role::kIngest,
+                                        [this](auto request) { return piece_server_.ReadPieces(std::move(request)); });
+    AddSlotMethod<proto::ScrubReplicaRequest>(Role::kIngest, [this](const auto& request, const Buffer&) {
+      return scrubber_.ScrubReplica(ReplicaId{request.replica_id()});
+    });
+  }
+
+  void AddServerMethods() {
+    AddSlotMethod<proto::PutMarkersRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
+      for (const proto::ReplicaMarker& marker : request.markers()) ApplyMarker(marker);
+      return store_.marker_log().SyncMarkers();
+    });
+    AddSlotMethod<proto::BuildMirrorRequest>(
+        Role::kServer, [this](const auto& request, const Buffer&) { return BuildMirror(request.marker()); });
+    AddSlotMethod<proto::CopyReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
+      return replicator_.CopyReplica(GetTargetKey(request.target(), request.replica().replica_id()), request);
+    });
+    AddSlotMethod<proto::ProbeReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
+      return ProbeReplica(ReplicaId{request.replica_id()});
+    });
+    AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request) { return ListMarkers(request); });
+    AddMethod<proto::GetMarkersRequest>(Role::kServer, [this](const auto& request) { return GetMarkers(request); });
+  }
+
+  [[nodiscard]] Result<> CheckTarget(const proto::SlotTarget& target) const {
+    if (slot_state_ && NodeId{target.node_id()} == membership_.GetNodeId() &&
+        target.group() == slot_state_->assignment.group && target.slot() == slot_state_->assignment.slot) {
+      return {};
+    }
+    return MakeError(ErrorCode::kUnavailable, "node {} does not hold slot {} of group {} as {:016x}",
+                     context_.options.name, target.slot(), target.group(), target.node_id());
+  }
+
+  void UpdateAssignment() {
+    const auto slot = membership_.GetSlot();
+    if (!slot) return slot_state_.reset();
+    const proto::GroupConfig& group = membership_.GetGroupConfig();
+    const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
+    if (slot_state_ && slot_state_->assignment == assignment) return;
+    slot_state_.emplace(assignment, store_, background_io_, scrubber_);
+    slot_state_->tasks.AddTask(SyncMarkersPeriodically());
+    collector_.CollectAllReplicas();
+    for (const ReplicaKey& key : store_.directory().flagged_keys()) scrubber_.QueueScrub(key.id);
+  }
+
+  void ApplyMarker(const proto::ReplicaMarker& marker) {
+    store_.marker_log().MergeMarker(marker);
+    slot_state_->rebuilder.QueueMissingLayers(GetReplicaId(marker), 0);
+    collector_.CollectReplica(GetReplicaId(marker));
+  }
+
+  Task<> BuildMirror(proto::ReplicaMarker marker) {
+    ApplyMarker(marker);
+    auto built = co_await store_.marker_log().SyncMarkers();
+    if (built) built = co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level());
+    co_return built;
+  }
+
+  Task<proto::ReplicaPresence> ProbeReplica(ReplicaId id) {
+    proto::ReplicaPresence presence;
+    presence.set_is_stored(store_.HasReplica(id));
+    co_return presence;
+  }
+
+  Task<proto::MarkerPage> ListMarkers(const proto::ListMarkersRequest& request) {
+    const auto& markers = store_.marker_log().markers();
+    proto::MarkerPage page;
+    auto entry = markers.upper_bound(ReplicaId{request.after_replica_id()});
+    for (; entry != markers.end() && page.markers_size() < kMarkerPageSize; ++entry)
+      *page.add_markers() = entry->second;
+    if (entry != markers.end()) page.set_next_after_replica_id(std::to_underlying(std::prev(entry)->first));
+    co_return page;
+  }
+
+  Task<proto::MarkerPage> GetMarkers(const proto::GetMarkersRequest& request) {
+    proto::MarkerPage page;
+    for (const uint64_t id : request.replica_ids()) {
+      if (const auto* marker = store_.marker_log().FindMarker(ReplicaId{id})) *page.add_markers() = *marker;
+    }
+    co_return page;
+  }
+
+  Task<> SyncMarkersPeriodically() {
+    while (true) {
+      auto popularities = co_await FetchGroupMarkers(store_);
+      if (!popularities) {
+        spdlog::debug("cannot list the group's replicas: {}", popularities.error().message);
+        co_await SleepFor(store_.loop(), kMarkerSyncRetryDelay);
+        continue;
+      }
+      for (const auto& [id, popularity] : std::exchange(*popularities, {})) {
+        slot_state_->rebuilder.QueueMissingLayers(id, popularity);
+      }
+      slot_state_->has_owner_list = true;
+      collector_.CollectAllReplicas();
+      const Duration jitter(store_.loop().GenerateRandom() % kMarkerSyncInterval.count());
+      co_await SleepFor(store_.loop(), kMarkerSyncInterval + jitter);
+    }
+  }
+
+  Task<> RefreshStatusPeriodically() {
+    auto& metrics = context_.runtime.metrics;
+    auto& stored_bytes = GetGauge(metrics, "stored_bytes", "Bytes of replicas on this node.");
+    auto& free_bytes = GetGauge(metrics, "free_bytes", "Bytes that this node can still store.");
+    auto& damaged_replica_count = GetGauge(metrics, "damaged_replicas", "Replicas with a lost piece on this node.");
+    while (true) {
+      const proto::StorageStatus status = GetStatus();
+      stored_bytes.Set(static_cast<double>(status.stored_bytes()));
+      free_bytes.Set(static_cast<double>(status.free_bytes()));
+      damaged_replica_count.Set(status.damaged_replica_ids_size());
+      co_await SleepFor(store_.loop(), kStatusRefreshInterval);
+      co_await store_.directory().RefreshSpace();
+    }
+  }
+
+  Task<> CollectPeriodically() {
+    while (true) {
+      co_await SleepFor(store_.loop(), kCollectionInterval);
+      uploads_.ExpireUploads();
+      collector_.CollectAllReplicas();
+    }
+  }
+
+  NodeContext context_;
+  Membership& membership_;
+  ReplicaStore& store_;
+  BackgroundIo& background_io_;
+  GarbageCollector collector_;
+  UploadReceiver uploads_;
+  PieceServer piece_server_;
+  Replicator replicator_;
+  Scrubber scrubber_;
+  std::optional<SlotState> slot_state_;
+  Lifetime lifetime_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageService> StorageService::Start(NodeContext context, Membership& membership, ReplicaStore& store,
+                                                      BackgroundIo& background_io) {
+  return std::make_unique<StorageServiceImpl>(context, membership, store, background_io);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,111 @@
+#include "node/storage/upload_receiver.h"
+
+#include <numeric>
+
+#include "base/sha256.h"
+#include "io/loop_tasks.h"
+#include "layout/piece_info.h"
+#include "node/storage/layer_writer.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kUploadIdleTimeout = 60s;
+
+Task<std::vector<Checksum>> ComputePieceChecksums(EventLoop& loop, const proto::WritePiecesRequest& request,
+                                                  const Buffer& pieces) {
+  return ComputeOnWorker(loop, [lengths = request.piece_lengths(), pieces]() -> Result<std::vector<Checksum>> {
+    std::vector<Checksum> checksums;
+    size_t offset = 0;
+    for (const uint32_t length : lengths) {
+      checksums.push_back(ComputeChecksum(pieces.span().subspan(offset, length)));
+      offset += length;
+    }
+    return checksums;
+  });
+}
+
+Task<std::vector<Checksum>> ComputeExpectedChecksums(EventLoop& loop, const ReplicaHandle& layout) {
+  return ComputeOnWorker(loop, [layout]() -> Result<std::vector<Checksum>> {
+    std::vector<Checksum> checksums;
+    for (const PieceId piece : layout->map.ListPieces(layout->key.slot, 0)) {
+      checksums.push_back(GetPieceChecksum(layout->manifest, layout->map, piece));
+    }
+    return checksums;
+  });
+}
+
+std::unexpected<Error> MakeUnknownUploadError(ReplicaKey key) {
+  return MakeError(ErrorCode::kUnavailable, "the upload of replica {} has expired or the node has restarted",
+                   FormatId(key.id));
+}
+
+}  // namespace
+
+struct UploadReceiver::Upload {
+  Upload(ReplicaStore& store, BackgroundIo& background_io, ReplicaKey key)
+      : replica_lock(store.LockReplica(key.id)), writer(store, background_io, key, 0, BackgroundClass::kIdle) {}
+
+  Task<Permit> replica_lock;
+  LayerWriter writer;
+  uint64_t length = 0;
+  std::vector<Checksum> written_checksums;  // One for each piece; set when the piece has been written.
+  TimePoint last_request_time;
+};
+
+Task<> UploadReceiver::WritePieces(ReplicaKey key, proto::WritePiecesRequest request, Buffer pieces) {
+  if (!uploads_.contains(key)) {
+    if (request.offset() != 0) co_return MakeUnknownUploadError(key);
+    if (store_.HasReplica(key.id) || store_.IsLocked(key.id) || store_.marker_log().IsCommitted(key.id)) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "replica {} exists and is immutable", FormatId(key.id));
+    }
+    uploads_[key] = std::make_shared<Upload>(store_, background_io_, key);
+  }
+  const std::shared_ptr<Upload> upload = uploads_[key];
+  const auto& lengths = request.piece_lengths();
+  const size_t first_index = upload->written_checksums.size();
+  if (request.offset() != upload->length) co_return MakeUnknownUploadError(key);
+  if (std::accumulate(lengths.begin(), lengths.end(), uint64_t{0}) != pieces.size() ||
+      first_index + lengths.size() > kMaxUnitCount) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{} piece lengths after piece {} do not describe {} bytes",
+                        lengths.size(), first_index, pieces.size());
+  }
+  upload->last_request_time = store_.loop().Now();
+  if (pieces.empty()) co_return {};
+  upload->length += pieces.size();
+  upload->written_checksums.resize(first_index + lengths.size());
+
+  const auto computation = ComputePieceChecksums(store_.loop(), request, pieces);
+  auto written = co_await upload->writer.WriteRange(request.offset(), pieces);
+  const auto checksums = co_await computation;
+  std::ranges::copy(*checksums, &upload->written_checksums[first_index]);
+  co_return written;
+}
+
+Task<> UploadReceiver::PrepareReplica(ReplicaKey key, proto::PrepareReplicaRequest request, Buffer manifest) {
+  const auto entry = uploads_.extract(key);
+  if (!entry) co_return MakeUnknownUploadError(key);
+  Upload& upload = *entry.mapped();
+  if (ComputeSha256(manifest.span()) != request.manifest_sha256()) {
+    co_return MakeError(ErrorCode::kDataLoss, "the manifest of replica {} arrived corrupt", FormatId(key.id));
+  }
+  const ManifestFile file{request.replica(), manifest};
+  const auto layout = co_await store_.ComputeLayout(key, file);
+  if (!layout) co_return ForwardError(layout);
+  const auto expected_checksums = co_await ComputeExpectedChecksums(store_.loop(), *layout);
+  if (*expected_checksums != upload.written_checksums) {
+    co_return MakeError(ErrorCode::kDataLoss, "the {} pieces that slot {} received differ from the manifest's {}",
+                        upload.written_checksums.size(), key.slot, expected_checksums->size());
+  }
+  auto stored = co_await upload.writer.FinishLayer();
+  if (stored) stored = co_await store_.StoreManifest(key, file);
+  co_return stored;
+}
+
+void UploadReceiver::ExpireUploads() {
+  std::erase_if(uploads_, [this](const auto& entry) {
+    return !store_.CheckKey(entry.first) || store_.loop().Now() - entry.second->last_request_time > kUploadIdleTimeout;
+  });
+}
+
+}  // namespace stripecast

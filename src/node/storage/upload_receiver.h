@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/storage/background_io.h"
+#include "protocol/storage.pb.h"
+
+namespace stripecast {
+
+// The node's side of an ingest. An upload exists only in memory until it is prepared, so a restart fails it.
+class UploadReceiver {
+ public:
+  UploadReceiver(ReplicaStore& store, BackgroundIo& background_io) : store_(store), background_io_(background_io) {}
+
+  Task<> WritePieces(ReplicaKey key, proto::WritePiecesRequest request, Buffer pieces);
+  Task<> PrepareReplica(ReplicaKey key, proto::PrepareReplicaRequest request, Buffer manifest);
+  // Ends the uploads whose clients have stopped sending.
+  void ExpireUploads();
+
+ private:
+  struct Upload;
+
+  ReplicaStore& store_;
+  BackgroundIo& background_io_;
+  std::map<ReplicaKey, std::shared_ptr<Upload>> uploads_;
+};
+
+}  // namespace stripecast

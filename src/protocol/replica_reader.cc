@@ -1,0 +1,110 @@
+#include "protocol/replica_reader.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "base/sha256.h"
+#include "layout/piece_info.h"
+#include "protocol/rpc_tasks.h"
+#include "protocol/slot_target.h"
+
+namespace stripecast {
+namespace {
+
+// A dead or silent node fails much sooner; this allows for a node that has little idle capacity.
+constexpr Duration kReadTimeout = 60s;
+constexpr Duration kManifestTimeout = 10s;
+constexpr Duration kAvoidancePeriod = 60s;
+constexpr size_t kMaxReadAttemptCount = 3;
+
+}  // namespace
+
+Result<> VerifyPieces(const Manifest& manifest, const StripeMap& map, const std::vector<PieceId>& pieces,
+                      ByteSpan bytes) {
+  for (const PieceId piece : pieces) {
+    const uint32_t length = GetPieceLength(manifest, map, piece);
+    if (length > bytes.size() || ComputeChecksum(bytes.first(length)) != GetPieceChecksum(manifest, map, piece)) {
+      return MakeError(ErrorCode::kDataLoss, "piece {:#x} was received with a wrong checksum", piece.Encode());
+    }
+    bytes = bytes.subspan(length);
+  }
+  return {};
+}
+
+ReplicaReader::ReplicaReader(EventLoop& loop, RpcClient& client, proto::ReplicaLocation location, bool is_for_rebuild)
+    : loop_(loop), client_(client), location_(std::move(location)), is_for_rebuild_(is_for_rebuild) {}
+
+void ReplicaReader::AvoidSlot(SlotIndex slot) { avoidance_end_times_[slot] = loop_.Now() + kAvoidancePeriod; }
+
+std::vector<SlotIndex> ReplicaReader::OrderSlots(SlotIndex preferred_slot) {
+  std::vector<SlotIndex> slots(location_.group().slots_size());
+  std::iota(slots.begin(), slots.end(), 0);
+  std::ranges::rotate(slots, slots.begin() + static_cast<ptrdiff_t>(loop_.GenerateRandom() % slots.size()));
+  std::ranges::stable_sort(slots, {}, [&, now = loop_.Now()](SlotIndex slot) {
+    return std::pair(std::max(now, avoidance_end_times_[slot]), slot != preferred_slot);
+  });
+  return slots;
+}
+
+Task<Buffer> ReplicaReader::FetchManifest(std::string manifest_sha256) {
+  proto::GetManifestRequest request;
+  request.set_replica_id(location_.replica().replica_id());
+  std::string last_error;
+  for (const SlotIndex slot : OrderSlots(request.replica_id() % location_.group().slots_size())) {
+    auto manifest =
+        co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), slot), request, kManifestTimeout);
+    if (manifest && ComputeSha256(manifest->span()) == manifest_sha256) co_return manifest;
+    last_error = manifest ? "the SHA-256 differs from the catalog's" : manifest.error().message;
+    AvoidSlot(slot);
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no node of group {} returned the manifest of replica {:016x}: {}",
+                      location_.group().group(), request.replica_id(), last_error);
+}
+
+Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces) {
+  const StripeMap map = GetStripeMap(location_.replica(), manifest.unit_count());
+  std::map<SlotIndex, std::vector<size_t>> indexes_by_slot;
+  for (size_t index = 0; index < pieces.size(); ++index) indexes_by_slot[map.GetSlot(pieces[index])].push_back(index);
+
+  std::map<SlotIndex, Task<Buffer>> reads;
+  for (const auto& [slot, indexes] : indexes_by_slot) {
+    std::vector<PieceId> slot_pieces;
+    for (const size_t index : indexes) slot_pieces.push_back(pieces[index]);
+    reads.emplace(slot, ReadPiecesOfSlot(manifest, slot, std::move(slot_pieces)));
+  }
+
+  std::vector<Buffer> buffers(pieces.size());
+  for (const auto& [slot, read] : reads) {
+    const auto bytes = co_await read;
+    if (!bytes) co_return ForwardError(bytes);
+    size_t offset = 0;
+    for (const size_t index : indexes_by_slot[slot]) {
+      buffers[index] = bytes->Slice(offset, GetPieceLength(manifest, map, pieces[index]));
+      offset += buffers[index].size();
+    }
+  }
+  co_return buffers;
+}
+
+Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces) {
+  const StripeMap map = GetStripeMap(location_.replica(), manifest.unit_count());
+  proto::ReadPiecesRequest request;
+  request.set_replica_id(location_.replica().replica_id());
+  request.set_is_for_rebuild(is_for_rebuild_);
+  for (const PieceId piece : pieces) request.add_pieces(piece.Encode());
+
+  const std::vector<SlotIndex> senders = OrderSlots(slot);
+  Error error;
+  for (const SlotIndex sender : std::span(senders).first(kMaxReadAttemptCount)) {
+    auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, kReadTimeout);
+    const Result<> verified = bytes ? VerifyPieces(manifest, map, pieces, bytes->span()) : ForwardError(bytes);
+    if (verified) co_return bytes;
+    error = verified.error();
+    AvoidSlot(sender);
+  }
+  co_return MakeError(error.code, "cannot read or reconstruct slot {} of group {} at unit {}: {}", slot,
+                      location_.group().group(), map.GetCoveredUnits(pieces.front()).begin, error.message);
+}
+
+}  // namespace stripecast

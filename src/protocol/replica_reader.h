@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "layout/manifest.h"
+#include "layout/stripe_map.h"
+#include "protocol/catalog_api.pb.h"
+#include "protocol/rpc.h"
+
+namespace stripecast {
+
+// The most pieces in one ReadPiecesRequest.
+constexpr size_t kMaxReadPieceCount = 1024;
+
+inline StripeMap GetStripeMap(const proto::ReplicaInfo& replica, UnitIndex unit_count) {
+  return {.group_size = replica.group_size(), .seed = replica.seed(), .unit_count = unit_count};
+}
+
+inline bool IsValidLocation(const proto::ReplicaLocation& location) {
+  const uint32_t group_size = location.replica().group_size();
+  return group_size >= kMinGroupSize && group_size <= kMaxGroupSize &&
+         std::cmp_equal(group_size, location.group().slots_size());
+}
+
+// Fails with kDataLoss unless `bytes` starts with the concatenated `pieces`.
+Result<> VerifyPieces(const Manifest& manifest, const StripeMap& map, const std::vector<PieceId>& pieces,
+                      ByteSpan bytes);
+
+// Reads a replica from its group, for export and for copies to other groups. When a node fails, another node of the
+// group reconstructs its pieces, so the reader receives each byte once. It must outlive its tasks.
+class ReplicaReader {
+ public:
+  // `location` must be valid.
+  ReplicaReader(EventLoop& loop, RpcClient& client, proto::ReplicaLocation location, bool is_for_rebuild = false);
+
+  // Asks `slot` only after the other slots for a while.
+  void AvoidSlot(SlotIndex slot);
+
+  // Returns the serialized manifest from the first node whose copy has the digest `manifest_sha256`.
+  Task<Buffer> FetchManifest(std::string manifest_sha256);
+  // Returns `pieces` in order, verified against `manifest`. They must fit in one RPC response.
+  Task<std::vector<Buffer>> ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces);
+
+ private:
+  // Returns every slot in the order in which to ask them; `preferred_slot` is first unless it is avoided.
+  std::vector<SlotIndex> OrderSlots(SlotIndex preferred_slot);
+  Task<Buffer> ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces);
+
+  EventLoop& loop_;
+  RpcClient& client_;
+  proto::ReplicaLocation location_;
+  bool is_for_rebuild_;
+  std::array<TimePoint, kMaxGroupSize> avoidance_end_times_{};
+};
+
+}  // namespace stripecast
