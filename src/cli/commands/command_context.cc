@@ -59,7 +59,7 @@ ClientConfig CommandContext::LoadConfig() const {
     config = ClientConfig::ReadFile(directory->GetClientConfigFile());
   } else if (!config_file_.empty()) {
     config = ClientConfig::ReadFile(config_file_);
-  } else if (overrides_.headends.empty() && std::filesystem::exists(kDefaultConfigFile)) {
+  } else if (overrides_.headends.empty() && access(kDefaultConfigFile, F_OK) == 0) {
     config = ClientConfig::ReadFile(kDefaultConfigFile);
   }
   const auto apply_override = [](auto& field, const auto& value) {

@@ -1,0 +1,81 @@
+# Alert rules for one cluster, whose servers are scraped under job names that start with "stripecast".
+# Every head-end reports the whole cluster, so the rules take the maximum over the head-ends.
+groups:
+  - name: stripecast
+    rules:
+      - alert: StripecastNodeDown
+        expr: max(sum without (state) (stripecast_cluster_nodes{state=~"down|suspected"})) > 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} storage nodes are down or unresponsive"
+          description: Find them with `stripecast status`, then repair or retire them.
+      - alert: StripecastNoSpare
+        expr: max(stripecast_cluster_groups_without_spare) > 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups have no spare"
+          description: Start a node in a failure domain that those groups do not use.
+      - alert: StripecastGroupDegraded
+        expr: max(stripecast_cluster_groups{redundancy="degraded"}) > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups lack a slot, and no rebuild runs"
+          description: One more failure stalls viewers. Restart the node or add a spare.
+      - alert: StripecastGroupUnavailable
+        expr: max(stripecast_cluster_groups{redundancy="unavailable"}) > 0
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have several faulty slots"
+          description: Their viewers stall. Bring back a node with its disk; do not erase any of them.
+      - alert: StripecastRebuildSlow
+        expr: max(stripecast_cluster_groups{redundancy="rebuilding"}) > 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "A rebuild has run for 6 hours"
+          description: Check the link and the disk of the rebuilding node.
+      - alert: StripecastTitlesDamaged
+        expr: max(stripecast_catalog_damaged_titles) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} titles have lost units"
+          description: List them with `stripecast titles --damaged` and ingest their sources again.
+      - alert: StripecastDiskCorrupting
+        expr: increase(stripecast_repaired_pieces_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has repaired corrupt data"
+          description: Check its disk, and consider `stripecast nodes replace`.
+      - alert: StripecastViewersRefused
+        expr: sum(rate(stripecast_refusals_total[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Viewers are refused for lack of capacity"
+          description: Add a group; `stripecast size` computes how many are needed.
+      - alert: StripecastMetadataUnavailable
+        expr: stripecast_metadata_available == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use etcd"
+          description: Playback continues, but ingest and the assignment of spares need etcd.
+      - alert: StripecastNoHeadend
+        expr: absent(stripecast_cluster_headends)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No head-end reports metrics"
+          description: Playback continues, but no viewer can start, and most of these alerts cannot fire.
+      - alert: StripecastTargetDown
+        expr: up{job=~"stripecast.*"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          description: Check its service and its log.
