@@ -22,6 +22,10 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
                      response->status);
   }
   const std::string message = body["message"];
+  if (message.contains("user name is empty") || message.contains("authentication failed")) {
+    return MakeError(ErrorCode::kPermissionDenied, "etcd at {}: {}; check etcd.user and etcd.password", endpoint,
+                     message);
+  }
   ErrorCode code = ErrorCode::kUnavailable;
   if (body["code"] == kGrpcOutOfRange || message.ends_with("authentication is not enabled")) {
     code = ErrorCode::kFailedPrecondition;
@@ -48,7 +52,8 @@ void EtcdSession::StartAttempt(PendingCall call) {
 }
 
 void EtcdSession::FailAttempt(PendingCall call, const Error& error, bool may_retry) {
-  if (may_retry && ++call.failure_count <= options_.endpoints.size()) return StartAttempt(std::move(call));
+  if (may_retry && error.code != ErrorCode::kPermissionDenied && ++call.failure_count <= options_.endpoints.size())
+    return StartAttempt(std::move(call));
   call.done(MakeError(ErrorCode::kUnavailable, "{}", error.message));
 }
 

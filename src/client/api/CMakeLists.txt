@@ -1,1 +1,1 @@
-stripecast_add_library(client_api DEPENDS stripecast_protocol)
+stripecast_add_library(client_api DEPENDS stripecast_protocol TEST_DEPENDS stripecast_headend_api stripecast_simulation)

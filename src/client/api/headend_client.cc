@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 namespace stripecast {
@@ -53,6 +54,7 @@ class HeadendClientImpl final : public HeadendClient {
     size_t failure_count = 0;
     Duration retry_delay = kMinRetryDelay;
     std::string last_failure = "no head-end answered";
+    std::optional<std::string> last_api_error;  // It explains more than the connection error of another head-end.
   };
 
   struct Server {
@@ -88,6 +90,7 @@ class HeadendClientImpl final : public HeadendClient {
     if (attempt != call->second.failure_count) return;
     const ErrorCode code = result.error().code;
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout) return CompleteCall(id, std::move(result));
+    if (response) call->second.last_api_error = result.error().message;
     RetryCall(id, server_index, result.error().message);
   }
 
@@ -121,8 +124,9 @@ class HeadendClientImpl final : public HeadendClient {
 
   void ExpireCall(uint64_t id) {
     const PendingCall& call = calls_.at(id);
-    const std::string message = fmt::format("{} {} failed for {} s: {}", call.request.method, call.request.target,
-                                            ToSeconds(call.request.timeout), call.last_failure);
+    const std::string message =
+        fmt::format("{} {} failed for {} s: {}", call.request.method, call.request.target,
+                    ToSeconds(call.request.timeout), call.last_api_error.value_or(call.last_failure));
     CompleteCall(id, std::unexpected(ApiError{{ErrorCode::kUnavailable, message}}));
   }
 

@@ -1,0 +1,93 @@
+#include "client/api/headend_client.h"
+
+#include <gmock/gmock.h>
+
+#include "headend/api/json_api.h"
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+// A head-end whose one route collects its calls.
+struct FakeHeadend {
+  FakeHeadend(SimulatedWorld& world, const std::string& name, const KeyRing& keys)
+      : process(world, name),
+        server(HttpServer::Listen(process.runtime(), name + ":80").value()),
+        api(process.runtime(), *server, keys) {
+    api.AddRoute("POST", "/v1/test", Role::kIngest, [this](const ApiCall& call) { calls.push_back(call); });
+  }
+
+  SimulatedProcess process;
+  std::unique_ptr<HttpServer> server;
+  JsonApi api;
+  std::vector<ApiCall> calls;
+};
+
+class HeadendClientTest : public testing::Test {
+ protected:
+  void StartCall(Json body = {}) {
+    result_.reset();
+    client_->Call({"POST", "/v1/test", std::move(body)},
+                  [this](ApiResult result) { result_.emplace(std::move(result)); });
+  }
+  ApiResult WaitForResult() {
+    world_.RunUntil([this] { return result_.has_value(); });
+    return result_.value();
+  }
+  // Starts a call, and returns the head-end that receives it and the other one.
+  std::pair<FakeHeadend&, FakeHeadend&> StartFirstCall() {
+    StartCall();
+    world_.RunFor(10ms);
+    return {first_.calls.empty() ? second_ : first_, first_.calls.empty() ? first_ : second_};
+  }
+
+  SimulatedWorld world_;
+  KeyRing keys_ = KeyRing::Generate();
+  FakeHeadend first_{world_, "first", keys_};
+  FakeHeadend second_{world_, "second", keys_};
+  SimulatedProcess process_{world_, "client"};
+  std::unique_ptr<HeadendClient> client_ =
+      HeadendClient::Create(process_.runtime(), {"first:80", "dead:80", "second:80"}, IssueToken(keys_, Role::kIngest));
+  std::optional<ApiResult> result_;
+};
+
+TEST_F(HeadendClientTest, FailsOverFromAPausedHeadend) {
+  auto [selected, other] = StartFirstCall();
+  selected.process.SetPaused(true);
+  world_.RunFor(1100ms);
+  ASSERT_EQ(other.calls.size(), 1U);
+  other.calls[0].Reply({{"value", 7}});
+  EXPECT_EQ(WaitForResult().value(), Json({{"value", 7}}));
+}
+
+TEST_F(HeadendClientTest, DoesNotRepeatASlowCallOrARefusal) {
+  auto [selected, other] = StartFirstCall();
+  world_.RunFor(10s);
+  selected.calls[0].Fail(MakeError(ErrorCode::kResourceExhausted, "full"), 1500ms);
+  const ApiError error = WaitForResult().error();
+  EXPECT_EQ(error.code, ErrorCode::kResourceExhausted);
+  EXPECT_EQ(error.retry_after, 1500ms);
+  EXPECT_EQ(selected.calls.size() + other.calls.size(), 1U);
+}
+
+TEST_F(HeadendClientTest, RetriesAnUnavailableResponseUntilTheTimeout) {
+  auto [selected, other] = StartFirstCall();
+  selected.calls[0].Fail(MakeError(ErrorCode::kUnavailable, "no owner"));
+  EXPECT_THAT(WaitForResult().error().message, testing::EndsWith("15 s: no owner"));
+  EXPECT_EQ(other.calls.size(), 1U);
+}
+
+TEST_F(HeadendClientTest, ReportsInvalidBodiesAndCredentials) {
+  StartCall(Json::array({1}));
+  EXPECT_EQ(WaitForResult().error().code, ErrorCode::kInvalidArgument);
+  client_->SetToken(IssueToken(keys_, Role::kBackend));
+  StartCall();
+  EXPECT_EQ(WaitForResult().error().code, ErrorCode::kPermissionDenied);
+  client_->SetToken("invalid");
+  StartCall();
+  EXPECT_EQ(WaitForResult().error().code, ErrorCode::kUnauthenticated);
+  EXPECT_EQ(first_.calls.size() + second_.calls.size(), 0U);
+}
+
+}  // namespace
+}  // namespace stripecast

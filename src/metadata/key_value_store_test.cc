@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include <boost/process.hpp>
+#include <filesystem>
+
+#include "io/system_runtime.h"
+#include "metadata/etcd_store.h"
+#include "metadata/memory_store.h"
+
+namespace stripecast {
+namespace {
+
+namespace process = boost::process;
+
+// Runs the same contract against the in-memory store and a real etcd.
+class KeyValueStoreTest : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    if (GetParam() == "memory") {
+      store_ = std::make_unique<MemoryStore>(system_->GetRuntime().loop, database_);
+      return;
+    }
+    endpoint_ = FindFreeAddress();
+    directory_ = testing::TempDir() + "etcd-" + endpoint_;
+    std::filesystem::create_directories(directory_);
+    etcd_ = process::child(fmt::format("/usr/bin/env etcd --bcrypt-cost 4 --heartbeat-interval 10 --election-timeout "
+                                       "50 --listen-client-urls http://{0} "
+                                       "--advertise-client-urls http://{0} --listen-peer-urls unix://peer:0",
+                                       endpoint_),
+                           process::start_dir(directory_), process::std_err > process::null);
+    store_ = ConnectToEtcd("secret");
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (!ReadRange(MakePrefixRange("a/"))) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+
+  void TearDown() override {
+    if (!etcd_.valid()) return;
+    etcd_.terminate();
+    std::filesystem::remove_all(directory_);
+  }
+
+  std::string FindFreeAddress() {
+    return system_->GetRuntime().transport.Listen("127.0.0.1:0", {}).value()->GetAddress();
+  }
+
+  // The first endpoint refuses connections.
+  std::unique_ptr<KeyValueStore> ConnectToEtcd(const std::string& password) {
+    return CreateEtcdStore(system_->GetRuntime(), {.endpoints = {FindFreeAddress(), endpoint_}, .password = password},
+                           "test")
+        .value();
+  }
+
+  template <typename T>
+  Result<T> AwaitResult(auto start) {
+    Result<T> result;
+    start([&](Result<T> value) {
+      result = std::move(value);
+      system_->Stop();
+    });
+    system_->Run();
+    return result;
+  }
+  Result<RangeResult> ReadRange(const RangeRequest& request) {
+    return AwaitResult<RangeResult>([&](auto done) { store_->ReadRange(request, done); });
+  }
+  Result<Revision> CommitTransaction(const Transaction& transaction) {
+    return AwaitResult<Revision>([&](auto done) { store_->Commit(transaction, done); });
+  }
+  std::vector<std::string> ReadValues(const RangeRequest& request) {
+    const RangeResult range = AwaitResult<RangeResult>([&](auto done) { store_->ReadAllPages(request, done); }).value();
+    std::vector<std::string> values;
+    for (const KeyValue& entry : range.entries) values.push_back(entry.value);
+    return values;
+  }
+
+  std::unique_ptr<SystemRuntime> system_ = SystemRuntime::Create({}).value();
+  MemoryDatabase database_;
+  std::string endpoint_;
+  std::string directory_;
+  process::child etcd_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+INSTANTIATE_TEST_SUITE_P(Stores, KeyValueStoreTest, testing::Values("memory", "etcd"));
+
+TEST_P(KeyValueStoreTest, ReadsPagesAtOneRevision) {
+  const std::string binary("\0\xff", 2);
+  ASSERT_TRUE(
+      CommitTransaction({.mutations = {{"a/1", "one"}, {"a/2", ""}, {"a/3" + binary, binary}, {"a0", "outside"}}}));
+  RangeRequest request = MakePrefixRange("a/");
+  request.limit = 1;
+  const RangeResult first_page = ReadRange(request).value();
+  ASSERT_TRUE(first_page.has_more);
+  const Revision revision =
+      CommitTransaction({.mutations = {{"a/2", std::nullopt}, {"a/4", "four"}, {"a/5", "five"}}}).value();
+  EXPECT_THAT(ReadValues(MakeNextPageRange(request, first_page)), testing::ElementsAre("", binary));
+  EXPECT_THAT(ReadValues(request), testing::ElementsAre("one", binary, "four", "five"));
+  request.min_revision = revision;
+  EXPECT_THAT(ReadValues(request), testing::ElementsAre("four", "five"));
+  request.revision = revision + 1;
+  EXPECT_EQ(ReadRange(request).error().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST_P(KeyValueStoreTest, AppliesMutationsOnlyIfAllConditionsHold) {
+  const Revision revision = CommitTransaction({{{"a/1", Revision{0}}}, {{"a/1", "one"}}}).value();
+  const Condition holding = {"a/1", revision};
+  for (const Condition& failing : std::vector<Condition>{{"a/1", Revision{0}}, {"a/1", "two"}, {"a/2", ""}}) {
+    EXPECT_EQ(CommitTransaction({{holding, failing}, {{"a/2", "lost"}}}).error().code, ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_EQ(CommitTransaction({{holding, {"a/1", "one"}}, {{"a/3", "three"}}}).value(), revision + 1);
+  EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::ElementsAre("one", "three"));
+}
+
+TEST_P(KeyValueStoreTest, AcceptsTransactionsUpToTheLimits) {
+  Transaction transaction;
+  for (size_t index = 0; index < kMaxTransactionOperations; ++index) {
+    const std::string key = fmt::format("a/{}", index);
+    transaction.conditions.push_back({key, Revision{0}});
+    transaction.mutations.push_back(
+        {key, std::string((kMaxTransactionBytes / kMaxTransactionOperations) - (2 * key.size()), 'x')});
+  }
+  ASSERT_TRUE(CommitTransaction(transaction));
+  EXPECT_EQ(ReadValues(MakePrefixRange("a/")).size(), kMaxTransactionOperations);
+  transaction.mutations.back().value->push_back('x');
+  EXPECT_EQ(CommitTransaction(transaction).error().code, ErrorCode::kInvalidArgument);
+}
+
+class EtcdStoreTest : public KeyValueStoreTest {};
+INSTANTIATE_TEST_SUITE_P(Stores, EtcdStoreTest, testing::Values("etcd"));
+
+TEST_P(EtcdStoreTest, RefusesClientsWithoutThePassword) {
+  for (const char* password : {"", "wrong"}) {
+    store_ = ConnectToEtcd(password);
+    EXPECT_THAT(ReadRange(MakePrefixRange("a/")).error().message, testing::HasSubstr("etcd.password"));
+    EXPECT_FALSE(CommitTransaction({.mutations = {{"a/1", "one"}}}));
+  }
+  store_ = ConnectToEtcd("secret");
+  EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace stripecast
