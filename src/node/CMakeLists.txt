@@ -1,1 +1,2 @@
 stripecast_add_subdirectories(membership position storage scheduling reconstruction delivery)
+stripecast_add_library(node DEPENDS stripecast_node_delivery)

@@ -38,16 +38,17 @@ class NodeImpl final : public Node {
 
   void OpenMembership() {
     Membership::Open(GetContext(), viewer_listener_->GetAddress(), http_server_->GetAddress(),
-                     MakeOpenCompletion(membership_, &NodeImpl::OpenStore));
+                     lifetime_.Bind([this](Result<std::unique_ptr<Membership>> membership) {
+                       if (!membership) return on_fatal_error_(membership.error());
+                       membership_ = std::move(*membership);
+                       store_ = std::make_unique<ReplicaStore>(GetContext(), *membership_);
+                       store_->Recover(ContinueWith(&NodeImpl::OpenPositions));
+                     }));
   }
 
  private:
-  void OpenStore() {
-    ReplicaStore::Open(GetContext(), *membership_, MakeOpenCompletion(store_, &NodeImpl::OpenPositions));
-  }
-
   void OpenPositions() {
-    PositionService::Open(GetContext(), *membership_, MakeOpenCompletion(positions_, &NodeImpl::StartServices));
+    positions_ = PositionService::Open(GetContext(), *membership_, ContinueWith(&NodeImpl::StartServices));
   }
 
   void StartServices() {
@@ -58,17 +59,15 @@ class NodeImpl final : public Node {
       proto::NodeStatus status;
       *status.mutable_delivery() = viewer_service_->GetStatus();
       *status.mutable_storage() = storage_service_->GetStatus();
+      // A slot is not rebuilt until it also has the positions.
+      if (!positions_->HasCopiedRecords()) status.mutable_storage()->clear_complete_epoch();
       return status;
     });
   }
 
-  // Returns a completion that stores an opened component in `destination` and continues with `next_step`.
-  template <typename Component>
-  Completion<std::unique_ptr<Component>> MakeOpenCompletion(std::unique_ptr<Component>& destination,
-                                                            void (NodeImpl::*next_step)()) {
-    return lifetime_.Bind([this, &destination, next_step](Result<std::unique_ptr<Component>> component) {
-      if (!component) return on_fatal_error_(component.error());
-      destination = std::move(*component);
+  Completion<> ContinueWith(void (NodeImpl::*next_step)()) {
+    return lifetime_.Bind([this, next_step](const Result<>& result) {
+      if (!result) return on_fatal_error_(result.error());
       (this->*next_step)();
     });
   }

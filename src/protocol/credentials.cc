@@ -39,7 +39,8 @@ Result<Role> VerifyToken(const KeyRing& keys, std::string_view token) {
 }
 
 Result<> CheckRole(Role role, Role required_role) {
-  if (role == required_role || role == Role::kServer || (role == Role::kAdmin && required_role != Role::kServer)) {
+  if (role == required_role || required_role == Role::kAny || role == Role::kServer ||
+      (role == Role::kAdmin && required_role != Role::kServer)) {
     return {};
   }
   return MakeError(ErrorCode::kPermissionDenied, "this operation needs the {} role, but the token has the {} role",

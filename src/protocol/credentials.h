@@ -14,6 +14,7 @@ enum class Role : uint8_t {
   kIngest,   // Saves and exports titles.
   kAdmin,    // Operates the cluster, and has the two roles above.
   kServer,   // Nodes and head-ends; has every role.
+  kAny,      // As a required role, it accepts every valid token. No token has it.
 };
 
 std::string_view GetRoleName(Role role);

@@ -106,6 +106,11 @@ void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
   StartTimer();
 }
 
+void GroupLinks::SetSuspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  StartTimer();
+}
+
 void GroupLinks::Close() {
   is_closed_ = true;
   timer_.StartAt(TimePoint::max());
@@ -156,6 +161,7 @@ void GroupLinks::UpdateSuspectedSlots() {
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
   if (link.state == LinkState::kSubscribed) return TimePoint::max();
   if (link.state == LinkState::kClosed) {
+    if (is_suspended_) return TimePoint::max();
     if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + kUrgentReconnectInterval;
     return HasSlot(suspected_slots_, link.slot) ? TimePoint::max() : link.close_time + kReconnectDelay;
   }

@@ -37,6 +37,9 @@ class GroupLinks {
   void UpdateConfig(const proto::GroupConfig& config);
   // Closes the connection, which fences its node, and marks the slot as failed.
   void Disconnect(SlotIndex slot, std::string reason);
+  // While suspended, closed connections are not opened again.
+  void SetSuspended(bool is_suspended);
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   // Closes all connections for good.
   void Close();
 
@@ -89,6 +92,7 @@ class GroupLinks {
   SlotMask failed_slots_ = 0;
   SlotMask suspected_slots_ = 0;
   Duration handshake_time_;
+  bool is_suspended_ = false;
   bool is_closed_ = false;
   PauseTolerantTimer timer_;
 };

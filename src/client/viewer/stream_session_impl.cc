@@ -31,6 +31,7 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
     : loop_(runtime.loop),
       options_(options),
       observer_(observer),
+      start_time_(grant.start_time),
       assembler_(state_.planner(), std::bind_front(&StreamSessionImpl::HandleDiscard, this)),
       arrival_monitor_(options.silence_timeout),
       renewal_(loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this)),
@@ -152,6 +153,7 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
   auto timeline = Timeline::FromProto(subscribed.timeline());
   if (!timeline) return Fail(timeline.error());
   state_.SetTimeline(std::move(*timeline));
+  state_.SetPosition(GetTimeline().FindUnit(start_time_), /*is_durable=*/false);
   media_description_ = subscribed.media_description();
   observer_.OnOpened();
 }
@@ -161,6 +163,10 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   const bool is_fenced = error.code == ErrorCode::kPermissionDenied && !renewal_.is_running();
   const bool is_urgent = std::popcount(links_.GetFaultySlots()) > 1;
   if (is_fenced || (error.code == ErrorCode::kInvalidArgument && is_urgent)) return Fail(error);
+  // A stream whose reservation has lapsed during a long pause takes a new one only when it continues.
+  if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED) {
+    return links_.SetSuspended(true);
+  }
   if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kFailedPrecondition ||
       error.code == ErrorCode::kNotFound) {
     renewal_.RequestRenewal(is_urgent);
@@ -295,7 +301,7 @@ void StreamSessionImpl::OnTimerExpired() {
   if (now >= resend_time_ && !resend_units_.empty()) RequestResends();
   if (now >= renewal_time_) {
     renewal_time_ = TimePoint::max();
-    renewal_.RequestRenewal(/*is_urgent=*/false);
+    if (!links_.is_suspended()) renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   UpdateExclusion(/*has_reconstruction_failed=*/false);
 }
@@ -331,6 +337,7 @@ void StreamSessionImpl::SendReport() {
     report_times_[slot] = loop_.Now();
   }
   report_recipients_ = 0;
+  if (links_.is_suspended()) links_.SetSuspended(message.schedule().state() == proto::Schedule::PAUSED);
   StartTimer();
 }
 

@@ -57,6 +57,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   EventLoop& loop_;
   SessionOptions options_;
   StreamObserver& observer_;
+  Duration start_time_;
   StreamState state_;
   UnitAssembler assembler_;
   ArrivalMonitor arrival_monitor_;

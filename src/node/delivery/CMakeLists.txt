@@ -1,1 +1,1 @@
-stripecast_add_library(node_delivery DEPENDS stripecast_node_reconstruction)
+stripecast_add_library(node_delivery DEPENDS stripecast_node_reconstruction stripecast_node_position)

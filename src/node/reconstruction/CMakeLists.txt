@@ -1,1 +1,1 @@
-stripecast_add_library(node_reconstruction DEPENDS stripecast_node_scheduling)
+stripecast_add_library(node_reconstruction DEPENDS stripecast_node_scheduling stripecast_node_membership stripecast_storage)
