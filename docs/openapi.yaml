@@ -1,0 +1,223 @@
+openapi: 3.1.0
+info:
+  title: Stripecast head-end API
+  version: "1"
+  description: |
+    Any head-end answers any call and forwards it to a group's owner where needed. Retry a call that fails with the code
+    `unavailable` or `timeout`, preferably on another head-end. Ids are 16 hexadecimal digits. A request body is a JSON
+    object of at most 8 MiB and 32 levels.
+servers:
+  - url: http://127.0.0.1:7401
+security:
+  - admin: []
+paths:
+  /healthz:
+    get:
+      summary: Check that the head-end has read the cluster's records since its start
+      security: []
+      responses:
+        "200": {description: Ready. It stays ready while etcd is down.}
+        "503": {description: Not ready.}
+  /metrics:
+    get:
+      summary: Read the Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The text exposition format.}
+  /v1/status:
+    get:
+      summary: Describe the whole cluster
+      description: Figures are at most about a second old. It works while etcd is down.
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups:
+    post:
+      summary: Form groups from spares until the cluster has `count` in total
+      description: Forms none, and fails with 409, if the spares or their failure domains do not suffice for all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [count], properties: {count: {type: integer, minimum: 0}}}
+      responses:
+        "200":
+          description: The number of groups that the cluster now has.
+          content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}:
+    parameters: [{$ref: "#/components/parameters/Group"}]
+    delete:
+      summary: Remove a drained group and make its nodes spares
+      description: Fails with 409, and names what remains, until the drain has finished.
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/drain:
+    parameters: [{$ref: "#/components/parameters/Group"}]
+    put:
+      summary: Start moving a group's titles and positions to other groups
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Cancel a drain
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}:
+    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    delete:
+      summary: Retire a node
+      description: Fails with 409 while a group needs its disk. The node can rejoin only with an empty data directory.
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/maintenance:
+    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    put:
+      summary: Declare a period in which no spare replaces the node
+      description: Fails with 409 while another slot of its group is faulty or in maintenance.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [duration_s]
+              properties: {duration_s: {type: number, minimum: 1, maximum: 604800}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: End the maintenance period
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/replace:
+    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    post:
+      summary: Give the node's slot to a spare now
+      description: |
+        Fails with 409 while another slot of its group is faulty or in maintenance. `force` overrides that, for disks
+        that will never return; stripes with two lost units then stay damaged.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {force: {type: boolean, default: false}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/headends/{name}:
+    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    delete:
+      summary: Remove a stopped head-end from the status and the metrics
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    backend: {type: http, scheme: bearer, description: "Admits viewers, and reads positions and the catalog."}
+    ingest: {type: http, scheme: bearer, description: Saves and exports titles.}
+    admin: {type: http, scheme: bearer, description: "Operates the cluster, and has both other roles."}
+  parameters:
+    Group: {name: group, in: path, required: true, schema: {type: integer, minimum: 0}}
+    ServerName: {name: name, in: path, required: true, schema: {type: string}}
+  responses:
+    Changed:
+      description: The change is committed.
+      content: {application/json: {schema: {type: object, properties: {message: {type: string}}}}}
+    Error:
+      description: |
+        400 `invalid_argument`; 401 `unauthenticated`; 403 `permission_denied`; 404 `not_found`; 409 `already_exists`
+        or `failed_precondition`; 500 `internal` or `data_loss`; 503 `resource_exhausted` or `unavailable`; 504 `timeout`.
+      headers:
+        Retry-After: {description: "Seconds, with status 503.", schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties: {code: {type: string}, message: {type: string}, retry_after_s: {type: number}}
+  schemas:
+    ClusterStatus:
+      type: object
+      properties:
+        cluster_id: {type: string}
+        headend: {type: string, description: The head-end that answered.}
+        time_unix_s: {type: number}
+        is_metadata_available: {type: boolean, description: That head-end can read and write etcd.}
+        spare_count: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
+        headends:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              pid: {type: integer}
+              url: {type: string}
+              rpc_address: {type: string}
+              state: {enum: [up, down]}
+              group_count: {type: integer}
+        events:
+          type: array
+          description: The last 200, oldest first. They are kept in memory; the logs have all of them.
+          items:
+            type: object
+            properties: {time_unix_s: {type: number}, type: {type: string}, message: {type: string}}
+    NodeStatus:
+      type: object
+      properties:
+        name: {type: string}
+        node_id: {type: string, description: Changes when the data directory is emptied.}
+        group: {type: [integer, "null"]}
+        slot: {type: [integer, "null"]}
+        state:
+          enum: [active, rebuilding, suspected, down, spare, replaced, orphaned]
+          description: See failure-handling.md.
+        pid: {type: [integer, "null"], description: Of the last process that registered.}
+        data_directory: {type: string}
+        failure_domain: {type: string}
+        internal_address: {type: string}
+        viewer_address: {type: string}
+        http_address: {type: string}
+        link_mbit: {type: number}
+        egress_mbit: {type: number}
+        link_load: {type: number, description: egress_mbit over link_mbit.}
+        subscription_count: {type: integer}
+        reconstructions_per_second: {type: number}
+        active_chain_count: {type: integer}
+        min_slack_s: {type: [number, "null"]}
+        total_bytes: {type: integer}
+        free_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        maintenance_remaining_s: {type: [number, "null"]}
+        rebuild:
+          type: [object, "null"]
+          properties:
+            done_bytes: {type: integer}
+            total_bytes: {type: integer}
+            mbit: {type: number}
+            remaining_s: {type: [number, "null"]}
+    GroupStatus:
+      type: object
+      properties:
+        group: {type: integer}
+        size: {type: integer}
+        version: {type: integer}
+        owner: {type: string, description: The name of a head-end.}
+        term: {type: integer}
+        redundancy: {enum: [full, rebuilding, degraded, unavailable], description: See failure-handling.md.}
+        faulty_slots: {type: array, items: {type: integer}}
+        is_draining: {type: boolean}
+        has_spare: {type: boolean}
+        is_admitting: {type: boolean}
+        admitted_viewers: {type: integer}
+        capacity_viewers: {type: integer, description: An estimate at the current mix of titles.}
+        admitted_mbit: {type: number}
+        utilization: {type: number, description: "The reserved share of the most loaded resource, from 0 to 1."}
