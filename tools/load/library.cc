@@ -1,0 +1,123 @@
+#include "tools/load/library.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/checksum.h"
+#include "cli/config/files.h"
+#include "tools/load/random.h"
+#include "tools/load/threads.h"
+
+namespace stripecast {
+namespace {
+
+constexpr double kMinLengthRatio = 0.25;
+
+class GeneratedSource final : public UnitSource {
+ public:
+  explicit GeneratedSource(const GeneratedTitle& title) : title_(title) {}
+
+  Result<std::optional<SourceUnit>> ReadUnit() override {
+    if (next_unit_ == title_.unit_count) return std::nullopt;
+    return SourceUnit{title_.GenerateUnit(next_unit_++), kGeneratedUnitDuration};
+  }
+  SourceSummary GetSummary() override { return {}; }
+  [[nodiscard]] uint64_t EstimateLength() const override {
+    return static_cast<uint64_t>(title_.unit_count * title_.mean_unit_length);
+  }
+
+ private:
+  GeneratedTitle title_;
+  UnitIndex next_unit_ = 0;
+};
+
+// Returns a value with mean 1 and maximum `peak_ratio`. It is uniform unless that would go below kMinLengthRatio.
+double GenerateLengthRatio(double peak_ratio, Random& random) {
+  const double minimum = std::max(2 - peak_ratio, kMinLengthRatio);
+  const double exponent = std::max(1.0, (peak_ratio - 1) / (1 - kMinLengthRatio));
+  return std::lerp(minimum, peak_ratio, std::pow(random.GenerateUniform(), exponent));
+}
+
+void AppendInteger(std::string& output, std::integral auto value) {
+  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+}  // namespace
+
+std::string GeneratedTitle::GetName() const { return fmt::format("title-{:06}-{:08x}", index, seed >> 32); }
+
+uint64_t GeneratedTitle::ComputeLength() const {
+  uint64_t length = 0;
+  for (UnitIndex unit = 0; unit < unit_count; ++unit) length += ComputeUnitLength(unit);
+  return length;
+}
+
+size_t GeneratedTitle::ComputeUnitLength(UnitIndex unit) const {
+  Random random(MixHash(~seed, unit));
+  return static_cast<size_t>(std::ceil(mean_unit_length * GenerateLengthRatio(peak_ratio, random)));
+}
+
+Buffer GeneratedTitle::GenerateUnit(UnitIndex unit) const {
+  Random random(MixHash(seed, unit));
+  const size_t length = ComputeUnitLength(unit);
+  Buffer buffer = Buffer::Allocate(length + sizeof(uint64_t));
+  uint8_t* const bytes = buffer.mutable_span().data();
+  for (size_t offset = 0; offset < length; offset += sizeof(uint64_t)) {
+    const uint64_t word = random.GenerateBits();
+    std::memcpy(bytes + offset, &word, sizeof(word));
+  }
+  return buffer.Slice(0, length);
+}
+
+std::unique_ptr<UnitSource> GeneratedTitle::OpenSource() const { return std::make_unique<GeneratedSource>(*this); }
+
+Library::Library(const nlohmann::json& scenario)
+    : seed_(scenario.at("seed")),
+      title_count_(scenario.at("library").at("titles")),
+      duration_s_(scenario.at("library").at("duration_s")),
+      bitrate_mbit_(scenario.at("library").at("bitrate_mbit")),
+      peak_ratio_(scenario.at("library").at("vbr_peak_ratio")) {}
+
+GeneratedTitle Library::GetTitle(uint32_t index) const {
+  Random random(MixHash(seed_, index));
+  const double unit_s = ToSeconds(kGeneratedUnitDuration);
+  const double duration_s = std::lerp(duration_s_[0], duration_s_[1], random.GenerateUniform());
+  const double bitrate_mbit = std::lerp(bitrate_mbit_[0], bitrate_mbit_[1], random.GenerateUniform());
+  return {.index = index,
+          .seed = random.GenerateBits(),
+          .unit_count = static_cast<UnitIndex>(std::max(1.0, std::round(duration_s / unit_s))),
+          .mean_unit_length = bitrate_mbit * 1e6 / 8 * unit_s,
+          .peak_ratio = peak_ratio_};
+}
+
+void Library::WriteChecksums(const std::filesystem::path& path, unsigned thread_count) const {
+  std::vector<std::string> records(title_count_);
+  std::atomic<uint32_t> next_index = 0;
+  RunOnThreads(thread_count, [&] {
+    for (uint32_t index = next_index++; index < title_count_; index = next_index++) {
+      const GeneratedTitle title = GetTitle(index);
+      for (UnitIndex unit = 0; unit < title.unit_count; ++unit) {
+        const Buffer data = title.GenerateUnit(unit);
+        AppendInteger(records[index], static_cast<uint32_t>(data.size()));
+        AppendInteger(records[index], ComputeChecksum(data.span()));
+      }
+    }
+  });
+
+  std::string header = "SCLIBRY1";
+  uint64_t record_count = 0;
+  AppendInteger(header, kGeneratedUnitDuration.count());
+  AppendInteger(header, uint64_t{title_count_});
+  AppendInteger(header, record_count);
+  for (uint32_t index = 0; index < title_count_; ++index) {
+    AppendInteger(header, record_count += GetTitle(index).unit_count);
+  }
+  AtomicFile file(path, kPublicFileMode);
+  file.Write(header);
+  for (const std::string& title_records : records) file.Write(title_records);
+  file.Commit();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,165 @@
+#include <absl/strings/ascii.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <numeric>
+
+#include "tools/load/load_viewer.h"
+#include "tools/load/segment_service.h"
+#include "tools/load/title_transfer.h"
+
+namespace stripecast {
+namespace {
+
+// The time that the viewers get in order to tell the nodes that they leave.
+constexpr Duration kCloseDelay = 300ms;
+
+struct LoadOptions {
+  std::string scenario_file;
+  std::string output_file;
+  std::string token_file;
+  ClusterAccess access;
+  SegmentStore segment_store;
+  TransferOptions transfer;
+  std::vector<uint32_t> title_indexes;
+  size_t shard_index = 0;
+  size_t shard_count = 1;
+  double start_unix_s = 0;
+};
+
+void AddClusterOptions(CLI::App& command, LoadOptions& options) {
+  command.add_option("--headend", options.access.headend_urls, "A head-end's URL; repeatable")->required();
+  command.add_option("--token-file", options.token_file, "Contains an admin token")->required();
+  command.add_option("--tls", options.access.tls.mode)->check(CLI::IsMember({"auto", "always", "off"}));
+  command.add_option("--ca-file", options.access.tls.ca_file, "Verifies the servers' certificates");
+  command.parse_complete_callback([&options] {
+    options.access.token = std::string(absl::StripAsciiWhitespace(ReadSmallFile(options.token_file)));
+  });
+}
+
+Json ReadScenario(const LoadOptions& options) { return Json::parse(std::ifstream(options.scenario_file)); }
+
+void RunTransfer(TransferKind kind, LoadOptions& options) {
+  const Library library(ReadScenario(options));
+  if (options.title_indexes.empty()) {
+    options.title_indexes.resize(library.title_count());
+    std::iota(options.title_indexes.begin(), options.title_indexes.end(), 0);
+  }
+  std::vector<GeneratedTitle> titles;
+  for (const uint32_t index : options.title_indexes) titles.push_back(library.GetTitle(index));
+  if (!TransferTitles(kind, options.access, titles, options.transfer)) ThrowError("at least one title failed");
+}
+
+void RunViewers(SystemRuntime& system, VideoService& service, const LoadOptions& options) {
+  if (options.shard_index >= options.shard_count) {
+    ThrowError("--shard-index {} must be below --shard-count {}", options.shard_index, options.shard_count);
+  }
+  const Workload workload(ReadScenario(options));
+  const Runtime runtime = system.GetRuntime();
+  TimePoint start_time = runtime.loop.Now();
+  if (options.start_unix_s > 0) start_time += WallTime(FromSeconds(options.start_unix_s)) - runtime.loop.GetWallTime();
+
+  HistoryWriter history(runtime.loop, start_time, options.output_file);
+  const LoadContext context = {runtime, service, workload, history, start_time};
+  std::deque<LoadViewer> viewers;
+  for (size_t index = options.shard_index; index < workload.plans().size(); index += options.shard_count) {
+    viewers.emplace_back(context, index);
+  }
+  const auto stop_timer = runtime.loop.CreateTimer([&] { system.Stop(); });
+  stop_timer->StartAt(start_time + workload.duration());
+  system.Run();
+  history.Finish();
+
+  viewers.clear();
+  stop_timer->StartAfter(kCloseDelay);
+  system.Run();
+}
+
+CLI::App& AddCommand(CLI::App& app, LoadOptions& options, const std::string& name, const std::string& description) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("scenario", options.scenario_file, "The scenario file")->required()->check(CLI::ExistingFile);
+  return command;
+}
+
+void AddViewerOptions(CLI::App& command, LoadOptions& options) {
+  command.add_option("-o,--output", options.output_file, "The history file")->required();
+  command.add_option("--shard-index", options.shard_index);
+  command.add_option("--shard-count", options.shard_count);
+  command.add_option("--start-time", options.start_unix_s, "The Unix time of the scenario's second 0; by default now");
+}
+
+void AddClusterCommands(CLI::App& app, LoadOptions& options) {
+  const auto add_transfer_command = [&](TransferKind kind, const std::string& name, const std::string& description) {
+    CLI::App& command = AddCommand(app, options, name, description);
+    AddClusterOptions(command, options);
+    command.add_option("--titles", options.title_indexes, "Title indexes; by default the whole library");
+    command.add_option("--threads", options.transfer.thread_count)->check(CLI::PositiveNumber);
+    command.add_option("--titles-per-thread", options.transfer.titles_per_thread)->check(CLI::PositiveNumber);
+    command.final_callback([kind, &options] { RunTransfer(kind, options); });
+  };
+  add_transfer_command(TransferKind::kIngest, "ingest", "Save the library's titles");
+  add_transfer_command(TransferKind::kReadBack, "read-back", "Export the titles and compare every byte");
+
+  CLI::App& checksums = AddCommand(app, options, "checksums", "Write the library's checksums for the checker");
+  checksums.add_option("-o,--output", options.output_file)->required();
+  checksums.add_option("--threads", options.transfer.thread_count)->check(CLI::PositiveNumber);
+  checksums.final_callback(
+      [&] { Library(ReadScenario(options)).WriteChecksums(options.output_file, options.transfer.thread_count); });
+
+  CLI::App& play = AddCommand(app, options, "play", "Run one shard of the viewers and record their history");
+  AddClusterOptions(play, options);
+  AddViewerOptions(play, options);
+  play.final_callback([&] {
+    const ClusterClient cluster(options.access);
+    StripecastService service(*cluster.headends);
+    RunViewers(*cluster.system, service, options);
+  });
+}
+
+void AddSegmentCommands(CLI::App& app, LoadOptions& options) {
+  SegmentStore& store = options.segment_store;
+  CLI::App& upload = AddCommand(app, options, "upload-segments", "Store the library on plain HTTP servers");
+  CLI::App& play = AddCommand(app, options, "play-segments", "Like play, from those servers");
+  for (CLI::App* command : {&upload, &play}) {
+    command->add_option("--servers", store.servers, "Each server's HOST:PORT")->required()->expected(2, -1);
+    command->add_flag("--two-copies", store.has_two_copies, "The servers share no storage; keep each unit on two");
+  }
+  upload.final_callback([&] { UploadSegments(store, Library(ReadScenario(options))); });
+
+  AddViewerOptions(play, options);
+  play.add_option("--progress-timeout", store.progress_timeout_s, "Seconds of silence before a download moves");
+  play.final_callback([&] {
+    const auto system = GetValueOrThrow(SystemRuntime::Create({.mode = "off"}));
+    RunViewers(*system, *CreateSegmentService(system->GetRuntime().loop, store), options);
+  });
+}
+
+}  // namespace
+}  // namespace stripecast
+
+int main(int argc, char** argv) {
+  rlimit descriptor_limit = {};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecast-load"));
+
+  CLI::App app("Generates a scenario's library and viewers for a running cluster", "stripecast-load");
+  stripecast::LoadOptions options;
+  app.require_subcommand(1)->option_defaults()->always_capture_default();
+  stripecast::AddClusterCommands(app, options);
+  stripecast::AddSegmentCommands(app, options);
+  try {
+    CLI11_PARSE(app, argc, argv);
+    return EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "stripecast-load: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+
+#include "base/hash.h"
+
+namespace stripecast {
+
+// A small seeded generator whose sequence is the same on every platform.
+class Random {
+ public:
+  explicit Random(uint64_t seed) : seed_(seed) {}
+
+  uint64_t GenerateBits() { return MixHash(seed_, count_++); }
+  // Returns a value in [0, 1).
+  double GenerateUniform() { return static_cast<double>(GenerateBits() >> 11) * 0x1p-53; }
+  double GenerateExponential(double mean) { return -mean * std::log1p(-GenerateUniform()); }
+  uint32_t GenerateIndex(uint32_t count) { return static_cast<uint32_t>(GenerateBits() % count); }
+
+ private:
+  uint64_t seed_;
+  uint64_t count_ = 0;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,80 @@
+#include "tools/load/workload.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace stripecast {
+namespace {
+
+// A slow viewer's downlink over the library's lowest bitrate.
+constexpr double kSlowDownlinkRatio = 0.7;
+
+}  // namespace
+
+Workload::Workload(const nlohmann::json& scenario)
+    : library_(scenario), duration_(FromSeconds(scenario.at("duration_s"))) {
+  const nlohmann::json& viewers = scenario.at("viewers");
+  action_rates_ = {.seek = viewers.at("seeks_per_minute").get<double>() / 60,
+                   .pause = viewers.at("pauses_per_minute").get<double>() / 60,
+                   .leave = 1 / viewers.at("session_mean_s").get<double>()};
+  Random random(~scenario.at("seed").get<uint64_t>());
+  RankTitles(viewers.at("zipf_exponent"), random);
+  AddViewers(viewers, {.starts_at_random_position = true}, viewers.at("count"), viewers.at("ramp_s"), random);
+
+  std::multimap<Duration, nlohmann::json> events;
+  for (const nlohmann::json& event : scenario.value("events", nlohmann::json::array())) {
+    for (int index = 0; index < event.value("repeat", 1); ++index) {
+      events.emplace(FromSeconds(event.at("at_s").get<double>() + (index * event.value("every_s", 0.0))), event);
+    }
+  }
+  for (const auto& [time, event] : events) ApplyEvent(viewers, event, time, random);
+}
+
+uint32_t Workload::ChooseTitle(Random& random) const {
+  const auto rank =
+      std::ranges::lower_bound(cumulative_weights_, random.GenerateUniform() * cumulative_weights_.back());
+  return titles_by_rank_[rank - cumulative_weights_.begin()];
+}
+
+void Workload::RankTitles(double zipf_exponent, Random& random) {
+  double total_weight = 0;
+  for (uint32_t rank = 0; rank < library_.title_count(); ++rank) {
+    cumulative_weights_.push_back(total_weight += std::pow(rank + 1, -zipf_exponent));
+    titles_by_rank_.push_back(rank);
+    std::swap(titles_by_rank_.back(), titles_by_rank_[random.GenerateIndex(rank + 1)]);
+  }
+}
+
+void Workload::AddViewers(const nlohmann::json& viewers, const ViewerPlan& first, uint32_t count, double period_s,
+                          Random& random) {
+  for (uint32_t index = 0; index < count; ++index) {
+    ViewerPlan& plan = plans_.emplace_back(first);
+    plan.seed = random.GenerateBits();
+    plan.arrival_time += FromSeconds(period_s * (index + random.GenerateUniform()) / count);
+    plan.is_slow = random.GenerateUniform() < viewers.at("slow_fraction").get<double>();
+    plan.downlink_mbit =
+        plan.is_slow ? kSlowDownlinkRatio * library_.min_bitrate_mbit() : viewers.value("downlink_mbit", 0.0);
+  }
+}
+
+void Workload::ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time, Random& random) {
+  const std::string action = event.at("action");
+  const double period_s = event.value("over_s", 0.0);
+  if (action == "flash_crowd") {
+    ViewerPlan first = {.arrival_time = time};
+    if (event.contains("title_rank")) first.title = titles_by_rank_.at(event.at("title_rank").get<size_t>() - 1);
+    AddViewers(viewers, first, event.at("count"), period_s, random);
+  } else if (action == "seek_burst" || action == "reconnect") {
+    const auto kind = action == "reconnect" ? ScriptedAction::Kind::kReconnect : ScriptedAction::Kind::kSeek;
+    const double fraction = event.at("fraction");
+    for (ViewerPlan& plan : plans_) {
+      if (random.GenerateUniform() >= fraction) continue;
+      const Duration action_time = time + FromSeconds(period_s * random.GenerateUniform());
+      plan.script.insert(std::ranges::upper_bound(plan.script, action_time, {}, &ScriptedAction::time),
+                         {action_time, kind});
+    }
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tools/load/library.h"
+#include "tools/load/random.h"
+
+namespace stripecast {
+
+// What a scenario's event makes one viewer do.
+struct ScriptedAction {
+  enum class Kind : uint8_t { kSeek, kReconnect };
+  Duration time;
+  Kind kind;
+};
+
+// One of the viewers that are offered at once. Its sessions follow each other. Times count from the scenario's start.
+struct ViewerPlan {
+  uint64_t seed = 0;
+  Duration arrival_time{};
+  bool starts_at_random_position = false;  // For the first session, like `title`.
+  std::optional<uint32_t> title;
+  bool is_slow = false;
+  double downlink_mbit = 0;            // 0 is unlimited.
+  std::vector<ScriptedAction> script;  // In time order.
+};
+
+// The mean number of each random action for each second of playback.
+struct ActionRates {
+  double seek = 0;
+  double pause = 0;
+  double leave = 0;
+
+  [[nodiscard]] double GetTotal() const { return seek + pause + leave; }
+};
+
+// The viewers of a scenario. A plan depends only on the seed and the viewer's index, not on how viewers are sharded.
+class Workload {
+ public:
+  explicit Workload(const nlohmann::json& scenario);
+
+  [[nodiscard]] const Library& library() const { return library_; }
+  [[nodiscard]] Duration duration() const { return duration_; }
+  [[nodiscard]] const ActionRates& action_rates() const { return action_rates_; }
+  // Includes flash crowds.
+  [[nodiscard]] const std::vector<ViewerPlan>& plans() const { return plans_; }
+
+  // Draws a title index from the Zipf distribution.
+  uint32_t ChooseTitle(Random& random) const;
+
+ private:
+  void RankTitles(double zipf_exponent, Random& random);
+  // Adds `count` viewers like `first`, which arrive evenly over `period_s`.
+  void AddViewers(const nlohmann::json& viewers, const ViewerPlan& first, uint32_t count, double period_s,
+                  Random& random);
+  void ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time, Random& random);
+
+  Library library_;
+  Duration duration_;
+  ActionRates action_rates_;
+  std::vector<uint32_t> titles_by_rank_;  // Shuffled, so that the order of ingest says nothing about popularity.
+  std::vector<double> cumulative_weights_;
+  std::vector<ViewerPlan> plans_;
+};
+
+}  // namespace stripecast
