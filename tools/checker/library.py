@@ -32,6 +32,9 @@ class Library:
         length, checksum = UNIT_RECORD.unpack_from(self._content, offset)
         return length, checksum
 
+    def compute_total_length(self) -> int:
+        return sum(length for length, _ in UNIT_RECORD.iter_unpack(self._content[self._records_offset :]))
+
     def _get_record_range(self, title: int) -> tuple[int, int]:
         first_record, end_record = UNIT_RANGE.unpack_from(self._content, HEADER.size + 8 * title)
         return first_record, end_record

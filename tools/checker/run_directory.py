@@ -19,13 +19,14 @@ from tools.scenario_file import ScenarioError, load_scenario
 
 
 class RunDirectory:
-    """The names of the files that the checker reads and writes."""
+    """The names of the files of one run."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
         self.scenario = path / "scenario.json"
         self.library = path / "library.bin"
         self.histories = path / "histories"
+        self.logs = path / "logs"
         self.observations = path / "observations.json"  # Optional.
         self.time_series = path / "series.csv"
         self.plot = path / "plot.svg"

@@ -97,7 +97,7 @@ class ViewerCheck:
         self._get_playback().report_stall(self._time, f"the viewer library reported a stall at unit {unit}")
 
     def handle_exclude(self, _slot: str, *reason: str) -> None:
-        self._count_sender_switch(f"exclusions:{' '.join(reason).partition(':')[0]}")
+        self._count_sender_switch("exclusions:" + " ".join(word for word in reason if not any(map(str.isdigit, word))))
 
     def handle_return(self, _slot: str) -> None:
         self._count_sender_switch("returns")

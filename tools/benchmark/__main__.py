@@ -1,0 +1,130 @@
+"""Finds the stall-free capacity of Stripecast, MinIO and nginx through a kill, a silent cut and a 4 s pause."""
+
+import argparse
+import asyncio
+import json
+import math
+import os
+import sys
+from pathlib import Path
+from typing import Any
+
+from tools.scenario.command_line import REPOSITORY, add_directory_options, run_main
+from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
+from tools.scenario.testbed import print_progress
+from tools.scenario_file import ScenarioError, load_scenario
+
+Report = dict[str, Any]
+
+FAULTS: dict[str, dict[str, Any]] = {
+    "kill": {"action": "kill"},
+    "cut": {"action": "partition"},
+    "pause": {"action": "pause", "for_s": 4},
+}
+# The first viewer count of each search. Stripecast is offered more than its links carry, and admits what it can serve.
+FIRST_COUNTS = {
+    "stripecast": {"kill": 800, "cut": 800, "pause": 800},
+    "minio": {"kill": 340, "cut": 150, "pause": 40},
+    "nginx": {"kill": 660, "cut": 660, "pause": 720},
+}
+COUNT_STEP = 20
+TRIAL_COUNT = 3
+COLUMN_DIGITS = {
+    "viewers_mean": 0,
+    "link_efficiency": 3,
+    "min_slack_s": 2,
+    "storage_overhead": 2,
+    "server_gbit_per_cpu_s": 1,
+}
+
+
+class CapacitySearch:
+    def __init__(self, arguments: argparse.Namespace, system: str, fault: str, slots: asyncio.Semaphore) -> None:
+        self._arguments = arguments
+        self._system = system
+        self._fault = fault
+        self._slots = slots
+        self._reports: dict[tuple[int, int], Report] = {}
+
+    async def measure_capacity(self) -> str:
+        """Raises the count while the first seed passes, then lowers it until all seeds pass. Returns a table row."""
+        count, seeds = FIRST_COUNTS[self._system][self._fault], range(1, TRIAL_COUNT + 1)
+        while await self._passes_trials(count, seeds[:1]) and not self._reports[count, 1]["refusal_count"]:
+            count += COUNT_STEP
+        while count and not await self._passes_trials(count, seeds):
+            count -= min(COUNT_STEP, math.ceil(count / 2))
+        cells = [self._system, self._fault, str(count)]
+        for key, digits in COLUMN_DIGITS.items():
+            cells.append(" / ".join(f"{self._reports[count, seed][key]:.{digits}f}" for seed in seeds if count))
+        return f"| {' | '.join(cells)} |"
+
+    async def _passes_trials(self, count: int, seeds: range) -> bool:
+        for seed in seeds:
+            if (count, seed) not in self._reports:
+                async with self._slots:
+                    self._reports[count, seed] = await self._run_trial(count, seed)
+            if not self._reports[count, seed]["passed"]:
+                return False
+        return True
+
+    async def _run_trial(self, count: int, seed: int) -> Report:
+        """Reuses the report of an earlier invocation if the output directory has it."""
+        name = f"{self._system}-{self._fault}-{count}-{seed}"
+        scenario_path, report_path, log_path = (
+            self._arguments.output / f"{name}.{suffix}" for suffix in ("scenario.json", "json", "log")
+        )
+        if not report_path.exists():
+            document = load_scenario(REPOSITORY / "scenarios/benchmark.json").document
+            document.update(name=name, seed=seed)
+            document["viewers"]["count"] = count
+            (event,) = document["events"]
+            event |= FAULTS[self._fault] | {"target": f"node:0.{seed}"}
+            if self._fault == "cut":
+                event["for_s"] = document["duration_s"] - event["at_s"]
+            scenario_path.write_text(json.dumps(document))
+            runner = (
+                ["tools.scenario"] if self._system == "stripecast" else ["tools.benchmark.peer_trial", self._system]
+            )
+            flags = [f"--programs={self._arguments.programs}", f"--data-directory={self._arguments.data_directory}"]
+            command = [sys.executable, "-m", *runner, scenario_path, f"--report={report_path}", *flags]
+            await wait_for_exit(start_process(command, log_path))
+        if not report_path.exists():
+            raise ScenarioError(f"trial {name} did not finish:\n{read_log_tail(log_path)}")
+        report: Report = json.loads(report_path.read_text())
+        print_progress(f"{name}: {report['viewers_mean']:.0f} viewers, failures: {report['failures']}")
+        return report
+
+
+async def run_searches(arguments: argparse.Namespace) -> list[str]:
+    slots = asyncio.Semaphore(arguments.jobs)
+    searches = [
+        CapacitySearch(arguments, system, fault, slots) for system in arguments.systems for fault in arguments.faults
+    ]
+    return list(await asyncio.gather(*(search.measure_capacity() for search in searches)))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/benchmark", description=__doc__)
+    parser.add_argument(
+        "output", type=Path, help="the directory for the trials' reports; finished trials are not repeated"
+    )
+    parser.add_argument("--systems", nargs="+", choices=FIRST_COUNTS, default=list(FIRST_COUNTS))
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument(
+        "--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4), help="trials at once (%(default)s)"
+    )
+    add_directory_options(parser)
+    arguments = parser.parse_args()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    rows = asyncio.run(run_searches(arguments))
+    print(
+        f"| System | Fault | Offered | {' | '.join(COLUMN_DIGITS)} |",
+        "|---" * (3 + len(COLUMN_DIGITS)) + "|",
+        *rows,
+        sep="\n",
+    )
+    return 0
+
+
+if __name__ == "__main__":
+    run_main(main)

@@ -1,0 +1,118 @@
+"""The systems that Stripecast is compared with, each in its best known configuration."""
+
+import json
+import secrets
+import subprocess
+from abc import ABC, abstractmethod
+
+from tools.scenario.processes import Command, wait_until
+from tools.scenario.server import Server
+
+PORT = 9000
+
+
+async def wait_for_response(server: Server, target: str, *curl_flags: str) -> None:
+    async def send_request() -> bool:
+        command = ["curl", "-q", "--fail", "--noproxy", "*", "--max-time", "10", *curl_flags, url]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    url = f"http://{server.host.address}:{PORT}{target}"
+    await wait_until(send_request, f"{url} succeeds")
+
+
+class Peer(ABC):
+    store_flags: tuple[str, ...] = ()
+    progress_timeout_s: float
+
+    def __init__(self, servers: list[Server]) -> None:
+        self.servers = servers
+
+    @abstractmethod
+    def configure_server(self, server: Server) -> Command:
+        """Returns the server's command."""
+
+    @abstractmethod
+    async def prepare_upload(self) -> None:
+        """Returns when every server accepts anonymous PUT and GET requests below /video."""
+
+    def has_full_redundancy(self) -> bool:
+        return True
+
+
+class Nginx(Peer):
+    """Static files, each on two servers."""
+
+    store_flags = ("--two-copies",)
+    progress_timeout_s = 1
+
+    def configure_server(self, server: Server) -> Command:
+        modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+        (server.data_directory / "nginx.conf").write_text(
+            f"""daemon off; master_process off; user root; pid nginx.pid; error_log stderr;
+            events {{ worker_connections 8192; }}
+            http {{
+                sendfile on; tcp_nopush on; access_log off; open_file_cache max=1000; keepalive_requests 100000;
+                keepalive_timeout 1h; {" ".join(f"{module}_temp_path temporary;" for module in modules)}
+                server {{
+                    listen {server.host.address}:{PORT} backlog=4096;
+                    location = /health {{ return 200; }}
+                    location /video {{ root .; dav_methods PUT; create_full_put_path on; client_max_body_size 0; }}
+                }}
+            }}"""
+        )
+        return ["prlimit", "--nofile=16384", "nginx", "-e", "stderr", "-p", server.data_directory, "-c", "nginx.conf"]
+
+    async def prepare_upload(self) -> None:
+        for server in self.servers:
+            await wait_for_response(server, "/health")
+
+
+class Minio(Peer):
+    """One erasure set with one parity shard, and timeouts of 1 s instead of 20 to 30 s for a silent node."""
+
+    # A shorter timeout ends a request that is waiting for the silent node's shard, and the retry waits for it again.
+    progress_timeout_s = 2.5
+    password = secrets.token_hex(16)
+
+    def configure_server(self, server: Server) -> Command:
+        return [
+            "env",
+            f"HOME={server.data_directory.parent}",
+            "GOMAXPROCS=4",
+            "MINIO_ROOT_USER=benchmark",
+            f"MINIO_ROOT_PASSWORD={self.password}",
+            "MINIO_STORAGE_CLASS_STANDARD=EC:1",
+            "MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
+            *(f"MINIO_{name}=off" for name in ("UPDATE", "CALLHOME_ENABLE", "BROWSER", "API_ODIRECT")),
+            "MINIO_SCANNER_SPEED=slowest",
+            "MINIO_CI_CD=on",  # Accepts a drive on the root file system.
+            *(f"{name}_TIMEOUT=1s" for name in ("MINIO_DRIVE_MAX", "_MINIO_DRIVE_MAX", "MINIO_CONN_USER")),
+            "minio",
+            "server",
+            f"--address={server.host.address}:{PORT}",
+            *(f"http://{peer.host.address}:{PORT}{peer.data_directory}" for peer in self.servers),
+        ]
+
+    async def prepare_upload(self) -> None:
+        statement = {
+            "Effect": "Allow",
+            "Principal": "*",
+            "Action": ["s3:GetObject", "s3:PutObject"],
+            "Resource": "arn:aws:s3:::video/*",
+        }
+        policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+        flags = ["-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"benchmark:{self.password}"]
+        flags += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        await wait_for_response(self.servers[0], "/video", *flags, "--data-binary", "")
+        await wait_for_response(self.servers[0], "/video?policy=", *flags, "--data-binary", policy)
+        for server in self.servers:
+            # This requires a write quorum without the server's own drive, so all other drives must be online.
+            await wait_for_response(server, "/minio/health/cluster?maintenance=true")
+
+    def has_full_redundancy(self) -> bool:
+        """MinIO acknowledges a PUT that has reached only seven of eight drives."""
+        shard_lists = [sorted(server.data_directory.glob("video/*/xl.meta")) for server in self.servers]
+        return len({tuple(path.parent.name for path in paths) for paths in shard_lists}) == 1
+
+
+PEERS: dict[str, type[Nginx | Minio]] = {"nginx": Nginx, "minio": Minio}

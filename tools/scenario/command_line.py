@@ -1,0 +1,33 @@
+"""What the commands that run scenarios share."""
+
+import argparse
+import signal
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from tools.scenario_file import ScenarioError
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def add_directory_options(parser: argparse.ArgumentParser) -> None:
+    for name, default, description in (
+        ("--data-directory", Path("/var/tmp"), "where the servers store their data for the run"),
+        ("--programs", REPOSITORY / "build/bin", "contains the Stripecast programs"),
+    ):
+        parser.add_argument(name, type=Path, default=default, metavar="DIRECTORY", help=f"{description} (%(default)s)")
+
+
+def run_main(main: Callable[[], int]) -> None:
+    """Exits with the result of `main`. Termination signals unwind it as Ctrl-C does, so that it cleans up."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda *_: signal.raise_signal(signal.SIGINT))
+    try:
+        sys.exit(main())
+    except (ScenarioError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)

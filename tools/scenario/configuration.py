@@ -1,0 +1,123 @@
+"""Writes the secrets and configuration files of a scenario's servers and builds their commands."""
+
+import json
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tools.scenario.processes import Command, run_command
+from tools.scenario.server import Server
+from tools.scenario_file import ClusterShape
+
+# Maps a dotted TOML key to its value.
+Settings = dict[str, Any]
+
+RPC_PORT, VIEWER_PORT, HTTP_PORT = 7400, 7401, 7402
+ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
+# The share of cluster.cache_mib, a node's whole memory, that its unit cache gets.
+UNIT_CACHE_SHARE = 0.25
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    program_directory: Path
+    data_directory: Path
+    output_directory: Path | None  # Keeps the logs and histories.
+    uses_tls: bool
+    settings: Settings  # Keys start with "node." or "headend.".
+
+
+class Configurator:
+    def __init__(self, shape: ClusterShape, options: RunOptions, directory: Path) -> None:
+        self._shape = shape
+        self._options = options
+        self._directory = directory
+        self._key_file = directory / "cluster.key"
+        self._etcd_password = secrets.token_hex()
+        self.scheme = "https" if options.uses_tls else "http"
+        self.ca_file = directory / "ca.crt" if options.uses_tls else None
+        self.token_file = directory / "admin.token"
+        directory.mkdir()
+        self._run_cli("keys", "generate", "--key-file", self._key_file)
+        self.token_file.write_text(self._run_cli("token", "admin", "--key-file", self._key_file).strip())
+        if options.uses_tls:
+            self._run_cli("certificates", "create-ca", directory)
+
+    def list_client_flags(self, headends: list[Server]) -> list[str]:
+        """Returns the flags with which the CLI and stripecast-load find the cluster."""
+        return [
+            *(f"--headend={self.scheme}://{headend.host.address}:{HTTP_PORT}" for headend in headends),
+            f"--token-file={self.token_file}",
+            f"--ca-file={self.ca_file}" if self.ca_file else "--tls=off",
+        ]
+
+    def configure_etcd(self, member: Server, members: list[Server]) -> Command:
+        def get_url(server: Server, port: int) -> str:
+            return f"{self.scheme}://{server.host.address}:{port}"
+
+        flags = {
+            "name": member.name,
+            "data-dir": member.data_directory,
+            "listen-client-urls": get_url(member, ETCD_CLIENT_PORT),
+            "advertise-client-urls": get_url(member, ETCD_CLIENT_PORT),
+            "listen-peer-urls": get_url(member, ETCD_PEER_PORT),
+            "initial-advertise-peer-urls": get_url(member, ETCD_PEER_PORT),
+            "initial-cluster": ",".join(f"{peer.name}={get_url(peer, ETCD_PEER_PORT)}" for peer in members),
+            "listen-metrics-urls": get_url(member, HTTP_PORT),
+            "bcrypt-cost": 4,
+        }
+        if self.ca_file:
+            certificate, key = self._issue_certificate(member)
+            flags |= {"cert-file": certificate, "key-file": key, "peer-cert-file": certificate, "peer-key-file": key}
+            flags |= {"peer-trusted-ca-file": self.ca_file, "peer-client-cert-auth": "true"}
+        return ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+
+    def configure_headend(self, headend: Server, members: list[Server]) -> Command:
+        settings = {
+            "group_size": self._shape.group_size,
+            "etcd.endpoints": [f"{member.host.address}:{ETCD_CLIENT_PORT}" for member in members],
+            "etcd.password": self._etcd_password,
+        }
+        if self._shape.reconstruction:
+            settings["admission.reconstruction"] = self._shape.reconstruction
+        return self._configure_daemon("headend", headend, settings)
+
+    def configure_node(self, node: Server, headends: list[Server]) -> Command:
+        settings = {
+            "data_directory": str(node.data_directory),
+            "viewer_listen": f"{node.host.address}:{VIEWER_PORT}",
+            "headends": [f"{headend.host.address}:{RPC_PORT}" for headend in headends],
+            "link_mbit": self._shape.link_mbit,
+        }
+        if self._shape.disk_mib_s:
+            settings["disk_mib_s"] = self._shape.disk_mib_s
+        if self._shape.cache_mib:
+            settings["cache_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
+        return self._configure_daemon("node", node, settings)
+
+    def _configure_daemon(self, role: str, server: Server, role_settings: Settings) -> Command:
+        settings: Settings = {
+            "name": server.name,
+            "listen": f"{server.host.address}:{RPC_PORT}",
+            "http_listen": f"{server.host.address}:{HTTP_PORT}",
+            "key_file": self._key_file,
+            "tls.mode": "always" if self.ca_file else "off",
+        }
+        if self.ca_file:
+            certificate, key = self._issue_certificate(server)
+            settings |= {"tls.ca_file": self.ca_file, "tls.certificate_file": certificate, "tls.private_key_file": key}
+        settings |= role_settings
+        for name, value in self._options.settings.items():
+            if name.startswith(f"{role}."):
+                settings[name.removeprefix(f"{role}.")] = value
+        path = self._directory / f"{server.name}.toml"
+        path.write_text("".join(f"{name} = {json.dumps(value, default=str)}\n" for name, value in settings.items()))
+        return [self._options.program_directory / f"stripecast-{role}", "--config", path]
+
+    def _issue_certificate(self, server: Server) -> tuple[Path, Path]:
+        self._run_cli("certificates", "issue", self._directory, "--name", server.name, "--host", server.host.address)
+        return self._directory / f"{server.name}.crt", self._directory / f"{server.name}.key"
+
+    def _run_cli(self, *arguments: str | Path) -> str:
+        return run_command([self._options.program_directory / "stripecast", *arguments])

@@ -1,0 +1,97 @@
+"""Tracks which faults are in effect, and so which promises they suspend."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from tools.checker.observations import Observations
+from tools.scenario.cluster import Cluster, Slot
+from tools.scenario.server import Server
+
+# The time after which a head-end's status reflects a node's restart.
+STATUS_DELAY_S = 3.0
+
+
+@dataclass(eq=False)
+class Fault:
+    server: Server
+    slot: Slot | None
+    blocks_requests: bool
+    destroys_data: bool
+    end_time: float | None = None
+
+
+class FaultLedger:
+    """A slot is faulty from a fault's start until its holder, the same node or a spare, is active and has no fault."""
+
+    def __init__(self, cluster: Cluster, observations: Observations) -> None:
+        self._cluster = cluster
+        self._observations = observations
+        self._faults: list[Fault] = []
+        self._repaired_faults: set[Fault] = set()
+        self._quorum_loss_starts: dict[int, float] = {}
+        self.outage_start: float | None = None  # Set while no head-end is up.
+        # The groups in which data was destroyed while a second slot was faulty.
+        self.groups_beyond_parity: set[int] = set()
+
+    def begin_faults(
+        self, now: float, servers: list[Server], blocks_requests: bool, destroys_data: bool
+    ) -> list[Fault]:
+        slots = {server: slot for slot, server in self._cluster.holders.items()}
+        faults = [Fault(server, slots.get(server), blocks_requests, destroys_data) for server in servers]
+        self._faults += faults
+        if self.outage_start is None and not self._has_control_plane():
+            self.outage_start = now
+        self._update_groups(now)
+        return faults
+
+    def list_reachable(self, servers: list[Server]) -> list[Server]:
+        blocked = {fault.server for fault in self._faults if fault.blocks_requests and fault.end_time is None}
+        return [server for server in servers if server not in blocked]
+
+    def list_faulty_slots(self) -> set[Slot]:
+        return {slot for slot, _ in self._list_slot_faults()}
+
+    def record_status(self, request_time: float) -> None:
+        """Call when a head-end has answered the status request that was sent at `request_time`."""
+        if self.outage_start is not None and self.outage_start < request_time and self._has_control_plane():
+            self._end_outage(request_time)
+        active_names = {node["name"] for node in self._cluster.status["nodes"] if node["state"] == "active"}
+        for slot, fault in self._list_slot_faults():
+            holder = self._cluster.holders[slot]
+            has_ended = fault.end_time is not None and request_time > fault.end_time + STATUS_DELAY_S
+            if holder.name in active_names and (has_ended or holder != fault.server):
+                self._repaired_faults.add(fault)
+        self._update_groups(request_time)
+
+    def close_periods(self, now: float) -> None:
+        self._end_outage(now)
+        self._end_quorum_losses(set(self._quorum_loss_starts), now)
+
+    def _has_control_plane(self) -> bool:
+        members = self._cluster.members
+        return bool(self.list_reachable(self._cluster.headends)) and 2 * len(self.list_reachable(members)) > len(
+            members
+        )
+
+    def _list_slot_faults(self) -> list[tuple[Slot, Fault]]:
+        return [(fault.slot, fault) for fault in self._faults if fault.slot and fault not in self._repaired_faults]
+
+    def _update_groups(self, now: float) -> None:
+        def list_groups_with_two(slots: set[Slot]) -> set[int]:
+            return {group for group, count in Counter(group for group, _ in slots).items() if count > 1}
+
+        slot_faults = self._list_slot_faults()
+        damaged_groups = {group for (group, _), fault in slot_faults if fault.destroys_data}
+        self.groups_beyond_parity |= damaged_groups & list_groups_with_two(self.list_faulty_slots())
+        blocked_groups = list_groups_with_two({slot for slot, fault in slot_faults if fault.blocks_requests})
+        self._end_quorum_losses(set(self._quorum_loss_starts) - blocked_groups, now)
+        for group in blocked_groups:
+            self._quorum_loss_starts.setdefault(group, now)
+
+    def _end_quorum_losses(self, groups: set[int], now: float) -> None:
+        self._observations.quorum_losses += [(group, self._quorum_loss_starts.pop(group), now) for group in groups]
+
+    def _end_outage(self, now: float) -> None:
+        if self.outage_start is not None:
+            self._observations.headend_outages.append((self.outage_start, now))
+            self.outage_start = None

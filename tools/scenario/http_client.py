@@ -1,0 +1,44 @@
+"""Calls the servers' HTTP ports."""
+
+import asyncio
+import json
+import re
+import ssl
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from tools.scenario.configuration import HTTP_PORT
+from tools.scenario.server import Server
+
+UNLABELED_METRIC_PATTERN = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
+
+
+class HttpClient:
+    def __init__(self, token: str, ca_file: Path | None) -> None:
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+    async def send_request(self, server: Server, path: str, body: Any = None, timeout_s: float = 2) -> str | None:
+        """Sends a POST if there is a `body` and a GET otherwise. Returns None after any failure."""
+        return await asyncio.to_thread(self._send_blocking_request, server.host.address, path, body, timeout_s)
+
+    async def fetch_metrics(self, server: Server) -> dict[str, float]:
+        text = await self.send_request(server, "/metrics") or ""
+        return {name: float(value) for name, value in UNLABELED_METRIC_PATTERN.findall(text)}
+
+    def _send_blocking_request(self, address: str, path: str, body: Any, timeout_s: float) -> str | None:
+        connection = HTTPConnection(address, HTTP_PORT, timeout=timeout_s)
+        if self._tls_context:
+            connection = HTTPSConnection(address, HTTP_PORT, timeout=timeout_s, context=self._tls_context)
+        try:
+            with closing(connection):
+                if body is None:
+                    connection.request("GET", path, headers=self._headers)
+                else:
+                    connection.request("POST", path, json.dumps(body), self._headers)
+                response = connection.getresponse()
+                return response.read().decode() if response.status < 300 else None
+        except (OSError, HTTPException):
+            return None

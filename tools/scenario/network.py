@@ -1,0 +1,136 @@
+"""A star network: one namespace for each host, joined by a veth pair to a router namespace in which the runner lives.
+
+Routing with permanent neighbor entries has neither a bridge's limit of 1,023 ports nor the neighbor table's of 1,024
+entries. The namespaces are mounted in a private mount namespace, so they need no unique names and end with the runner.
+"""
+
+import ctypes
+import os
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from ipaddress import IPv4Network
+from itertools import count
+from pathlib import Path
+
+from tools.scenario.processes import Command, run_command
+from tools.scenario_file import ScenarioError
+
+SUBNETS = {
+    "all": IPv4Network("10.0.0.0/8"),
+    "nodes": IPv4Network("10.1.0.0/16"),
+    "headends": IPv4Network("10.2.0.0/16"),
+    "metadata": IPv4Network("10.3.0.0/16"),
+    "viewers": IPv4Network("10.4.0.0/16"),
+}
+ROUTER_ADDRESS = "10.0.0.1"
+ROUTER_MAC, HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+NAMESPACE_DIRECTORY = "/run/netns"
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+QUEUE_S, MAX_BURST_BYTES, FRAME_BYTES = 0.02, 1_000_000, 1514
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str  # Also names its namespace and its port on the router.
+    address: str
+    link_mbit: float  # 0: not shaped.
+
+    def wrap_command(self, command: Command) -> Command:
+        return ["nsenter", f"--net={NAMESPACE_DIRECTORY}/{self.name}", *command]
+
+
+def format_qdisc_command(device: str, link_mbit: float) -> str:
+    if not link_mbit:
+        return f"qdisc replace dev {device} root pfifo\n"
+    queue_bytes = max(round(link_mbit * 1e6 / 8 * QUEUE_S), 2 * FRAME_BYTES)
+    parameters = f"rate {link_mbit}mbit burst {min(queue_bytes, MAX_BURST_BYTES)} limit {queue_bytes}"
+    return f"qdisc replace dev {device} root tbf {parameters}\n"
+
+
+def set_link_rate(host: Host, link_mbit: float) -> None:
+    """Shapes both directions of the link of `host`; 0 removes the limit."""
+    run_command(["tc", "-batch", "-"], format_qdisc_command(host.name, link_mbit))
+    run_command(host.wrap_command(["tc", "-batch", "-"]), format_qdisc_command("eth0", link_mbit))
+
+
+def format_router_commands(host: Host) -> str:
+    return f"""netns add {host.name}
+link add {host.name} address {ROUTER_MAC} type veth peer name eth0 address {HOST_MAC} netns {host.name}
+link set {host.name} addrgenmode none
+link set {host.name} up
+route add {host.address} dev {host.name} src {ROUTER_ADDRESS}
+neighbor add {host.address} lladdr {HOST_MAC} dev {host.name} nud permanent
+"""
+
+
+def configure_host(host: Host) -> None:
+    commands = f"""link set lo up
+link set eth0 addrgenmode none
+link set eth0 up
+address add {host.address} peer {ROUTER_ADDRESS} dev eth0
+route add {SUBNETS["all"]} via {ROUTER_ADDRESS}
+neighbor add {ROUTER_ADDRESS} lladdr {ROUTER_MAC} dev eth0 nud permanent
+"""
+    run_command(host.wrap_command(["ip", "-batch", "-"]), commands)
+    if host.link_mbit:
+        set_link_rate(host, host.link_mbit)
+
+
+def read_link_bytes() -> dict[str, tuple[int, int]]:
+    """Returns the bytes that each host has sent and received. A segmented packet's headers count once."""
+    rows = (line.replace(":", " ").split() for line in Path("/proc/self/net/dev").read_text().splitlines()[2:])
+    return {row[0]: (int(row[1]), int(row[9])) for row in rows}
+
+
+class Network:
+    def __init__(self) -> None:
+        self._host_counts: Counter[str] = Counter()
+        self._rule_priorities = count(1)
+
+    def add_hosts(self, subnet: str, names: Iterable[str], link_mbit: float = 0) -> list[Host]:
+        hosts = []
+        for name in names:
+            self._host_counts[subnet] += 1
+            hosts.append(Host(name, str(SUBNETS[subnet][self._host_counts[subnet]]), link_mbit))
+        run_command(["ip", "-batch", "-"], "".join(map(format_router_commands, hosts)))
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(configure_host, hosts))
+        return hosts
+
+    @contextmanager
+    def partition_hosts(self, hosts: list[Host], subnet: str, is_one_way: bool) -> Iterator[None]:
+        """Silently drops the packets from `hosts` to `subnet` and, unless `is_one_way`, those that come back."""
+        priority = next(self._rule_priorities)
+        selectors = [f"from {host.address} to {SUBNETS[subnet]}" for host in hosts]
+        if not is_one_way:
+            selectors += [f"from {SUBNETS[subnet]} to {host.address}" for host in hosts]
+
+        def change_rules(verb: str) -> None:
+            commands = (f"rule {verb} priority {priority} {selector} blackhole\n" for selector in selectors)
+            run_command(["ip", "-batch", "-"], "".join(commands))
+
+        change_rules("add")
+        try:
+            yield
+        finally:
+            change_rules("delete")
+
+
+@contextmanager
+def create_network() -> Iterator[Network]:
+    """Moves the calling thread, and the threads that it starts later, into a new router namespace for good."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET):
+        raise ScenarioError(f"cannot create namespaces: {os.strerror(ctypes.get_errno())}; run as root")
+    run_command(["mount", "--make-rprivate", "/"])
+    run_command(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", NAMESPACE_DIRECTORY])
+    try:
+        commands = f"link set lo up\naddress add {ROUTER_ADDRESS} dev lo\n"
+        commands += f"rule add priority 0 from {ROUTER_ADDRESS} table main\n"  # Exempts the runner from partitions.
+        run_command(["ip", "-batch", "-"], commands)
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        yield Network()
+    finally:
+        run_command(["umount", "--lazy", NAMESPACE_DIRECTORY])

@@ -1,0 +1,59 @@
+"""One server process on its own host."""
+
+import signal
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+from tools.scenario.control_group import ControlGroup
+from tools.scenario.network import Host
+from tools.scenario.processes import Command, start_process
+
+
+class Server:
+    def __init__(self, host: Host, workspace: Path, log_directory: Path) -> None:
+        self.host = host
+        self.name = host.name
+        self.data_directory = workspace / "data" / host.name
+        self.log_path = log_directory / f"{host.name}.log"
+        self.control_group = ControlGroup(workspace, host.name)
+        self.command: Command = []
+        self.process: subprocess.Popen[bytes] | None = None  # None after a deliberate kill.
+        self.data_directory.mkdir(mode=0o700)
+
+    def start_process(self) -> None:
+        """Does nothing if the server runs."""
+        if self.process:
+            return
+        self.process = start_process(self.host.wrap_command(self.command), self.log_path)
+        self.control_group.add_process(self.process.pid)
+
+    def get_process_id(self) -> int | None:
+        return self.process.pid if self.process and self.process.poll() is None else None
+
+    def has_crashed(self) -> bool:
+        return self.process is not None and self.process.poll() is not None
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.process:
+            self.process.send_signal(signal_number)
+
+    def set_disk_limit(self, disk_mib_s: float) -> None:
+        self.control_group.set_disk_limit(disk_mib_s)
+        if process_id := self.get_process_id():
+            self.control_group.add_process(process_id)
+
+
+def measure_disk_bytes(servers: Iterable[Server]) -> int:
+    """Ignores the exit code of du, which fails when a server removes a file meanwhile."""
+    command = ["du", "--summarize", "--total", "--block-size=1", *(str(server.data_directory) for server in servers)]
+    return int(subprocess.run(command, capture_output=True).stdout.splitlines()[-1].split()[0])
+
+
+def kill_servers(servers: list[Server]) -> None:
+    for server in servers:
+        server.send_signal(signal.SIGKILL)
+    for server in servers:
+        if server.process:
+            server.process.wait()
+            server.process = None
