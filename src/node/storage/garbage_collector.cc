@@ -16,14 +16,9 @@ void GarbageCollector::CollectAllReplicas() {
 }
 
 bool GarbageCollector::IsGarbage(const ReplicaFile& file) const {
-  if (!store_.membership().GetSlot()) return false;
+  if (!store_.membership().GetSlot() || store_.IsLocked(file.key.id)) return false;
   if (!store_.CheckKey(file.key)) return true;
-  const proto::ReplicaMarker* marker = store_.marker_log().FindMarker(file.key.id);
-  // Removing a partial file under its writer would leave zeros in the finished layer.
-  if (file.kind != FileKind::kLayer && store_.IsLocked(file.key.id)) return false;
-  if (marker != nullptr && IsCommitMarker(*marker)) {
-    return file.layer > std::max(marker->replica().mirror_level(), marker->target_mirror_level());
-  }
+  if (store_.marker_log().IsCommitted(file.key.id)) return file.layer > store_.GetTargetMirrorLevel(file.key.id);
   return file.kind == FileKind::kPartialLayer || file.kind == FileKind::kTemporaryManifest;
 }
 
@@ -40,6 +35,7 @@ Task<> GarbageCollector::RemoveQueuedFiles() {
   while (!queued_files_.empty()) {
     const ReplicaFile file = queued_files_.extract(queued_files_.begin()).value();
     if (!IsGarbage(file)) continue;
+    const auto lock = co_await store_.LockReplica(file.key.id);
     const auto removed = co_await store_.directory().RemoveFile(file);
     if (!removed) spdlog::warn("{}", removed.error().message);
   }

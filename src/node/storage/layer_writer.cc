@@ -43,7 +43,10 @@ Task<> LayerWriter::FinishLayer() {
 
 Task<> LayerWriter::SyncFile() {
   unsynced_bytes_ = 0;
-  return CallAsync(&Disk::SyncFile, store_.context().disk, partial_file_.GetPath());
+  auto synced = co_await CallAsync(&Disk::SyncFile, store_.context().disk, partial_file_.GetPath());
+  // After a failed sync the page cache may show bytes that the disk lacks, so no later attempt may keep them.
+  if (!synced) co_await store_.directory().RemoveFile(partial_file_);
+  co_return synced;
 }
 
 }  // namespace stripecast

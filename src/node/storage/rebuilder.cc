@@ -25,17 +25,18 @@ Rebuilder::Rebuilder(ReplicaStore& store, BackgroundIo& background_io, Scrubber&
       restorer_(store, background_io, builder_, scrubber) {}
 
 void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
-  if (!store_.marker_log().IsCommitted(id)) return;
+  const bool is_complete = store_.HasReplica(id) && store_.GetStoredMirrorLevel(id) >= store_.GetMirrorLevel(id);
+  if (is_complete || !store_.marker_log().IsCommitted(id)) return;
   const proto::ReplicaMarker& marker = *store_.marker_log().FindMarker(id);
   const proto::RenditionInfo& rendition = GetMarkerRendition(marker);
   const uint64_t slot_count = store_.membership().GetGroupConfig().slots_size();
-  const uint32_t missing_layer_count = store_.GetMirrorLevel(id) - store_.GetStoredMirrorLevel(id);
+  const uint32_t missing_layer_count = store_.GetTargetMirrorLevel(id) - store_.GetStoredMirrorLevel(id);
   QueueJob({id, false}, popularity, (rendition.data_bytes() + rendition.parity_bytes()) / slot_count);
   QueueJob({id, true}, popularity, missing_layer_count * rendition.parity_bytes() / slot_count);
 }
 
 bool Rebuilder::IsJobNeeded(RebuildJob job) const {
-  if (job.is_mirror) return store_.GetStoredMirrorLevel(job.id) < store_.GetMirrorLevel(job.id);
+  if (job.is_mirror) return store_.GetStoredMirrorLevel(job.id) < store_.GetTargetMirrorLevel(job.id);
   return store_.marker_log().IsCommitted(job.id) && !store_.HasReplica(job.id);
 }
 
@@ -68,7 +69,7 @@ Task<> Rebuilder::RunJob(RebuildJob job) {
   if (!key) co_return ForwardError(key);
   if (!job.is_mirror) co_return co_await restorer_.RestoreReplica(*key);
   if (lost_jobs_.contains({job.id, false})) co_return MakeError(ErrorCode::kDataLoss, "its layer 0 is lost");
-  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetMirrorLevel(job.id));
+  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetTargetMirrorLevel(job.id));
 }
 
 void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {

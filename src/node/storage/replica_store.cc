@@ -181,6 +181,11 @@ uint32_t ReplicaStore::GetMirrorLevel(ReplicaId id) const {
   return marker != nullptr && IsCommitMarker(*marker) ? marker->replica().mirror_level() : 0;
 }
 
+uint32_t ReplicaStore::GetTargetMirrorLevel(ReplicaId id) const {
+  if (!marker_log_.IsCommitted(id)) return 0;
+  return std::max(GetMirrorLevel(id), marker_log_.FindMarker(id)->target_mirror_level());
+}
+
 uint32_t ReplicaStore::GetStoredMirrorLevel(ReplicaId id) const {
   const auto key = GetKey(id);
   uint32_t level = 0;

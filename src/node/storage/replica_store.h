@@ -38,8 +38,6 @@ class ReplicaStore {
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
-  // Returns how many mirror layers are on this node. A rebuild restores them last, so this may be below GetMirrorLevel.
-  [[nodiscard]] uint32_t GetStoredMirrorLevel(ReplicaId id) const;
 
   // Queues the repair of a piece that could not be read or failed its checksum.
   void ReportDamage(ReplicaId id, PieceId piece);
@@ -54,6 +52,10 @@ class ReplicaStore {
   [[nodiscard]] Result<> CheckKey(ReplicaKey key) const;
   // Returns whether layer 0 and the manifest are stored for the current slot.
   [[nodiscard]] bool HasReplica(ReplicaId id) const;
+  // Returns how many mirror layers are on this node. A rebuild restores them last, so this may be below GetMirrorLevel.
+  [[nodiscard]] uint32_t GetStoredMirrorLevel(ReplicaId id) const;
+  // Like GetMirrorLevel, but includes the layers that are being built and those that are kept for admitted streams.
+  [[nodiscard]] uint32_t GetTargetMirrorLevel(ReplicaId id) const;
 
   // Reads and verifies the stored manifest, bypassing the cache.
   Task<ManifestFile> ReadManifest(ReplicaKey key);
@@ -68,7 +70,7 @@ class ReplicaStore {
   Task<std::vector<proto::ReplicaLocation>> LocateAlternates(ReplicaId id);
   Task<> SetDamageFlag(ReplicaKey key, bool is_damaged);
 
-  // Whoever creates files of a replica holds its lock.
+  // Whoever creates or removes layers of a replica holds its lock.
   Task<Permit> LockReplica(ReplicaId id);
   [[nodiscard]] bool IsLocked(ReplicaId id) const;
 

@@ -157,6 +157,7 @@ class StorageServiceImpl final : public StorageService {
   void ApplyMarker(const proto::ReplicaMarker& marker) {
     store_.marker_log().MergeMarker(marker);
     slot_state_->rebuilder.QueueMissingLayers(GetReplicaId(marker), 0);
+    if (IsTombstone(marker)) uploads_.ExpireUploads();
     collector_.CollectReplica(GetReplicaId(marker));
   }
 

@@ -15,7 +15,7 @@ class UploadReceiver {
 
   Task<> WritePieces(ReplicaKey key, proto::WritePiecesRequest request, Buffer pieces);
   Task<> PrepareReplica(ReplicaKey key, proto::PrepareReplicaRequest request, Buffer manifest);
-  // Ends the uploads whose clients have stopped sending.
+  // Ends the uploads that were aborted or whose clients have stopped sending.
   void ExpireUploads();
 
  private:

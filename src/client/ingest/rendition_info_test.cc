@@ -1,0 +1,28 @@
+#include "client/ingest/rendition_info.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+Manifest CreateManifest(const std::vector<uint32_t>& unit_lengths) {
+  Manifest manifest;
+  for (const uint32_t length : unit_lengths) manifest.AddUnit(length, 0, 2s, true);
+  return manifest;
+}
+
+TEST(RenditionInfoTest, BitratesCoverOnlyWholeStripes) {
+  const proto::RenditionInfo info = SummarizeRendition(CreateManifest({100, 300, 700, 500, 9000}), 3);
+  EXPECT_EQ(info.data_bytes(), 10'600);
+  EXPECT_EQ(info.parity_bytes(), 10'000);
+  EXPECT_EQ(info.max_unit_length(), 9000);
+  EXPECT_DOUBLE_EQ(info.peak_stripe_bits_per_second(), 2400);
+  EXPECT_DOUBLE_EQ(info.stripe_bits_per_second_deviation(), 800);
+}
+
+TEST(RenditionInfoTest, AShortRenditionCountsAsOneStripe) {
+  EXPECT_DOUBLE_EQ(SummarizeRendition(CreateManifest({100}), 8).peak_stripe_bits_per_second(), 400);
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,96 @@
+#include "node/storage/marker_log.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+class MarkerLogTest : public testing::Test {
+ protected:
+  MarkerLogTest() { StartProcess(); }
+
+  void StartProcess() {
+    process_.emplace(world_, "node");
+    log_.emplace(process_->loop(), process_->disk());
+    ASSERT_TRUE(RunTask(log_->LoadMarkers()));
+  }
+
+  void CyclePower() {
+    process_->CutPower();
+    log_.reset();
+    StartProcess();
+  }
+
+  bool RunTask(Task<> task, Duration timeout = 1min) {
+    TaskGroup group;
+    group.AddTask(std::move(task));
+    return world_.RunUntil([&] { return group.running_count() == 0; }, timeout) && !group.HasFailed();
+  }
+
+  void MergeMarker(uint64_t id, uint64_t revision, proto::ReplicaState state = proto::REPLICA_STATE_SERVING) {
+    proto::ReplicaMarker marker;
+    marker.mutable_replica()->set_replica_id(id);
+    marker.set_revision(revision);
+    marker.set_state(state);
+    log_->MergeMarker(marker);
+  }
+
+  uint64_t GetRevision(uint64_t id) {
+    const proto::ReplicaMarker* marker = log_->FindMarker(ReplicaId{id});
+    return marker == nullptr ? 0 : marker->revision();
+  }
+
+  SimulatedWorld world_;
+  SimulatedFileSystem& file_system_ = world_.GetHost("node").file_system;
+  std::optional<SimulatedProcess> process_;
+  std::optional<MarkerLog> log_;
+};
+
+TEST_F(MarkerLogTest, TheHighestRevisionWinsAndATombstoneIsFinal) {
+  MergeMarker(1, 5);
+  MergeMarker(1, 4);
+  EXPECT_EQ(GetRevision(1), 5);
+  MergeMarker(1, 2, proto::REPLICA_STATE_DELETED);
+  MergeMarker(1, 9);
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_EQ(GetRevision(1), 2);
+  EXPECT_FALSE(log_->IsCommitted(ReplicaId{1}));
+}
+
+TEST_F(MarkerLogTest, SyncedMarkersSurvivePowerLossAtAnyTime) {
+  std::map<uint64_t, uint64_t> synced_revisions;
+  for (uint64_t revision = 1; revision <= 500; ++revision) {
+    const uint64_t last_id = world_.random().DrawInteger(1, 100);
+    for (uint64_t id = 1; id <= last_id; ++id) MergeMarker(id, revision);
+    const bool is_synced = RunTask(log_->SyncMarkers(), world_.random().DrawDuration(0ms, 6ms));
+    for (uint64_t id = 1; is_synced && id <= last_id; ++id) synced_revisions[id] = revision;
+    CyclePower();
+    for (const auto& [id, synced_revision] : synced_revisions) ASSERT_GE(GetRevision(id), synced_revision);
+  }
+  EXPECT_FALSE(synced_revisions.empty());
+}
+
+TEST_F(MarkerLogTest, CompactionBoundsTheFile) {
+  for (uint64_t revision = 1; revision <= 10'000; ++revision) {
+    MergeMarker(1, revision);
+    ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  }
+  EXPECT_LT(file_system_.ReadFile("markers.log").value().size(), 40'000);
+}
+
+TEST_F(MarkerLogTest, ARetryAfterAFullDiskWritesTheMarker) {
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  file_system_.SetCapacity(40);
+  MergeMarker(1, 1);
+  EXPECT_FALSE(RunTask(log_->SyncMarkers()));
+  file_system_.SetCapacity(4000);
+  EXPECT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_EQ(GetRevision(1), 1);
+}
+
+}  // namespace
+}  // namespace stripecast
