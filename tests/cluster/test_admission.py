@@ -1,0 +1,116 @@
+"""The admission promise and the backend's stream API, on real processes."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from tests.cluster.backend import Backend
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.polling import wait_until
+
+
+def fill_cluster(backend: Backend) -> list[Any]:
+    """Admits streams at spread positions until every position is refused, and returns their grants."""
+    grants: list[Any] = []
+    while True:
+        responses = [backend.admit(title="film", start_s=start_s) for start_s in range(0, 60, 3)]
+        grants += [response.json for response in responses if response.status == 200]
+        if all(response.status != 200 for response in responses):
+            return grants
+
+
+def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(link_mbit=10, headends=2)
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    backend = Backend(cluster)
+    playback = cluster.play("film", "--from", 40)
+    playback.wait_for_unit(20)
+    grants = fill_cluster(backend)
+    assert 10 <= len(grants) <= 50
+
+    cluster.kill_all("headends")
+    cluster.up()
+    refusal = backend.admit(title="film")
+    assert refusal.json["error"]["code"] == "resource_exhausted"
+    assert 0.5 <= refusal.json["error"]["retry_after_s"] <= int(refusal.headers["Retry-After"]) <= 2
+    for grant in grants:
+        assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
+    assert backend.call("DELETE", grants[0]["stream_id"]).json["state"] == "revoked"
+    assert fill_cluster(backend)
+    playback.assert_ends_without_stall()
+
+
+def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 1})
+    cluster.run("ingest", make_film(), "--title", "film")
+    backend = Backend(cluster)
+    playback = cluster.play("film", "--from", 10)
+    playback.wait_for_unit(5)
+    assert backend.call("GET", playback.stream_id).json["state"] == "playing"
+    playback.kill()
+    wait_until(lambda: backend.call("GET", playback.stream_id).json["state"] == "stopped", "the reservation lapses")
+
+    resumed = cluster.play("--resume", playback.stream_id)
+    resumed.assert_ends_without_stall()
+    assert playback.unit_indexes[-1] - resumed.unit_indexes[0] in (0, 1)
+    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 0, "the reservation ends", 10)
+
+
+def test_repeated_idempotency_key_gets_one_stream(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(headends=3)
+    cluster.run("ingest", make_film(), "--title", "film")
+    backend = Backend(cluster)
+
+    def admit_account(account: str) -> str:
+        return str(backend.admit(title="film", account=account, idempotency_key="order-1").json["stream_id"])
+
+    with ThreadPoolExecutor(9) as executor:
+        (stream_id,) = set(executor.map(admit_account, ["käyttäjä-1"] * 9))
+    assert admit_account("another") != stream_id
+    info = backend.call("GET", stream_id).json
+    assert (info["account"], info["title"]) == ("käyttäjä-1", "film")
+    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 2, "two streams are reserved", 10)
+
+
+def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    backend = Backend(cluster)
+    first = cluster.play("film")
+    first.wait_for_unit(0)
+    second = cluster.play("--resume", first.stream_id)
+    assert first.wait_for_exit(20) != 0
+    assert "resumed by another viewer" in str(first.events)
+
+    second.wait_for_unit(1)
+    assert backend.call("DELETE", first.stream_id).status == 200
+    assert second.wait_for_exit(20) != 0
+    assert "revoked" in str(second.events)
+    assert backend.call("POST", first.stream_id, "resume").status == 403
+
+
+def test_invalid_requests_name_their_cause(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    cluster.run("ingest", make_film(), "--title", "film")
+    backend = Backend(cluster)
+    for response, status, cause in [
+        (backend.admit(), 400, "title"),
+        (backend.admit(title="missing"), 404, "missing"),
+        (backend.admit(title="film", rendition=1), 404, "rendition 1"),
+        (backend.admit(title="film", title_version=9), 404, "version"),
+        (backend.admit(title="film", start_s=-1), 400, "-1"),
+        (backend.admit(title="film", start_s=1e300), 400, "lasts"),
+        (backend.admit(title="film", start_s="0"), 400, "start_s"),
+        (backend.admit(title="film", account="a" * 129), 400, "128 bytes"),
+        (backend.call("GET", "xyz"), 400, "hexadecimal"),
+        (backend.call("POST", "f" * 16, "resume"), 404, "does not exist"),
+        (backend.call("POST", "0" * 16, "renew"), 400, "resume_epoch"),
+        (cluster.request("POST", "/v1/streams", {"title": "film"}, role="ingest"), 403, "backend"),
+    ]:
+        assert response.status == status, response.json
+        assert cause in response.json["error"]["message"]

@@ -1,0 +1,64 @@
+"""The position promise, on real processes."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.backend import Backend
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.playback import Playback
+from tests.cluster.polling import wait_until
+
+
+def assert_resumes_at_position(cluster: LocalCluster, crashed: Playback) -> None:
+    resumed = cluster.play("--resume", crashed.stream_id)
+    resumed.wait_for_unit(0)
+    assert crashed.unit_indexes[-1] - resumed.unit_indexes[0] in (0, 1)
+
+
+def play_and_crash(cluster: LocalCluster, title: str) -> Playback:
+    playback = cluster.play(title, "--from", 10)
+    playback.wait_for_unit(8)
+    playback.kill()
+    return playback
+
+
+@pytest.mark.parametrize("group_size", [3, 8])
+def test_position_survives_a_viewer_crash_without_headends_and_a_crash_of_all_nodes(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], group_size: int
+) -> None:
+    cluster = start_cluster(group_size=group_size)
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    playback = cluster.play("film")
+    playback.wait_for_unit(0)
+    cluster.kill_all("headends")
+    playback.wait_for_unit(4)
+    playback.kill()
+    cluster.kill_all("nodes")
+    cluster.kill_all("metadata")
+    cluster.up()
+    assert_resumes_at_position(cluster, playback)
+
+
+def test_position_survives_the_loss_of_each_log_in_turn(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    playback = play_and_crash(cluster, "film")
+    for slot in range(8):
+        shutil.rmtree(Path(cluster.kill_node(0, slot)["data_directory"]) / "positions")
+        cluster.up()
+        wait_until(lambda: cluster.get_node(0, slot)["state"] == "active", f"slot {slot} has caught up")
+    assert_resumes_at_position(cluster, playback)
+
+
+def test_position_moves_with_a_drained_group(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 1}, groups=2, group_size=4, headends=2)
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    playback = play_and_crash(cluster, "film")
+    group = Backend(cluster).call("GET", playback.stream_id).json["group"]
+    assert cluster.request("PUT", f"/v1/groups/{group}/drain").status == 200
+    wait_until(lambda: cluster.request("DELETE", f"/v1/groups/{group}").status == 200, "the group is removed", 60)
+    assert_resumes_at_position(cluster, playback)

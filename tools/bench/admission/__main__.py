@@ -1,0 +1,122 @@
+"""Measures admission on real head-ends and etcd, with stand-ins for nodes and viewers.
+
+Usage, from the repository root: python3 -m tools.bench.admission DIRECTORY
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.polling import wait_until
+from tests.cluster.programs import make_command, run_program
+
+GROUP_SIZE = 8
+NODES_PER_PROCESS = 40
+RENDITION = {
+    **dict.fromkeys(["manifest_sha256", "sha256", "source_sha256"], "0" * 64),
+    "duration_us": 6_000_000_000,
+    "unit_count": 3000,
+    "data_bytes": 3_000_000_000,
+    "parity_bytes": 430_000_000,
+    "max_unit_length": 1_000_000,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("directory", type=Path, help="where all nodes keep their logs, such as /dev/shm")
+    parser.add_argument("--groups", type=int, default=125, help="groups of stand-in nodes")
+    parser.add_argument("--headends", type=int, default=5, help="head-ends, each with one client")
+    parser.add_argument("--titles", type=int, default=2000, help="equally popular titles")
+    parser.add_argument("--streams", type=int, default=300_000, help="streams to admit and hold")
+    parser.add_argument("--rate", type=float, default=10_000, help="admissions each second")
+    parser.add_argument("--resumes", type=int, default=2400, help="simultaneous resumes at the end")
+    return parser.parse_args()
+
+
+def start_groups(cluster: LocalCluster, group_count: int, stack: ExitStack) -> None:
+    node_count = GROUP_SIZE * group_count
+    for first_index in range(0, node_count, NODES_PER_PROCESS):
+        command = make_command(
+            f"--key-file={cluster.key_file}",
+            f"--headend={cluster.read_config('headend-0')['listen']}",
+            f"--data-directory={cluster.directory / 'data'}",
+            f"--first-index={first_index}",
+            f"--count={min(NODES_PER_PROCESS, node_count - first_index)}",
+            program="admission-nodes",
+        )
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+    body = {"count": 1 + group_count}
+    wait_until(lambda: cluster.request("POST", "/v1/groups", body).status == 200, "the groups are formed", 120)
+    wait_until(lambda: all(group["is_admitting"] for group in cluster.get_status()["groups"]), "all groups admit", 120)
+
+
+def publish_titles(cluster: LocalCluster, title_count: int) -> None:
+    token = cluster.issue_token("ingest")
+
+    def post_request(path: str, body: object) -> Any:
+        response = cluster.request("POST", path, body, token=token)
+        assert response.status == 200, response.body
+        return response.json
+
+    def publish_title(index: int) -> None:
+        path = f"/v1/titles/title-{index}/ingests"
+        request = {"rendition_count": 1, "estimated_bytes": RENDITION["data_bytes"], "excluded_groups": [0]}
+        post_request(f"{path}/{post_request(path, request)['ingest_id']}/publish", {"renditions": [RENDITION]})
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(publish_title, range(title_count)))
+
+
+def read_usage(pids: list[int]) -> tuple[float, float]:
+    """Returns the total CPU seconds of the processes, and the largest resident size in MiB."""
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    cpu_s = sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+    return cpu_s, max(int(fields[21]) for fields in stats) * os.sysconf("SC_PAGE_SIZE") / 2**20
+
+
+def measure_requests(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, float]:
+    flags = [f"--token={cluster.issue_token('backend')}", f"--titles={arguments.titles}"]
+    flags += [f"--{name}={vars(arguments)[name] // arguments.headends}" for name in ("streams", "resumes", "rate")]
+    pids = [headend["pid"] for headend in cluster.get_status()["headends"]]
+    start_cpu_s, start_time = read_usage(pids)[0], time.monotonic()
+
+    def run_client(url: str) -> str:
+        return run_program(f"--url={url}", *flags, program="admission-client").stdout
+
+    with ThreadPoolExecutor(arguments.headends) as executor:
+        rows = [line.split() for line in "".join(executor.map(run_client, cluster.headend_urls)).splitlines()]
+    cpu_s, rss_mib = read_usage(pids)
+    report = {"headend_cores": (cpu_s - start_cpu_s) / (time.monotonic() - start_time), "max_headend_rss_mib": rss_mib}
+    for kind in ("admit", "resume"):
+        latencies_ms = [1000 * float(latency_s) for row_kind, latency_s in rows if row_kind == kind]
+        report[f"{kind}_p50_ms"] = statistics.median(latencies_ms)
+        report[f"{kind}_p99_ms"] = statistics.quantiles(latencies_ms, n=100)[-1]
+        report[f"{kind}_max_ms"] = max(latencies_ms)
+    time.sleep(2)  # The age of the status that head-ends exchange.
+    report["held_streams"] = sum(group["admitted_viewers"] for group in cluster.get_status()["groups"])
+    return report
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with ExitStack() as stack:
+        cluster = LocalCluster(Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory))))
+        cluster.up({"headend.catalog.mirrors": "off"}, headends=arguments.headends, spares=0, gateways=0)
+        stack.callback(cluster.down)
+        start_groups(cluster, arguments.groups, stack)
+        publish_titles(cluster, arguments.titles)
+        print(json.dumps({name: round(value, 2) for name, value in measure_requests(cluster, arguments).items()}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,100 @@
+// Runs stand-ins for storage nodes. Each has the real membership and position log, stores no title, and reports a
+// viewer connection for every stream that has a reservation.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <list>
+
+#include "cli/config/exceptions.h"
+#include "cli/config/files.h"
+#include "io/system_runtime.h"
+#include "node/position/position_replica.h"
+#include "protocol/rpc.pb.h"
+#include "protocol/storage.pb.h"
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kAnyPort = "127.0.0.1:0";
+
+class StandInNode {
+ public:
+  StandInNode(SystemRuntime& system, const KeyRing& keys, NodeOptions options)
+      : options_(std::move(options)),
+        disk_(GetValueOrThrow(system.OpenDisk(options_.data_directory + "/" + options_.name))),
+        server_(GetValueOrThrow(RpcServer::Listen(system.GetRuntime(), kAnyPort, keys))),
+        client_(RpcClient::Create(system.GetRuntime(), [&keys] { return IssueToken(keys, Role::kServer); })),
+        context_{system.GetRuntime(), *disk_, options_, keys, *server_, *client_} {
+    Membership::Open(context_, server_->GetAddress(), server_->GetAddress(), [this](auto membership) {
+      membership_ = GetValueOrThrow(std::move(membership));
+      replica_.emplace(context_, *membership_, [](StreamId) {});
+      replica_->Open([this](const Result<>& opened) {
+        GetValueOrThrow(opened);
+        StartServing();
+      });
+    });
+  }
+
+ private:
+  void StartServing() {
+    server_->AddMethod<proto::PutMarkersRequest>(
+        Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
+    server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto& poll, const RpcResponder& responder) {
+      proto::ViewerList viewers;
+      for (const auto& [id, record] : replica_->store().log().records()) {
+        if (HasReservation(record, poll.fence().group())) viewers.add_stream_ids(std::to_underlying(id));
+      }
+      viewers.mutable_states()->resize(viewers.stream_ids_size());
+      responder.Reply(viewers);
+    });
+    membership_->Start([this] {
+      proto::NodeStatus status;
+      status.mutable_storage()->set_total_bytes(uint64_t{1} << 40);
+      status.mutable_storage()->set_free_bytes(uint64_t{1} << 40);
+      if (const auto slot = membership_->GetSlot()) {
+        status.mutable_storage()->set_complete_epoch(
+            membership_->GetGroupConfig().slots(static_cast<int>(*slot)).epoch());
+      }
+      return status;
+    });
+  }
+
+  NodeOptions options_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<RpcServer> server_;
+  std::unique_ptr<RpcClient> client_;
+  NodeContext context_;
+  std::unique_ptr<Membership> membership_;
+  std::optional<PositionReplica> replica_;
+};
+
+int RunNodes(int argc, char** argv) {
+  NodeOptions options{.link_mbit = 5000};
+  std::string key_file;
+  int first_index = 0;
+  int node_count = 0;
+  CLI::App app("Runs stand-in storage nodes for the admission benchmark.");
+  app.add_option("--key-file", key_file)->required();
+  app.add_option("--headend", options.headends)->required();
+  app.add_option("--data-directory", options.data_directory)->required();
+  app.add_option("--first-index", first_index)->required();
+  app.add_option("--count", node_count)->required();
+  CLI11_PARSE(app, argc, argv);
+
+  spdlog::set_level(spdlog::level::err);
+  const KeyRing keys = ReadKeyFile(key_file);
+  const auto system = GetValueOrThrow(SystemRuntime::Create({}));
+  std::list<StandInNode> nodes;
+  for (int index = first_index; index < first_index + node_count; ++index) {
+    options.name = fmt::format("stand-in-{}", index);
+    nodes.emplace_back(*system, keys, options);
+  }
+  system->Run();
+  return 0;
+}
+
+}  // namespace
+}  // namespace stripecast
+
+int main(int argc, char** argv) { return stripecast::RunNodes(argc, argv); }
