@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace stripecast {
+
+// The settings of a gateway. VisitFields names the keys of its configuration file.
+struct GatewayOptions {
+  std::string listen = "127.0.0.1:7420";
+  std::vector<std::string> headends;
+  // The rate of the gateway's link, each way. New playbacks are refused when their bitrates no longer fit.
+  double link_mbit = 10'000;
+  // The part of `link_mbit` that only playbacks taken over from another gateway may use.
+  double takeover_reserve_mbit = 0;
+  // Limits what one leaked or misused URL can reserve through this gateway.
+  uint32_t max_playbacks_per_url = 16;
+
+  void VisitFields(auto&& visit) {
+    visit("listen", listen);
+    visit("headends", headends);
+    visit("link_mbit", link_mbit);
+    visit("takeover_reserve_mbit", takeover_reserve_mbit);
+    visit("max_playbacks_per_url", max_playbacks_per_url);
+  }
+};
+
+}  // namespace stripecast

@@ -1,0 +1,89 @@
+#include "client/api/catalog_api.h"
+#include "gateway/routes.h"
+#include "gateway/signed_url.h"
+#include "headend/api/json_api.h"
+
+namespace stripecast {
+namespace {
+
+using StartedPlayback = PlaybackTable::StartedPlayback;
+
+constexpr uint32_t kTitlesPerPage = 200;
+
+// Relative to a link's directory, so that it also holds behind a proxy that adds a path prefix.
+std::string FormatPlaybackUrl(const KeyRing& keys, const Playback& playback) {
+  return fmt::format("../../playbacks/{}/", SignClaims(keys, playback.claims()));
+}
+
+Json DescribeTitle(const proto::TitleInfo& title) {
+  return {{"name", title.name()}, {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
+}
+
+void ListTitles(RouteContext context, const PlayerCall& call, const proto::LinkClaims& link) {
+  CatalogApi catalog(context.playbacks.headend());
+  if (!link.title().empty()) {
+    const auto send_title = [call, link](const proto::TitleLocation& location) {
+      call.ReplyJson({{"account", link.account()},
+                      {"titles", Json::array({DescribeTitle(location.title())})},
+                      {"has_more", false}});
+    };
+    return catalog.LocateTitle(link.title(), call.ContinueWith(send_title));
+  }
+  const auto send_page = [call, link](const proto::TitlePage& page) {
+    Json titles = Json::array();
+    for (const proto::TitleInfo& title : page.titles()) titles.push_back(DescribeTitle(title));
+    call.ReplyJson({{"account", link.account()}, {"titles", titles}, {"has_more", titles.size() == kTitlesPerPage}});
+  };
+  catalog.ListTitles(call.GetParameter("after"), kTitlesPerPage, call.ContinueWith(send_page));
+}
+
+void StartPlayback(RouteContext context, const PlayerCall& call, proto::LinkClaims link) {
+  const Json body = call.ParseBody();
+  const auto title = GetJsonField<std::string>(body, "title", link.title());
+  if (!title) return call.Fail(ForwardError(title));
+  if (!link.title().empty() && *title != link.title()) {
+    return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
+  }
+  const auto stream_text = GetJsonField<std::string>(body, "stream_id", FormatId(StreamId{}));
+  if (!stream_text) return call.Fail(ForwardError(stream_text));
+  const Result<StreamId> stream_id = ParseId<StreamId>(*stream_text);
+  if (!stream_id) return call.Fail(ForwardError(stream_id));
+  link.set_title(*title);
+
+  const auto describe_playback = [context, call](const StartedPlayback& started) {
+    const auto send_description = [context, call, started](const Rendition* rendition) {
+      call.ReplyJson({{"stream_id", FormatId(StreamId{started.playback->claims().stream_id()})},
+                      {"position_s", std::max(0.0, ToSeconds(started.media_time - rendition->time_offset))},
+                      {"url", FormatPlaybackUrl(context.keys, *started.playback)}});
+    };
+    started.playback->LoadRendition(started.playback->claims().rendition(), call.ContinueWith(send_description));
+  };
+  context.playbacks.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
+}
+
+void StartPlaybackWithManifest(std::string_view file_name, RouteContext context, const PlayerCall& call,
+                               const proto::LinkClaims& link) {
+  const auto send_manifest = [context, call, file_name](const StartedPlayback& started) {
+    SendManifest(call, *started.playback, file_name, FormatPlaybackUrl(context.keys, *started.playback));
+  };
+  context.playbacks.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
+}
+
+}  // namespace
+
+void AddLinkRoutes(HttpServer& server, RouteContext context) {
+  const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
+    const auto authorize_call = [context, handler](const PlayerCall& call) {
+      const auto link = VerifyLinkToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
+      if (!link) return call.Fail(ForwardError(link));
+      handler(context, call, *link);
+    };
+    AddPlayerRoute(server, context.runtime.metrics, method, "/links/{token}/" + std::string(path), authorize_call);
+  };
+  add_route("GET", "titles", ListTitles);
+  add_route("POST", "playbacks", StartPlayback);
+  add_route("GET", kHlsFileName, std::bind_front(StartPlaybackWithManifest, kHlsFileName));
+  add_route("GET", kDashFileName, std::bind_front(StartPlaybackWithManifest, kDashFileName));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(gateway_playback DEPENDS stripecast_client_api stripecast_gateway_playlists stripecast_viewer)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "gateway/playlists/rendition.h"
+
+namespace stripecast {
+
+// The extracted fragments of one stream, by track and unit.
+class FragmentBuffer {
+ public:
+  explicit FragmentBuffer(TrackIndex track_count) : tracks_(track_count) {}
+
+  // `fragments` has one entry, which may be empty, for each track.
+  void AddUnit(UnitIndex unit, std::vector<Buffer> fragments);
+  void RemoveUnitsBefore(TrackIndex track, UnitIndex unit);
+
+  [[nodiscard]] std::optional<UnitIndex> FindMissingUnit(TrackIndex track, const Segment& segment) const;
+  // Requires that no unit is missing.
+  [[nodiscard]] Buffer JoinSegment(TrackIndex track, const Segment& segment) const;
+
+ private:
+  std::vector<std::map<UnitIndex, Buffer>> tracks_;
+};
+
+}  // namespace stripecast

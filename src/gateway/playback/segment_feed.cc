@@ -1,0 +1,113 @@
+#include "gateway/playback/segment_feed.h"
+
+namespace stripecast {
+namespace {
+
+// A player that changes its audio track asks for it from its playhead, which is behind the latest unit.
+constexpr Duration kRetention = 40s;
+constexpr Duration kRequestTimeout = 25s;
+constexpr size_t kMaxRequestCount = 64;
+
+std::unexpected<ApiError> MakeUnavailableError(std::string_view cause) {
+  return MakeRetryable(MakeError(ErrorCode::kUnavailable, "cannot deliver the segment: {}", cause));
+}
+
+// A player that starts at the end of a segment needs that one and the next at once.
+Duration GetMaxLead(const Rendition& rendition) {
+  return std::max<Duration>(2 * rendition.tracks[kVideoTrack].max_duration, 4s);
+}
+
+}  // namespace
+
+SegmentFeed::SegmentFeed(EventLoop& loop, StreamSession& session, const Rendition& rendition)
+    : loop_(loop),
+      session_(session),
+      rendition_(rendition),
+      extractor_(*rendition.media),
+      buffer_(rendition.media->track_count()),
+      timer_(loop.CreateTimer([this] { CompleteRequests(); })) {}
+
+SegmentFeed::~SegmentFeed() {
+  for (Request& request : requests_) request.done(MakeUnavailableError("the stream has ended on this gateway"));
+}
+
+void SegmentFeed::FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done) {
+  if (requests_.size() >= kMaxRequestCount) return done(MakeUnavailableError("too many requests are waiting"));
+  if (!IsSequential(track, segment)) SeekToSegment(segment);
+  requested_end_unit_ = std::max(requested_end_unit_, segment.last_unit + 1);
+  requests_.push_back({track, segment, loop_.Now() + kRequestTimeout, std::move(done)});
+  CompleteRequests();
+}
+
+void SegmentFeed::RecordPlayerTime(Duration media_time) {
+  player_time_ = media_time;
+  UpdateClock();
+}
+
+Result<> SegmentFeed::AddUnit(const ReceivedUnit& unit) {
+  Result<std::vector<Buffer>> fragments = extractor_.ExtractTracks(unit.index, unit.data.span());
+  if (!fragments) return ForwardError(fragments);
+  buffer_.AddUnit(unit.index, std::move(*fragments));
+  next_received_unit_ = unit.index + 1;
+  CompleteRequests();
+  const UnitIndex oldest_unit = rendition_.timeline.FindUnit(rendition_.timeline.GetStartTime(unit.index) - kRetention);
+  for (TrackIndex track = 0; track < rendition_.tracks.size(); ++track) buffer_.RemoveUnitsBefore(track, oldest_unit);
+  return {};
+}
+
+bool SegmentFeed::IsSequential(TrackIndex track, const Segment& segment) const {
+  const std::optional<UnitIndex> missing_unit = buffer_.FindMissingUnit(track, segment);
+  return !missing_unit || (clock_ && *missing_unit >= next_received_unit_ && segment.first_unit <= requested_end_unit_);
+}
+
+void SegmentFeed::SeekToSegment(const Segment& segment) {
+  seek_unit_ = next_received_unit_ = segment.first_unit;
+  requested_end_unit_ = segment.last_unit + 1;
+  player_time_ = {};
+  buffer_ = FragmentBuffer(rendition_.media->track_count());
+  clock_.emplace(rendition_.timeline.GetStartTime(seek_unit_), GetMaxLead(rendition_), loop_.Now());
+  session_.Seek(seek_unit_, /*needs_pre_roll=*/false);
+  for (const Request& request : requests_) {
+    if (!IsSequential(request.track, request.segment)) continue;
+    requested_end_unit_ = std::max(requested_end_unit_, request.segment.last_unit + 1);
+  }
+}
+
+void SegmentFeed::CompleteRequests() {
+  UnitIndex served_video_unit = 0;
+  requests_.remove_if([&](Request& request) {
+    if (!buffer_.FindMissingUnit(request.track, request.segment)) {
+      request.done(buffer_.JoinSegment(request.track, request.segment));
+      if (request.track == kVideoTrack) served_video_unit = request.segment.first_unit;
+    } else if (!IsSequential(request.track, request.segment)) {
+      request.done(MakeUnavailableError("the player has requested another position"));
+    } else if (loop_.Now() >= request.expiry_time) {
+      request.done(MakeUnavailableError(fmt::format("unit {} has not arrived from the nodes", next_received_unit_)));
+    } else {
+      return false;
+    }
+    return true;
+  });
+  // Video is most of the memory. The latest segment stays for a retry.
+  buffer_.RemoveUnitsBefore(kVideoTrack, served_video_unit);
+  UpdateClock();
+}
+
+void SegmentFeed::UpdateClock() {
+  TimePoint next_update_time = requests_.empty() ? TimePoint::max() : requests_.front().expiry_time;
+  if (next_received_unit_ > seek_unit_) {  // Until then, the nodes give the seek its own priority.
+    const Timeline& timeline = rendition_.timeline;
+    Duration target = player_time_;
+    for (const Request& request : requests_)
+      target = std::max(target, timeline.GetReleaseTime(request.segment.last_unit));
+    // A jump past the last received unit would give the next an earlier deadline than other viewers' units have.
+    target = std::min(target, timeline.GetStartTime(next_received_unit_ - 1));
+    const PlaybackClock::Demand demand{timeline.GetStartTime(requested_end_unit_),
+                                       timeline.GetStartTime(next_received_unit_), target};
+    if (clock_->Update(demand, loop_.Now())) session_.SetPlayback(clock_->playhead(), clock_->state());
+    next_update_time = std::min(next_update_time, clock_->GetNextUpdateTime());
+  }
+  if (next_update_time != TimePoint::max()) timer_->StartAt(next_update_time);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,65 @@
+#include "gateway/player_call.h"
+
+namespace stripecast {
+
+struct PlayerCall::State {
+  HttpRequest request;
+  HttpResponder responder;
+  Counters counters;
+};
+
+PlayerCall::Counters::Counters(prometheus::Registry& registry)
+    : sent_bytes(GetCounter(registry, "gateway_sent_bytes_total", "Bytes of the responses to players.")),
+      refusals(GetCounter(registry, "gateway_refusals_total", "Requests that were refused for lack of capacity.")) {}
+
+PlayerCall::PlayerCall(HttpRequest request, HttpResponder responder, Counters counters)
+    : state_(std::make_shared<State>(State{std::move(request), std::move(responder), counters})) {}
+
+const std::string& PlayerCall::GetParameter(const std::string& name) const { return state_->request.parameters[name]; }
+
+Json PlayerCall::ParseBody() const {
+  constexpr size_t kMaxBodySize = 4096;
+  return Json::parse(state_->request.body.substr(0, kMaxBodySize), nullptr, /*allow_exceptions=*/false);
+}
+
+void PlayerCall::Reply(std::string content_type, Buffer body) const {
+  SendResponse({.headers = {{"content-type", std::move(content_type)}}, .body = std::move(body)});
+}
+
+void PlayerCall::ReplyText(std::string content_type, std::string_view text) const {
+  Reply(std::move(content_type), Buffer::CopyFrom(AsBytes(text)));
+}
+
+void PlayerCall::ReplyJson(const Json& body) const { ReplyText("application/json", SerializeJson(body)); }
+
+void PlayerCall::Fail(const ApiError& error) const {
+  if (error.code == ErrorCode::kResourceExhausted) state_->counters.refusals.Increment();
+  SendResponse(EncodeApiResult(std::unexpected(error)));
+}
+
+void PlayerCall::SendResponse(HttpResponse response) const {
+  response.headers["access-control-allow-origin"] = "*";
+  response.headers["access-control-expose-headers"] = "retry-after";
+  response.headers["cache-control"] = "no-store";  // A cached response would hide the player's progress.
+  response.headers["x-content-type-options"] = "nosniff";
+  state_->counters.sent_bytes.Increment(static_cast<double>(response.body.size()));
+  state_->responder(std::move(response));
+}
+
+void AddPlayerRoute(HttpServer& server, prometheus::Registry& metrics, const std::string& method,
+                    const std::string& pattern, std::function<void(const PlayerCall&)> handler) {
+  const PlayerCall::Counters counters(metrics);
+  server.AddRoute(method, pattern,
+                  [counters, handler = std::move(handler)](HttpRequest request, HttpResponder respond) {
+                    handler(PlayerCall(std::move(request), std::move(respond), counters));
+                  });
+  server.AddRoute("OPTIONS", pattern, [](const HttpRequest& /*request*/, HttpResponder respond) {
+    respond({.status = 204,
+             .headers = {{"access-control-allow-origin", "*"},
+                         {"access-control-allow-methods", "GET, POST"},
+                         {"access-control-allow-headers", "*"},
+                         {"access-control-max-age", "86400"}}});
+  });
+}
+
+}  // namespace stripecast

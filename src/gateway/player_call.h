@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/playback/link_budget.h"
+
+namespace stripecast {
+
+// One request of a player. Copies share it, and exactly one of them answers. Every answer allows any origin, because
+// the credential is in the URL.
+class PlayerCall {
+ public:
+  struct Counters {
+    explicit Counters(prometheus::Registry& registry);
+
+    prometheus::Counter& sent_bytes;
+    prometheus::Counter& refusals;
+  };
+
+  PlayerCall(HttpRequest request, HttpResponder responder, Counters counters);
+
+  // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
+  [[nodiscard]] const std::string& GetParameter(const std::string& name) const;
+  // Returns a value that has no members unless the body is a small JSON object.
+  [[nodiscard]] Json ParseBody() const;
+
+  void Reply(std::string content_type, Buffer body) const;
+  void ReplyText(std::string content_type, std::string_view text) const;
+  void ReplyJson(const Json& body) const;
+  void Fail(const ApiError& error) const;
+  void Fail(std::unexpected<Error> error) const { Fail(ApiError{std::move(error.error())}); }
+
+  // Returns a completion that passes a value to `handler` and answers an error itself.
+  [[nodiscard]] auto ContinueWith(auto handler) const {
+    return [call = *this, handler = std::move(handler)](auto result) {
+      if (!result) return call.Fail(ApiError{result.error()});
+      handler(std::move(*result));
+    };
+  }
+
+ private:
+  struct State;
+
+  void SendResponse(HttpResponse response) const;
+
+  std::shared_ptr<State> state_;
+};
+
+// Adds a route and the answer to its CORS preflight.
+void AddPlayerRoute(HttpServer& server, prometheus::Registry& metrics, const std::string& method,
+                    const std::string& pattern, std::function<void(const PlayerCall&)> handler);
+
+}  // namespace stripecast

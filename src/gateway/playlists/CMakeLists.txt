@@ -1,0 +1,1 @@
+stripecast_add_library(gateway_playlists DEPENDS stripecast_layout stripecast_media_tracks stripecast_protocol)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "layout/timeline.h"
+#include "media/tracks/rendition_media.h"
+
+namespace stripecast {
+
+using RenditionIndex = uint32_t;
+
+// What a player fetches with one request: the fragments of one track in consecutive units.
+struct Segment {
+  UnitIndex first_unit = 0;
+  UnitIndex last_unit = 0;
+  int64_t start_ticks = 0;  // Presentation times, in the track's timescale.
+  int64_t end_ticks = 0;
+  uint64_t size = 0;  // An upper bound, for clear samples.
+};
+
+struct SegmentList {
+  std::vector<Segment> segments;
+  Duration max_duration{};
+  uint64_t peak_bits_per_second = 0;
+  uint64_t mean_bits_per_second = 0;
+};
+
+// One encode of a title, divided into segments.
+//
+// A segment is one unit if that is a whole GOP of 1 s or more. Shorter units, and the parts of a GOP of up to 12 s, are
+// joined, because browsers can start decoding only at a segment that starts on a keyframe.
+struct Rendition {
+  static Result<std::shared_ptr<const Rendition>> Create(Timeline timeline, const std::string& media_description);
+
+  // Converts a player's time to the timeline's, which also counts pre-roll that an edit list hides.
+  [[nodiscard]] Duration ConvertToMediaTime(Duration presentation_time) const {
+    return presentation_time + time_offset;
+  }
+
+  Timeline timeline;
+  std::unique_ptr<const RenditionMedia> media;
+  std::vector<SegmentList> tracks;
+  Duration time_offset{};
+};
+
+// The renditions of a title. Each contributes its video track; one contributes the audio tracks.
+struct Presentation {
+  [[nodiscard]] const Rendition& GetAudioRendition() const { return *renditions[audio_rendition]; }
+  // Returns the description that has the most subtitle tracks.
+  [[nodiscard]] const proto::MediaDescription& GetSubtitleSource() const;
+  [[nodiscard]] Duration GetDuration() const;
+
+  std::vector<std::shared_ptr<const Rendition>> renditions;
+  RenditionIndex audio_rendition = 0;
+};
+
+}  // namespace stripecast

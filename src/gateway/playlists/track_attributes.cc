@@ -1,0 +1,87 @@
+#include "gateway/playlists/track_attributes.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/api_error.h"
+
+namespace stripecast {
+namespace {
+
+void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
+  auto name = Json::parse(SerializeJson(label.name())).get<std::string>();  // Replaces invalid UTF-8.
+  std::ranges::replace_if(name, absl::ascii_iscntrl, ' ');
+  std::ranges::replace(name, '"', '\'');  // HLS has no escape for it.
+  if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
+  while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
+  choices.push_back({index, name, label.language()});
+}
+
+std::string FormatCueTime(int64_t time_us) {
+  const int64_t time_ms = time_us / 1000;
+  return fmt::format("{:02}:{:02}:{:02}.{:03}", time_ms / 3'600'000, time_ms / 60'000 % 60, time_ms / 1000 % 60,
+                     time_ms % 1000);
+}
+
+}  // namespace
+
+std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation) {
+  const RenditionMedia& media = *presentation.GetAudioRendition().media;
+  std::vector<TrackChoice> choices;
+  for (TrackIndex track = kVideoTrack + 1; track < media.track_count(); ++track) {
+    AppendChoice(track, media.GetTrack(track).label(), choices);
+  }
+  const auto is_source_default = [&](const TrackChoice& choice) {
+    return media.GetTrack(choice.index).label().is_default();
+  };
+  if (!choices.empty()) std::ranges::max_element(choices, {}, is_source_default)->is_default = true;
+  return choices;
+}
+
+std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation) {
+  std::vector<TrackChoice> choices;
+  for (const proto::SubtitleTrack& track : presentation.GetSubtitleSource().subtitles()) {
+    AppendChoice(choices.size(), track.label(), choices);
+  }
+  return choices;
+}
+
+double GetMeanFrameRate(const RenditionMedia& media) {
+  const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
+  const auto& counts = track.sample_counts();
+  const auto first_unit = std::ranges::find_if(counts, [](uint32_t count) { return count > 0; }) - counts.begin();
+  const int64_t ticks =
+      std::max<int64_t>(1, track.end_decode_time() - track.decode_times(static_cast<int>(first_unit)));
+  return std::accumulate(counts.begin(), counts.end(), 0.0) * media.GetMovieTrack(kVideoTrack).timescale /
+         static_cast<double>(ticks);
+}
+
+std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media) {
+  std::vector<ProtectionSystem> systems;
+  for (const Box& box : ParseBoxes(FindBox(AsBytes(media.description().movie_header()), {"moov"}))) {
+    if (box.type != "pssh") continue;
+    systems.push_back({FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)),
+                       absl::Base64Escape(std::string(AsText(box.bytes)))});
+  }
+  return systems;
+}
+
+std::string FormatUuid(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  std::string text;
+  for (const size_t size : {4, 2, 2, 2, 6}) text += fmt::format("-{:0{}x}", reader.ReadInteger(size), 2 * size);
+  return text.substr(1);
+}
+
+std::string WriteWebVtt(const proto::SubtitleTrack& track) {
+  std::string text = "WEBVTT\n";
+  for (const proto::SubtitleCue& cue : track.cues()) {
+    text += fmt::format("\n{} --> {}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()), cue.text());
+  }
+  return text;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "gateway/playback/playback_table.h"
+#include "gateway/player_call.h"
+
+namespace stripecast {
+
+// What the route handlers use. The referents outlive the requests.
+struct RouteContext {
+  Runtime runtime;
+  const KeyRing& keys;
+  PlaybackTable& playbacks;
+};
+
+// Adds the routes under /links/{token}/, which list the catalog and start playbacks.
+void AddLinkRoutes(HttpServer& server, RouteContext context);
+// Adds the routes under /playbacks/{token}/, which serve playlists and segments and take position reports.
+void AddPlaybackRoutes(HttpServer& server, RouteContext context);
+
+constexpr std::string_view kHlsFileName = "master.m3u8";
+constexpr std::string_view kDashFileName = "manifest.mpd";
+
+// Answers `call` with the master playlist or the MPD, as `file_name` selects. `base_url` leads from the URL of `call`
+// to the playback's directory.
+void SendManifest(const PlayerCall& call, Playback& playback, std::string_view file_name, std::string base_url);
+
+}  // namespace stripecast

@@ -1,0 +1,35 @@
+#include "gateway/signed_url.h"
+
+namespace stripecast {
+namespace {
+
+int64_t GetExpiry(const proto::LinkClaims& claims) { return claims.expiry_unix_s(); }
+int64_t GetExpiry(const proto::PlaybackClaims& claims) { return claims.link().expiry_unix_s(); }
+
+template <typename Claims>
+Result<Claims> VerifyClaims(const KeyRing& keys, std::string_view token, WallTime now) {
+  Claims claims;
+  const Result<std::string> payload = keys.Verify(claims.GetTypeName(), token);
+  if (!payload || !claims.ParseFromString(*payload))
+    return MakeError(ErrorCode::kUnauthenticated, "the URL's signature is invalid");
+  if (now >= WallTime(std::chrono::seconds(GetExpiry(claims)))) {
+    return MakeError(ErrorCode::kUnauthenticated, "the URL has expired; request a new one");
+  }
+  return claims;
+}
+
+}  // namespace
+
+std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims) {
+  return keys.Sign(claims.GetTypeName(), claims.SerializeAsString());
+}
+
+Result<proto::LinkClaims> VerifyLinkToken(const KeyRing& keys, std::string_view token, WallTime now) {
+  return VerifyClaims<proto::LinkClaims>(keys, token, now);
+}
+
+Result<proto::PlaybackClaims> VerifyPlaybackToken(const KeyRing& keys, std::string_view token, WallTime now) {
+  return VerifyClaims<proto::PlaybackClaims>(keys, token, now);
+}
+
+}  // namespace stripecast

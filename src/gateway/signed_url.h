@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/time.h"
+#include "gateway/playback/url_claims.pb.h"
+#include "protocol/key_ring.h"
+
+// The tokens in the gateway's URLs. Each is one path segment.
+namespace stripecast {
+
+// `claims` is a LinkClaims or a PlaybackClaims.
+std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims);
+
+// Both fail with kUnauthenticated if `token` is altered, of the other kind, or has expired at `now`.
+Result<proto::LinkClaims> VerifyLinkToken(const KeyRing& keys, std::string_view token, WallTime now);
+Result<proto::PlaybackClaims> VerifyPlaybackToken(const KeyRing& keys, std::string_view token, WallTime now);
+
+}  // namespace stripecast
