@@ -24,6 +24,55 @@ paths:
       security: []
       responses:
         "200": {description: The text exposition format.}
+  /v1/streams:
+    post:
+      summary: Admit a viewer
+      description: A refusal is a 503 with the code `resource_exhausted` and `retry_after_s`.
+      security: [{backend: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AdmitRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Grant"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream_id}:
+    parameters: [{$ref: "#/components/parameters/StreamId"}]
+    get:
+      summary: Look up a stream's position and state
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke a stream
+      description: Evicts its viewer. Later resumes and renewals fail with 403; the position stays readable.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Stream"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream_id}/resume:
+    parameters: [{$ref: "#/components/parameters/StreamId"}]
+    post:
+      summary: Continue a stream at its position and evict its previous viewer
+      description: It can be refused only if the stream's reservation has ended.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Grant"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{stream_id}/renew:
+    parameters: [{$ref: "#/components/parameters/StreamId"}]
+    post:
+      summary: Give the current viewer a new ticket
+      description: Fails with 403 if another viewer has resumed the stream. `resume_epoch` is from the viewer's grant.
+      security: [{backend: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [resume_epoch], properties: {resume_epoch: {type: integer}}}
+      responses:
+        "200": {$ref: "#/components/responses/Grant"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: Describe the whole cluster
@@ -121,9 +170,16 @@ components:
     ingest: {type: http, scheme: bearer, description: Saves and exports titles.}
     admin: {type: http, scheme: bearer, description: "Operates the cluster, and has both other roles."}
   parameters:
+    StreamId: {name: stream_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     Group: {name: group, in: path, required: true, schema: {type: integer, minimum: 0}}
     ServerName: {name: name, in: path, required: true, schema: {type: string}}
   responses:
+    Grant:
+      description: All that the viewer library needs in order to play.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+    Stream:
+      description: The stream's record.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
     Changed:
       description: The change is committed.
       content: {application/json: {schema: {type: object, properties: {message: {type: string}}}}}
@@ -143,6 +199,43 @@ components:
                 required: [code, message]
                 properties: {code: {type: string}, message: {type: string}, retry_after_s: {type: number}}
   schemas:
+    AdmitRequest:
+      type: object
+      required: [title]
+      properties:
+        title: {type: string}
+        rendition: {type: integer, minimum: 0, default: 0}
+        title_version: {type: integer, description: Fails with 404 unless this is 0 or the current version.}
+        start_s: {type: number, minimum: 0, default: 0}
+        account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
+        idempotency_key:
+          type: string
+          description: At most 128 bytes. The same key, account, title and rendition get the same stream.
+        has_prefix_xor: {type: boolean, default: false, description: True for the viewer library; it reserves less.}
+    Grant:
+      type: object
+      properties:
+        stream_id: {type: string}
+        ticket: {type: string, description: Signed; valid for 12 hours.}
+        resume_epoch: {type: integer, format: int64}
+        group: {type: object, description: "The group's index and version, and `slots` with each `viewer_address`."}
+        unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
+        start_s: {type: number}
+        bits_per_second: {type: number}
+        rendition_count: {type: integer}
+    Stream:
+      type: object
+      properties:
+        stream_id: {type: string}
+        account: {type: string}
+        title_id: {type: string}
+        title: {type: string}
+        title_version: {type: integer}
+        rendition: {type: integer}
+        group: {type: integer}
+        position_s: {type: number, description: The media time at which a resume would start.}
+        state: {enum: [playing, paused, stopped, revoked], description: The first two have a reservation.}
+        update_unix_s: {type: integer}
     ClusterStatus:
       type: object
       properties:

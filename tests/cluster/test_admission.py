@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from tests.cluster.backend import Backend
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
@@ -79,6 +81,7 @@ def test_repeated_idempotency_key_gets_one_stream(
     wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 2, "two streams are reserved", 10)
 
 
+@pytest.mark.sanitized
 def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
