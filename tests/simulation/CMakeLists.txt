@@ -1,2 +1,3 @@
 add_subdirectory(runtime)
 add_subdirectory(control_plane)
+add_subdirectory(system)

@@ -13,6 +13,8 @@ namespace stripecast {
 // A data directory in memory that tracks what has been synced. The methods are the synchronous forms of Disk's.
 class SimulatedFileSystem {
  public:
+  static constexpr uint64_t kDefaultCapacity = uint64_t{1} << 40;
+
   // The result is valid until the file next changes.
   [[nodiscard]] Result<ByteSpan> ReadFile(const std::string& path) const;
   // A full disk keeps the part of `data` that fits.
@@ -50,7 +52,7 @@ class SimulatedFileSystem {
   NameMap names_{{".", std::make_shared<Inode>(true)}};
   NameMap synced_names_ = names_;
   std::map<std::string, std::vector<NameMap>> unsynced_changes_;  // By directory.
-  uint64_t capacity_ = uint64_t{1} << 40;
+  uint64_t capacity_ = kDefaultCapacity;
 };
 
 }  // namespace stripecast

@@ -18,6 +18,12 @@ struct SimulatedHost {
     return is_powered && other.is_powered && !blocked_destinations.contains(other.name);
   }
 
+  // Up to 500 parts per million of drift, and a minute of wall clock error.
+  void DrawClockError(Random& random) {
+    clock_rate = 0.9995 + (1e-6 * static_cast<double>(random.DrawInteger(0, 1000)));
+    wall_clock_error = random.DrawDuration(-1min, 1min);
+  }
+
   std::string name;
   bool is_powered = true;
 

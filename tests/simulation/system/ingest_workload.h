@@ -1,0 +1,43 @@
+#pragma once
+
+#include "client/ingest/title_client.h"
+#include "tests/simulation/system/simulated_cluster.h"
+#include "tests/simulation/system/synthetic_title.h"
+
+namespace stripecast {
+
+// Ingests titles, and checks the durability promise for them.
+class IngestWorkload {
+ public:
+  // Runs the simulation until each group has a title.
+  explicit IngestWorkload(SimulatedCluster& cluster);
+
+  // Starts an ingest in a new process. With `crash_delay`, kills that process after this time.
+  void StartIngest(std::optional<Duration> crash_delay);
+
+  // Has the nodes check and repair every title, until none has a problem.
+  void RepairTitles(Callback<> done);
+  // Runs the simulation to check that every acknowledged title is listed and that every listed title reads back.
+  void CheckDurability();
+
+  [[nodiscard]] const std::vector<const SyntheticTitle*>& saved_titles() const { return saved_titles_; }
+
+ private:
+  struct Client {
+    Client(SimulatedCluster& cluster, const std::string& host_name);
+    SimulatedProcess process;
+    std::unique_ptr<HeadendClient> headends;
+    std::unique_ptr<TitleClient> titles;
+  };
+
+  void RepairTitlesAfter(const std::string& name, Callback<> done);
+
+  SimulatedCluster& cluster_;
+  SimulatedWorld& world_;
+  std::map<std::string, SyntheticTitle> titles_;
+  std::vector<const SyntheticTitle*> saved_titles_;
+  std::map<std::string, Client> writers_;  // By title.
+  Client reader_;
+};
+
+}  // namespace stripecast

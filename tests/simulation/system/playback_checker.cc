@@ -1,0 +1,115 @@
+#include "tests/simulation/system/playback_checker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/system/invariant.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMaxBufferedDuration = 6s + 50ms;  // With tolerance for clock drift and a pause in flight.
+constexpr Duration kMaxWaitTime = 8s;
+constexpr Duration kMinExclusionInterval = 8s;
+constexpr Duration kMaxTimeInFlight = 5s;
+
+}  // namespace
+
+PlaybackChecker::PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
+                                 std::function<bool()> is_in_outage)
+    : loop_(loop),
+      title_(title),
+      is_in_outage_(std::move(is_in_outage)),
+      progress_timer_(loop.CreateTimer([this] { CheckProgress(); })) {
+  RecordSeek(start_unit);
+  progress_timer_->StartAfter(1s);
+}
+
+void PlaybackChecker::RecordSeek(UnitIndex unit) {
+  spdlog::info("starting {} at unit {}", title_.name, unit);
+  position_ = unit;
+  resume_units_.insert(unit);
+  play_time_.reset();
+  wait_time_ = {};
+  schedule_change_time_ = loop_.Now();
+}
+
+void PlaybackChecker::RecordPause(bool is_paused) {
+  spdlog::info(is_paused ? "pausing" : "unpausing");
+  is_paused_ = is_paused;
+  schedule_change_time_ = loop_.Now();
+}
+
+void PlaybackChecker::OnUnitReceived(const ReceivedUnit& unit) {
+  spdlog::debug("received unit {}{}", unit.index, unit.is_reconstructed ? ", reconstructed" : "");
+  const Duration played_time =
+      std::min(loop_.Now() - play_time_.value_or(loop_.Now()), title_.units[position_].duration);
+  const Duration buffered_duration =
+      title_.start_times.at(unit.index + 1) - title_.start_times[position_] - played_time;
+  CheckInvariant(buffered_duration <= kMaxBufferedDuration, "Continuity: unit {} fills the buffer to {} s", unit.index,
+                 ToSeconds(buffered_duration));
+}
+
+void PlaybackChecker::OnUnitPlaying(const ReceivedUnit& unit) {
+  CheckInvariant(std::ranges::equal(unit.data.span(), title_.units.at(unit.index).data.span()),
+                 "Integrity: unit {} has wrong bytes", unit.index);
+  if (unit.is_pre_roll) return;
+  spdlog::debug("playing unit {} for {} s", unit.index, ToSeconds(title_.units[unit.index].duration));
+  if (play_time_) ++position_;
+  CheckInvariant(unit.index == position_, "Continuity: unit {} plays instead of unit {}", unit.index, position_);
+  play_time_ = loop_.Now();
+  wait_time_ = {};
+  if (!MayStall()) resume_units_.clear();
+  resume_units_.insert({position_, std::max(position_, 1U) - 1});
+}
+
+void PlaybackChecker::OnStall(UnitIndex unit) {
+  spdlog::info("stalled at unit {}", unit);
+  CheckInvariant(MayStall(), "Continuity: stall at unit {}", unit);
+}
+
+void PlaybackChecker::OnPositionDurable() {
+  if (!is_fencing_expected_ && !has_played()) resume_units_ = {position_};
+}
+
+void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
+  spdlog::info("excluded slot {}: {}", slot, reason);
+  schedule_change_time_ = loop_.Now();
+  if (MayStall()) return;
+  const auto previous = exclusion_times_.find(slot);
+  CheckInvariant(previous == exclusion_times_.end() || loop_.Now() - previous->second >= kMinExclusionInterval,
+                 "One sender: slot {} is excluded twice within {} s", slot, ToSeconds(kMinExclusionInterval));
+  exclusion_times_[slot] = loop_.Now();
+}
+
+void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
+  spdlog::info("slot {} returned", slot);
+  schedule_change_time_ = loop_.Now();
+}
+
+void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
+  spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
+  CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
+  CheckInvariant(MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
+                 "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
+}
+
+void PlaybackChecker::OnEnded() {
+  CheckInvariant(has_played() && position_ + 1 == title_.units.size(), "Integrity: the stream ended at unit {} of {}",
+                 position_, title_.units.size());
+  has_ended_ = true;
+}
+
+void PlaybackChecker::OnError(const Error& error) {
+  spdlog::info("the stream ended: {}", error.message);
+  CheckInvariant(is_fencing_expected_, "Continuity: the stream failed: {}", error.message);
+  has_ended_ = true;
+}
+
+void PlaybackChecker::CheckProgress() {
+  wait_time_ = is_paused_ || has_ended_ || MayStall() ? 0s : wait_time_ + 1s;
+  CheckInvariant(wait_time_ <= kMaxWaitTime, "Liveness: no progress at unit {} for {} s", position_,
+                 ToSeconds(wait_time_));
+  progress_timer_->StartAfter(1s);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "client/viewer/viewer.h"
+#include "tests/simulation/system/synthetic_title.h"
+
+namespace stripecast {
+
+// Checks the events of one Viewer against the promises of continuity, integrity and one sender, and tracks at which
+// units the position promise lets a resume start.
+class PlaybackChecker final : public ViewerObserver {
+ public:
+  // `is_in_outage` returns whether the stream's faults exceed those under which it is promised to play.
+  PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
+                  std::function<bool()> is_in_outage);
+
+  void RecordSeek(UnitIndex unit);
+  void RecordPause(bool is_paused);
+  // A resume of the stream was requested, so this viewer may be fenced from now on.
+  void ExpectFencing() { is_fencing_expected_ = true; }
+
+  [[nodiscard]] const std::set<UnitIndex>& resume_units() const { return resume_units_; }
+  [[nodiscard]] bool has_played() const { return play_time_.has_value(); }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+
+ private:
+  void OnUnitReceived(const ReceivedUnit& unit) override;
+  void OnUnitPlaying(const ReceivedUnit& unit) override;
+  void OnStall(UnitIndex unit) override;
+  void OnPositionDurable() override;
+  void OnSlotExcluded(SlotIndex slot, std::string_view reason) override;
+  void OnSlotReturned(SlotIndex slot) override;
+  void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override;
+  void OnEnded() override;
+  void OnError(const Error& error) override;
+
+  void CheckProgress();
+  [[nodiscard]] bool MayStall() const { return is_fencing_expected_ || is_in_outage_(); }
+
+  EventLoop& loop_;
+  const SyntheticTitle& title_;
+  std::function<bool()> is_in_outage_;
+  UnitIndex position_ = 0;
+  std::optional<TimePoint> play_time_;  // When the unit at position_ started to play.
+  std::set<UnitIndex> resume_units_;
+  std::map<SlotIndex, TimePoint> exclusion_times_;
+  TimePoint schedule_change_time_;
+  bool is_paused_ = false;
+  bool is_fencing_expected_ = false;
+  bool has_ended_ = false;
+  Duration wait_time_{};
+  std::unique_ptr<Timer> progress_timer_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,137 @@
+#include "tests/simulation/system/simulated_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/credentials.h"
+#include "tests/simulation/system/invariant.h"
+#include "tests/simulation/system/simulated_store.h"
+
+namespace stripecast {
+namespace {
+
+// A head-end that has just resumed may report an old state once.
+constexpr int kRequiredStatusMatchCount = 3;
+
+struct HeadendComponents {
+  std::unique_ptr<KeyValueStore> store;
+  std::unique_ptr<Headend> headend;
+};
+
+}  // namespace
+
+void SimulatedServer::Start() {
+  if (!process_) components_ = program_(process_.emplace(world_, host_.name));
+}
+
+void SimulatedServer::Kill() {
+  if (process_) process_->Kill();
+  components_.reset();
+  process_.reset();
+}
+
+void SimulatedServer::CutPower() {
+  if (!process_) process_.emplace(world_, host_.name);
+  process_->CutPower();
+  Kill();
+}
+
+void SimulatedServer::SetPaused(bool is_paused) {
+  if (process_) process_->SetPaused(is_paused);
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
+    : world_(world), random_(world.random()), token_(IssueToken(keys_, Role::kAdmin)) {
+  const uint32_t group_size = random_.DrawInteger(3, random_.DrawBoolean() ? 5 : 12);
+  const uint32_t spare_count = random_.DrawInteger(0, 2);
+  group_count_ = group_size <= 5 ? random_.DrawInteger(1, 2) : 1;
+  spdlog::info("{} groups of {} nodes, {} spares", group_count_, group_size, spare_count);
+  StartHeadends(group_size);
+  StartNodes((group_count_ * group_size) + spare_count);
+  operator_client_ = CreateClient(operator_process_);
+  world.RunFor(3s);
+  RequireSuccess(world.Await<Json>([&](auto done) {
+    operator_client_->Call({"POST", "/v1/groups", {{"count", group_count_}}}, done);
+  }),
+                 "Liveness: forming the groups");
+}
+
+std::unique_ptr<HeadendClient> SimulatedCluster::CreateClient(SimulatedProcess& process) const {
+  return HeadendClient::Create(process.runtime(), headend_urls_, token_);
+}
+
+std::vector<SimulatedServer*> SimulatedCluster::ListServers(std::string_view name_prefix) {
+  std::vector<SimulatedServer*> servers;
+  for (auto& [name, server] : servers_) {
+    if (name.starts_with(name_prefix)) servers.push_back(&server);
+  }
+  return servers;
+}
+
+std::vector<SimulatedServer*> SimulatedCluster::ListSlotHolders(GroupIndex group) {
+  proto::GroupConfig config;
+  config.ParseFromString(database_.ReadRange(MakePrefixRange("cluster/groups/")).value().entries.at(group).value);
+  std::vector<SimulatedServer*> holders;
+  for (const auto& slot : config.slots()) holders.push_back(&servers_.at(slot.node_name()));
+  return holders;
+}
+
+void SimulatedCluster::WaitForGroupStatus(GroupIndex group, std::function<bool(const Json&)> predicate, Callback<> done,
+                                          int match_count) {
+  if (match_count == kRequiredStatusMatchCount) return done();
+  world_.Schedule(1s, [=, this, done = std::move(done)]() mutable {
+    operator_client_->Call({.target = "/v1/status"},
+                           [=, this, done = std::move(done)](const ApiResult& status) mutable {
+                             const bool is_current = status && status->at("is_metadata_available");
+                             if (is_current) spdlog::debug("status: {}", status->at("groups").at(group).dump());
+                             const bool matches = is_current && predicate(status->at("groups").at(group));
+                             WaitForGroupStatus(group, predicate, std::move(done), matches ? match_count + 1 : 0);
+                           });
+  });
+}
+
+void SimulatedCluster::AddServer(const std::string& name, SimulatedServer::Program program) {
+  SimulatedServer& server = servers_.try_emplace(name, world_, name, std::move(program)).first->second;
+  SimulatedHost& host = server.host();
+  host.DrawClockError(random_);
+  host.network_jitter = random_.DrawDuration(10us, 2ms);
+  host.max_disk_latency = random_.DrawDuration(100us, 20ms);
+  server.Start();
+}
+
+void SimulatedCluster::StartHeadends(uint32_t group_size) {
+  constexpr std::array kBaselines{"full_chain", "fixed_collector", "rotating_collector"};
+  HeadendOptions options{.group_size = group_size};
+  if (random_.DrawBoolean()) options.spare_delay = 5s;
+  if (random_.DrawBoolean()) options.catalog.max_storage_overhead = 4;
+  if (random_.DrawBoolean()) options.catalog.reclaim_delay = 10s;
+  if (random_.DrawBoolean(0.2)) options.admission.reconstruction = random_.DrawElement(kBaselines);
+  for (uint64_t count = random_.DrawInteger(1, 3); headend_urls_.size() < count;) {
+    options.name = fmt::format("headend-{}", headend_urls_.size());
+    headend_urls_.push_back(fmt::format("http://{}:7401", options.name));
+    AddServer(options.name, [this, options](SimulatedProcess& process) {
+      auto components = std::make_shared<HeadendComponents>(CreateSimulatedStore(process.loop(), database_));
+      components->headend = Headend::Start(process.runtime(), *components->store, keys_, options).value();
+      return components;
+    });
+  }
+}
+
+void SimulatedCluster::StartNodes(uint32_t node_count) {
+  NodeOptions options{.link_mbit = random_.DrawBoolean() ? 1000.0 : 20.0};
+  for (const SimulatedServer* headend : ListServers("headend"))
+    options.headends.push_back(headend->host().name + ":7400");
+  if (random_.DrawBoolean()) options.delivery.slice_kib = options.delivery.chain_slice_kib = 4;
+  if (random_.DrawBoolean()) options.cache_mib = 0;
+  for (uint32_t i = 0; i < node_count; ++i) {
+    options.name = options.failure_domain = fmt::format("node-{}", i);
+    world_.GetHost(options.name).link_mbit = options.link_mbit;
+    AddServer(options.name, [this, options](SimulatedProcess& process) {
+      const auto on_fatal_error = [](const Error& error) {
+        CheckInvariant(false, "Liveness: a node stopped: {}", error.message);
+      };
+      return Node::Start(process.runtime(), process.disk(), keys_, options, on_fatal_error).value();
+    });
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "client/api/headend_client.h"
+#include "headend/headend.h"
+#include "metadata/memory_store.h"
+#include "node/node.h"
+#include "protocol/group.pb.h"
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+
+// A node or a head-end that can crash and restart. Each method may be called in any state.
+class SimulatedServer {
+ public:
+  using Program = std::function<std::shared_ptr<void>(SimulatedProcess&)>;
+
+  SimulatedServer(SimulatedWorld& world, const std::string& name, Program program)
+      : world_(world), host_(world.GetHost(name)), program_(std::move(program)) {}
+
+  void Start();
+  void Kill();
+  void CutPower();
+  void SetPaused(bool is_paused);
+  [[nodiscard]] SimulatedHost& host() const { return host_; }
+
+ private:
+  SimulatedWorld& world_;
+  SimulatedHost& host_;
+  Program program_;
+  std::optional<SimulatedProcess> process_;
+  std::shared_ptr<void> components_;
+};
+
+// Production nodes and head-ends, whose numbers and settings are drawn from the seed.
+class SimulatedCluster {
+ public:
+  // Runs the simulation until the groups are formed.
+  explicit SimulatedCluster(SimulatedWorld& world);
+
+  [[nodiscard]] SimulatedWorld& world() const { return world_; }
+  [[nodiscard]] uint32_t group_count() const { return group_count_; }
+  [[nodiscard]] const std::string& token() const { return token_; }
+  [[nodiscard]] std::unique_ptr<HeadendClient> CreateClient(SimulatedProcess& process) const;
+
+  // The names are "node-N" and "headend-N".
+  std::vector<SimulatedServer*> ListServers(std::string_view name_prefix);
+  std::vector<SimulatedServer*> ListSlotHolders(GroupIndex group);
+
+  // Polls the status API, and calls `done` when `predicate` has held for the entry of `group` for a few seconds.
+  void WaitForGroupStatus(GroupIndex group, std::function<bool(const Json&)> predicate, Callback<> done,
+                          int match_count = 0);
+
+  // For each group, the number of current faults that parity does not cover. While it is 0, no stream may stall.
+  std::map<GroupIndex, int> outage_counts;
+
+ private:
+  void AddServer(const std::string& name, SimulatedServer::Program program);
+  void StartHeadends(uint32_t group_size);
+  void StartNodes(uint32_t node_count);
+
+  SimulatedWorld& world_;
+  Random& random_;
+  uint32_t group_count_;
+  KeyRing keys_{"simulation", 1, {{1, std::string(32, 'k')}}};
+  std::string token_;
+  MemoryDatabase database_;
+  std::vector<std::string> headend_urls_;
+  std::map<std::string, SimulatedServer> servers_;
+  SimulatedProcess operator_process_{world_, "operator"};
+  std::unique_ptr<HeadendClient> operator_client_;
+};
+
+}  // namespace stripecast

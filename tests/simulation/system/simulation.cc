@@ -1,0 +1,88 @@
+#include "tests/simulation/system/simulation.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "tests/simulation/system/fault_injector.h"
+#include "tests/simulation/system/invariant.h"
+#include "tests/simulation/system/viewer_workload.h"
+
+namespace stripecast {
+namespace {
+
+constexpr int kViewerCount = 4;
+constexpr Duration kFaultPeriod = 50s;
+constexpr Duration kMaxRecoveryTime = 4min;
+
+class SimulationLogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit SimulationLogSink(const SimulatedWorld& world) : world_(world) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print(stderr, "{:9.4f} {:9} {}\n", ToSeconds(world_.Now().time_since_epoch()), world_.running_host_name,
+               message.payload);
+  }
+  void flush_() override {}
+
+  const SimulatedWorld& world_;
+};
+
+std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWorkload& library) {
+  Random& random = cluster.world().random();
+  std::list<ViewerWorkload> viewers;
+  for (int i = 0; i < kViewerCount; ++i) {
+    SimulatedHost& host = cluster.world().GetHost(fmt::format("viewer-{}", i));
+    host.DrawClockError(random);
+    host.link_mbit = static_cast<double>(random.DrawInteger(1, 20));
+    host.network_delay = random.DrawDuration(50us, 30ms);
+    host.network_jitter = random.DrawDuration({}, 10ms);
+    viewers.emplace_back(cluster, library, host.name);
+  }
+  return viewers;
+}
+
+void RunPhases(SimulatedWorld& world) {
+  SimulatedCluster cluster(world);
+  IngestWorkload library(cluster);
+  std::list<ViewerWorkload> viewers = StartViewers(cluster, library);
+
+  FaultInjector faults(cluster, library, world.Now() + kFaultPeriod);
+  CheckInvariant(world.RunUntil([&] { return faults.is_finished(); }, kFaultPeriod + kMaxRecoveryTime),
+                 "Rebuild: a group did not regain full redundancy");
+
+  std::ranges::for_each(viewers, &ViewerWorkload::Finish);
+  CheckInvariant(
+      world.RunUntil([&] { return std::ranges::all_of(viewers, &ViewerWorkload::is_finished); }, kMaxRecoveryTime),
+      "Liveness: a viewer cannot resume on a healthy cluster");
+
+  for (GroupIndex group = 0; group < cluster.group_count(); ++group) {
+    bool is_idle = false;
+    cluster.WaitForGroupStatus(
+        group, [](const Json& status) { return status.at("admitted_viewers") == 0; }, [&] { is_idle = true; });
+    CheckInvariant(world.RunUntil([&] { return is_idle; }, kMaxRecoveryTime), "Admission: a reservation has leaked");
+    const auto holders = cluster.ListSlotHolders(group);
+    world.random().DrawElement(holders)->Kill();
+  }
+  library.CheckDurability();
+}
+
+}  // namespace
+
+Result<uint64_t> RunSimulation(uint64_t seed, bool is_verbose) {
+  SimulatedWorld world(seed);
+  spdlog::default_logger()->sinks() = {std::make_shared<SimulationLogSink>(world)};
+  spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::off);
+  try {
+    RunPhases(world);
+  } catch (const std::exception& error) {
+    return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
+                     world.running_host_name);
+  }
+  return world.trace_hash();
+}
+
+}  // namespace stripecast

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace stripecast {
+
+// Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first
+// violation. With `is_verbose`, prints the logs of all processes with the simulated time.
+Result<uint64_t> RunSimulation(uint64_t seed, bool is_verbose);
+
+}  // namespace stripecast

@@ -1,0 +1,133 @@
+#include "tests/simulation/system/viewer_workload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/system/invariant.h"
+#include "tests/simulation/system/server_faults.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMaxFencingDelay = 5s;
+
+}  // namespace
+
+ViewerWorkload::ViewerWorkload(SimulatedCluster& cluster, const IngestWorkload& library, const std::string& host_name)
+    : cluster_(cluster),
+      library_(library),
+      random_(cluster.world().random()),
+      process_(cluster.world(), host_name),
+      headends_(cluster.CreateClient(process_)) {
+  process_.loop().PostAfter(random_.DrawDuration({}, 3s), [this] { AdmitStream(); });
+}
+
+void ViewerWorkload::AdmitStream() {
+  playback_.viewer.reset();
+  playback_.checker.reset();
+  title_ = random_.DrawElement(library_.saved_titles());
+  const UnitIndex unit = random_.DrawInteger(0, title_->units.size() / 2);
+  const AdmissionRequest request{
+      .title = title_->name, .start_time = title_->start_times[unit], .has_prefix_xor = random_.DrawBoolean(0.8)};
+  StreamApi(*headends_).AdmitStream(request, [this, unit](const AdmissionResult& admission) {
+    if (!admission) return RetryAfterError(admission.error(), &ViewerWorkload::AdmitStream);
+    StartPlayback(*admission, {unit});
+  });
+}
+
+void ViewerWorkload::ResumeStream() {
+  spdlog::info("resuming stream {} {}", FormatId(grant_.stream_id),
+               playback_.viewer ? "on a second device" : "after a crash");
+  playback_.checker->ExpectFencing();
+  StreamApi(*headends_).ResumeStream(grant_.stream_id, [this](const AdmissionResult& admission) {
+    if (!admission) return RetryAfterError(admission.error(), &ViewerWorkload::ResumeStream);
+    Playback previous = std::move(playback_);
+    StartPlayback(*admission, previous.checker->resume_units());
+    if (previous.viewer) CheckFencing(std::move(previous));
+  });
+}
+
+// The cluster always has capacity, and no title is deleted, so only an outage justifies an error.
+void ViewerWorkload::RetryAfterError(const Error& error, void (ViewerWorkload::*request)()) {
+  spdlog::info("no grant: {}", error.message);
+  const bool has_outage =
+      std::ranges::any_of(cluster_.outage_counts, [](const auto& entry) { return entry.second > 0; });
+  CheckInvariant(error.code == ErrorCode::kUnavailable || (error.code == ErrorCode::kResourceExhausted && has_outage),
+                 "Admission: {}", error.message);
+  process_.loop().PostAfter(1s, std::bind_front(request, this));
+}
+
+void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units) {
+  spdlog::info("stream {} is granted in group {}", FormatId(grant.stream_id), grant.group.group());
+  const UnitIndex unit =
+      std::ranges::upper_bound(title_->start_times, grant.start_time) - title_->start_times.begin() - 1;
+  CheckInvariant(allowed_units.contains(unit), "Position: the stream starts at unit {}; expected one of {}", unit,
+                 fmt::join(allowed_units, ", "));
+  grant_ = grant;
+  playback_.checker =
+      std::make_unique<PlaybackChecker>(process_.loop(), *title_, unit, [this] { return IsInOutage(); });
+  playback_.viewer =
+      Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, *playback_.checker);
+  ScheduleAction();
+}
+
+// The previous viewer seeks, which must not change the stored position.
+void ViewerWorkload::CheckFencing(Playback previous) {
+  Seek(previous);
+  process_.loop().PostAfter(kMaxFencingDelay, [this, previous = std::move(previous), stream_id = grant_.stream_id,
+                                               was_in_outage = IsInOutage()] {
+    CheckInvariant(previous.checker->has_ended() || was_in_outage || IsInOutage() || stream_id != grant_.stream_id,
+                   "Position: a resume did not fence the previous viewer");
+  });
+}
+
+void ViewerWorkload::ScheduleAction() {
+  const Duration max_delay = is_finishing_ || random_.DrawBoolean(0.3) ? 300ms : 15s;
+  process_.loop().PostAfter(random_.DrawDuration({}, max_delay), [this] { RunAction(); });
+}
+
+void ViewerWorkload::RunAction() {
+  PlaybackChecker& checker = *playback_.checker;
+  if (is_finishing_) {
+    if (!std::exchange(has_final_resume_, true)) return ResumeStream();
+    is_finished_ = checker.has_played();
+    return is_finished_ ? playback_.viewer->Close() : ScheduleAction();
+  }
+  if (checker.has_ended() || random_.DrawBoolean(0.05)) {
+    playback_.viewer->Close();
+    return AdmitStream();
+  }
+  if (random_.DrawBoolean(0.25)) {
+    if (random_.DrawBoolean(0.7)) playback_.viewer.reset();
+    return ResumeStream();
+  }
+  if (random_.DrawBoolean(checker.is_paused() ? 0.8 : 0.25)) {
+    checker.RecordPause(!checker.is_paused());
+    checker.is_paused() ? playback_.viewer->Pause() : playback_.viewer->Unpause();
+  } else if (random_.DrawBoolean(0.05)) {
+    DisconnectNetwork();
+  } else if (random_.DrawBoolean(0.6)) {
+    Seek(playback_);
+  }
+  ScheduleAction();
+}
+
+void ViewerWorkload::Seek(const Playback& playback) {
+  const UnitIndex unit = random_.DrawInteger(0, title_->units.size() - 1);
+  playback.checker->RecordSeek(unit);
+  playback.viewer->Seek(title_->start_times[unit]);
+}
+
+void ViewerWorkload::DisconnectNetwork() {
+  const Duration duration = random_.DrawDuration(100ms, 20s);
+  spdlog::info("losing the network for {} s", ToSeconds(duration));
+  // TCP's backoff can extend the silence by as long again.
+  network_recovery_time_ = std::max(network_recovery_time_, process_.loop().Now() + (2 * duration) + 10s);
+  cluster_.world().Schedule(duration,
+                            PartitionHost(process_.host(), ListHosts(cluster_.world(), ""), Direction::kBoth));
+}
+
+bool ViewerWorkload::IsInOutage() {
+  return process_.loop().Now() < network_recovery_time_ || cluster_.outage_counts[grant_.group.group()] > 0;
+}
+
+}  // namespace stripecast

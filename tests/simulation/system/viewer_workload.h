@@ -1,0 +1,50 @@
+#pragma once
+
+#include "client/api/stream_api.h"
+#include "tests/simulation/system/ingest_workload.h"
+#include "tests/simulation/system/playback_checker.h"
+
+namespace stripecast {
+
+// One user, who plays titles and at random seeks, pauses, loses the network, crashes, or resumes on a second device.
+// It checks the promises of position and admission.
+class ViewerWorkload {
+ public:
+  ViewerWorkload(SimulatedCluster& cluster, const IngestWorkload& library, const std::string& host_name);
+
+  // Ends the random actions, resumes once more, and closes the stream when it plays.
+  void Finish() { is_finishing_ = true; }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+
+ private:
+  struct Playback {
+    std::unique_ptr<PlaybackChecker> checker;
+    std::unique_ptr<Viewer> viewer;
+  };
+
+  void AdmitStream();
+  void ResumeStream();
+  void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
+  void StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units);
+  void CheckFencing(Playback previous);
+  void ScheduleAction();
+  void RunAction();
+  void Seek(const Playback& playback);
+  void DisconnectNetwork();
+  bool IsInOutage();
+
+  SimulatedCluster& cluster_;
+  const IngestWorkload& library_;
+  Random& random_;
+  SimulatedProcess process_;
+  std::unique_ptr<HeadendClient> headends_;
+  const SyntheticTitle* title_ = nullptr;
+  StreamGrant grant_;
+  Playback playback_;
+  TimePoint network_recovery_time_;
+  bool is_finishing_ = false;
+  bool has_final_resume_ = false;
+  bool is_finished_ = false;
+};
+
+}  // namespace stripecast
