@@ -126,8 +126,12 @@ void SimulatedCluster::StartNodes(uint32_t node_count) {
     options.name = options.failure_domain = fmt::format("node-{}", i);
     world_.GetHost(options.name).link_mbit = options.link_mbit;
     AddServer(options.name, [this, options](SimulatedProcess& process) {
-      const auto on_fatal_error = [](const Error& error) {
-        CheckInvariant(false, "Liveness: a node stopped: {}", error.message);
+      // A node cannot initialize a full disk; its supervisor starts it again.
+      const auto on_fatal_error = [this, &process, &server = servers_.at(options.name)](const Error& error) {
+        CheckInvariant(error.code == ErrorCode::kResourceExhausted, "Liveness: a node stopped: {}", error.message);
+        process.Kill();
+        world_.Schedule(0s, [&server] { server.Kill(); });
+        world_.Schedule(1s, [&server] { server.Start(); });
       };
       return Node::Start(process.runtime(), process.disk(), keys_, options, on_fatal_error).value();
     });

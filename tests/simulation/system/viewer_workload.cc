@@ -21,9 +21,13 @@ ViewerWorkload::ViewerWorkload(SimulatedCluster& cluster, const IngestWorkload& 
   process_.loop().PostAfter(random_.DrawDuration({}, 3s), [this] { AdmitStream(); });
 }
 
-void ViewerWorkload::AdmitStream() {
+void ViewerWorkload::CloseStream() {
+  playback_.viewer->Close();
   playback_.viewer.reset();
   playback_.checker.reset();
+}
+
+void ViewerWorkload::AdmitStream() {
   title_ = random_.DrawElement(library_.saved_titles());
   const UnitIndex unit = random_.DrawInteger(0, title_->units.size() / 2);
   const AdmissionRequest request{
@@ -90,10 +94,10 @@ void ViewerWorkload::RunAction() {
   if (is_finishing_) {
     if (!std::exchange(has_final_resume_, true)) return ResumeStream();
     is_finished_ = checker.has_played();
-    return is_finished_ ? playback_.viewer->Close() : ScheduleAction();
+    return is_finished_ ? CloseStream() : ScheduleAction();
   }
   if (checker.has_ended() || random_.DrawBoolean(0.05)) {
-    playback_.viewer->Close();
+    CloseStream();
     return AdmitStream();
   }
   if (random_.DrawBoolean(0.25)) {

@@ -22,6 +22,7 @@ class ViewerWorkload {
     std::unique_ptr<Viewer> viewer;
   };
 
+  void CloseStream();
   void AdmitStream();
   void ResumeStream();
   void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
