@@ -98,10 +98,14 @@ bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
   const auto record = records.headends.find(name);
   if (record == records.headends.end() || record->second.value.is_retired()) return false;
   if (record->second.value.instance_id() == self.instance_id()) return true;
-  const auto response = headend_response_times.find(name);
-  const bool is_responding = response != headend_response_times.end() && now - response->second < kReportTimeout;
+
   return records.read_count - record->second.read_index <
-         (is_responding ? kRespondingHeartbeatTimeoutReadCount : kHeartbeatTimeoutReadCount);
+         (IsHeadendResponding(name, now) ? kRespondingHeartbeatTimeoutReadCount : kHeartbeatTimeoutReadCount);
+}
+
+bool ClusterState::IsHeadendResponding(const std::string& name, TimePoint now) const {
+  const auto response = headend_response_times.find(name);
+  return response != headend_response_times.end() && now - response->second < kReportTimeout;
 }
 
 }  // namespace stripecast

@@ -47,6 +47,7 @@ struct ClusterState {
   // heartbeat alone is absent for about 8 s. Heartbeats age with successful reads only, so an outage of etcd, or a
   // pause of this process, changes nothing.
   [[nodiscard]] bool IsHeadendLive(const std::string& name, TimePoint now) const;
+  [[nodiscard]] bool IsHeadendResponding(const std::string& name, TimePoint now) const;
 
   proto::HeadendRecord self;
   ClusterRecords records;

@@ -108,12 +108,22 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   } else if (assigned_config != nullptr && assigned_config != reported_config) {
     *poll.mutable_config() = *assigned_config;
   }
-  context_.rpc_client.Call<proto::NodeReport>(
-      address, poll, kReportTimeout, lifetime_.Bind([this, id](Result<proto::NodeReport> response) {
-        if (!response) return;
-        UpdateObservation(std::move(*response), context_.runtime.loop.Now(), state_.nodes[id]);
-        on_report_();
-      }));
+  context_.rpc_client.Call<proto::NodeReport>(address, poll, kReportTimeout,
+                                              lifetime_.Bind(std::bind_front(&NodePoller::HandleResponse, this, id)));
+}
+
+void NodePoller::HandleResponse(NodeId id, Result<proto::NodeReport> response) {
+  const TimePoint now = context_.runtime.loop.Now();
+  if (response) {
+    UpdateObservation(std::move(*response), now, state_.nodes[id]);
+    return on_report_();
+  }
+  // A refused connection shows before the timeout that the last report is obsolete. A relayed report stays valid.
+  const auto node = state_.nodes.find(id);
+  if (response.error().code != ErrorCode::kTimeout && node != state_.nodes.end() &&
+      node->second.receive_time == node->second.direct_receive_time) {
+    node->second.receive_time -= kReportTimeout;
+  }
 }
 
 }  // namespace stripecast

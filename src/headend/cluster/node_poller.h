@@ -26,6 +26,7 @@ class NodePoller {
   [[nodiscard]] bool ShouldPollGroup(const proto::GroupConfig& config) const;
   // `assigned_config` is nullptr for a node without a slot.
   void PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config);
+  void HandleResponse(NodeId id, Result<proto::NodeReport> response);
 
   HeadendContext context_;
   ClusterState& state_;

@@ -58,6 +58,7 @@ GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& con
   if (const auto admission = state.admission.find(config.group()); admission != state.admission.end()) {
     view.admission = admission->second;
   }
+  if (!view.is_owned && !state.IsHeadendResponding(config.owner().name(), now)) view.admission.set_is_admitting(false);
   return view;
 }
 
