@@ -95,7 +95,7 @@ class Sampler:
         ratios, rebuild_rates = [], []
         for metrics in self._metrics_by_process.values():
             ratios.append(metrics["stripecast_max_reconstruction_ingress_ratio"])
-            if rebuild_s := metrics["stripecast_rebuild_seconds_total"]:
+            if rebuild_s := metrics.get("stripecast_rebuild_seconds_total"):
                 rebuild_rates.append(metrics["stripecast_rebuild_bytes_total"] * 8e-6 / rebuild_s)
         observations.max_reconstruction_ingress_ratio = max(ratios, default=0) or None
         observations.rebuild_mbit = min(rebuild_rates, default=None)
