@@ -135,6 +135,13 @@ def test_pause_moves_deadlines_and_the_buffer_limit() -> None:
     assert list_broken_promises([*events, (2.2, format_receive(13))]) == ["buffer_overruns"]
 
 
+def test_unit_that_waited_through_a_pause_is_judged_by_the_playhead_at_its_arrival() -> None:
+    events = replace_event(make_start(2), format_receive(12), [(3, "pause"), (8, format_receive(12)), (9, "close")])
+    for delay_us, expected in ((5_800_000, []), (6_000_000, ["buffer_overruns"])):
+        arrival = (8, format_receive(13, reorder_delay_us=delay_us))
+        assert list_broken_promises(replace_event(events, format_receive(13), [arrival])) == expected
+
+
 def make_reconnect(time: float, unit: int) -> Events:
     return [(time, "crash"), (time, "resume"), (time, f"admitted 1 0 {unit}"), (time + 1, "close")]
 

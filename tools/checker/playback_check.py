@@ -50,6 +50,7 @@ class PlaybackCheck:
         self._playing_length = 0
         self._time = wait_start
         self._playhead = first_unit * self._unit_s
+        self._clock_samples = [(self._time, self._playhead)]
         self._is_running = False
         self._missed_deadline: float | None = None
         self.is_paused = False
@@ -68,6 +69,7 @@ class PlaybackCheck:
                 self._is_running = False
                 self.report_stall(time, f"playback did not continue after unit {self._next_played - 1}")
         self._time = time
+        self._clock_samples.append((time, self._playhead))
 
     def receive_unit(self, unit: int, length: int, checksum: int, reorder_delay_s: float) -> None:
         """`reorder_delay_s` is the time that the complete unit waited for an earlier one."""
@@ -78,9 +80,7 @@ class PlaybackCheck:
         self._next_received = max(self._next_received, unit + 1)
         self._buffered_lengths[unit] = length
 
-        buffer_s = (unit + 1) * self._unit_s - self._playhead
-        if self._is_running and not self.is_paused:
-            buffer_s += min(reorder_delay_s, self._playhead - self._first_unit * self._unit_s)
+        buffer_s = (unit + 1) * self._unit_s - self._find_playhead(self._time - reorder_delay_s)
         self._context.tally.record_maximum("max_buffer_s", buffer_s)
         if buffer_s > BUFFER_S + BUFFER_TOLERANCE_S:
             self._report(self._time, "buffer_overruns", f"unit {unit} filled the buffer to {buffer_s:.3f} s")
@@ -127,6 +127,15 @@ class PlaybackCheck:
         if self._time < self._context.window.end:
             unplayed_share = min(1.0, max(0.0, self._next_played - self._playhead / self._unit_s))
             self._add_played_bytes(-round(self._playing_length * unplayed_share))
+
+    def _find_playhead(self, time: float) -> float:
+        """Returns the playhead at the earlier `time`. Between two samples the clock can stop, but not start."""
+        playhead = self._playhead
+        for sample_time, sample_playhead in reversed(self._clock_samples):
+            if sample_time <= time:
+                return min(playhead, sample_playhead + time - sample_time)
+            playhead = sample_playhead
+        return playhead
 
     def _record_wait(self) -> None:
         wait_s = self._time - self._wait_start

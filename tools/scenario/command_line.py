@@ -19,11 +19,17 @@ def add_directory_options(parser: argparse.ArgumentParser) -> None:
         parser.add_argument(name, type=Path, default=default, metavar="DIRECTORY", help=f"{description} (%(default)s)")
 
 
+def handle_termination(signal_number: int, _frame: object) -> None:
+    """Acts once: timeout(1) signals both the process and its group, and a second interrupt would end the cleanup."""
+    signal.signal(signal_number, signal.SIG_IGN)
+    signal.raise_signal(signal.SIGINT)
+
+
 def run_main(main: Callable[[], int]) -> None:
     """Exits with the result of `main`. Termination signals unwind it as Ctrl-C does, so that it cleans up."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda *_: signal.raise_signal(signal.SIGINT))
+        signal.signal(signal_number, handle_termination)
     try:
         sys.exit(main())
     except (ScenarioError, OSError) as error:
