@@ -75,7 +75,8 @@ class ClusterModel {
   }
 
   bool is_policy_enabled = true;
-  size_t refusal_count = 0;
+  // Summed over the steps: the refused viewers for whom other groups had room.
+  double avoidable_refusal_count = 0;
   std::map<PolicyAction::Kind, size_t> action_counts;
 
  private:
@@ -142,6 +143,7 @@ class ClusterModel {
     std::ranges::shuffle(viewers_, random_);
     CountDemand(built_);
     std::vector<double> utilizations = GetUtilizations();
+    double refusal_count = 0;
     for (Viewer& viewer : viewers_) {
       if (viewer.group) continue;
       const ReplicaSnapshot replica = std::ranges::min(built_.renditions[viewer.title].replicas, {},
@@ -154,6 +156,9 @@ class ClusterModel {
       utilizations[replica.group] += added;
       viewer.group = replica.group;
     }
+    const double idle_bitrate =
+        (settings_.group_count - std::reduce(utilizations.begin(), utilizations.end())) * built_.groups[0].capacity;
+    avoidable_refusal_count += std::min(refusal_count, idle_bitrate / (4e6 * built_.groups[0].level_costs[0]));
     CountDemand(built_);
   }
 

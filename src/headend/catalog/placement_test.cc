@@ -1,0 +1,100 @@
+#include "headend/catalog/placement.h"
+
+#include <gmock/gmock.h>
+
+#include "headend/catalog/move_planner.h"
+#include "headend/catalog/test_titles.h"
+
+namespace stripecast {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kTitleBytes = 700 << 20;
+
+struct PlacementTest : testing::Test {
+  void AddGroup(size_t group_size = 8) {
+    SlotView slot;
+    slot.status.mutable_storage()->set_total_bytes(uint64_t{100} << 30);
+    slot.status.mutable_storage()->set_free_bytes(uint64_t{100} << 30);
+    groups.emplace(groups.size(), GroupView{.slots = std::vector(group_size, slot)});
+  }
+
+  void AddTitles(uint64_t title_count, bool is_published = true) {
+    for (uint64_t i = 0; i < title_count; ++i) {
+      proto::TitleRecord title;
+      title.set_title_id(++last_id);
+      title.set_name(std::to_string(last_id));
+      BeginTestIngest(title, last_id, ChooseGroup(kTitleBytes).value())
+          .mutable_write()
+          ->set_estimated_bytes(kTitleBytes);
+      if (is_published) PublishIngest(title, last_id, MakePublishRequest('a', kTitleBytes), IsUndamaged).value();
+      index.PutTitle(title, last_id);
+    }
+  }
+
+  [[nodiscard]] Result<GroupIndex> ChooseGroup(uint64_t byte_count) const {
+    return ChooseIngestGroup(GetGroupSpaces(groups, index), byte_count);
+  }
+
+  // Returns the number of moves.
+  size_t CompleteMoves(bool is_rebalancing) {
+    size_t move_count = 0;
+    for (MovePlan plan; !plan.is_complete && move_count < 1000; move_count += plan.moves.size()) {
+      plan = PlanMoves(GetGroupSpaces(groups, index), index, is_rebalancing);
+      for (const ReplicaMove& move : plan.moves) {
+        proto::TitleRecord title = *index.FindByReplica(move.replica);
+        title.mutable_replicas(0)->mutable_info()->set_group(move.target.value_or(0));
+        index.PutTitle(title, 0);
+      }
+    }
+    return move_count;
+  }
+
+  [[nodiscard]] std::vector<size_t> CountReplicas() const {
+    std::vector<size_t> counts(groups.size());
+    for (const auto& [group, view] : groups) counts[group] = index.GetGroupContents(group).replicas.size();
+    return counts;
+  }
+
+  std::map<GroupIndex, GroupView> groups;
+  CatalogIndex index;
+  uint64_t last_id = 0;
+};
+
+TEST_F(PlacementTest, SpreadsIngestsInProgressOverHealthyGroups) {
+  for (int i = 0; i < 4; ++i) AddGroup();
+  groups[1].suspected_slots = GetSlotBit(5);
+  AddTitles(30, /*is_published=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(10, 0, 10, 10));
+}
+
+TEST_F(PlacementTest, ErrorNamesEachCause) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  EXPECT_EQ(ChooseGroup(uint64_t{1} << 40).error().code, ErrorCode::kResourceExhausted);
+  groups[0].unreachable_slots = GetSlotBit(5);
+  groups[1].config.set_is_draining(true);
+  EXPECT_THAT(ChooseGroup(uint64_t{1} << 40).error().message,
+              AllOf(HasSubstr("group 0 slot 5 is down"), HasSubstr("group 1 is draining"), HasSubstr("disk space")));
+}
+
+TEST_F(PlacementTest, RebalanceMovesTheFewestReplicas) {
+  for (int i = 0; i < 2; ++i) AddGroup();
+  AddTitles(60);
+  AddGroup();
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/true), 20);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(20, 20, 20));
+}
+
+TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  AddTitles(60);
+  AddGroup(4);
+  groups[0].config.set_is_draining(true);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 20);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 30, 30, 0));
+}
+
+}  // namespace
+}  // namespace stripecast

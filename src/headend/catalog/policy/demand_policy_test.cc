@@ -1,0 +1,65 @@
+#include "headend/catalog/policy/demand_policy.h"
+
+#include <gmock/gmock.h>
+
+#include "headend/catalog/policy/test_cluster_model.h"
+
+namespace stripecast {
+namespace {
+
+using testing::Each;
+using testing::Gt;
+using Kind = PolicyAction::Kind;
+
+ClusterModel RunModel(const ModelSettings& settings, int duration_s = 60) {
+  ClusterModel model(settings);
+  model.RunUntil(duration_s);
+  return model;
+}
+
+TEST(DemandPolicyTest, FillsEveryGroupWithinTheBudget) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    const ClusterModel model = RunModel({.seed = seed});
+    EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.98)));
+    EXPECT_GT(model.GetLinkEfficiency(), 0.735);
+    EXPECT_LT(model.GetStorageOverhead(), 1.395);
+  }
+}
+
+TEST(DemandPolicyTest, GradedMirrorsAdmitMoreThanFullMirrors) {
+  const double full_efficiency = RunModel({.policy = {.has_full_mirrors_only = true}}).GetLinkEfficiency();
+  EXPECT_GT(RunModel({}).GetLinkEfficiency(), full_efficiency + 0.01);
+  EXPECT_GT(full_efficiency, RunModel({.has_mirrors = false}).GetLinkEfficiency() + 0.1);
+}
+
+TEST(DemandPolicyTest, BalancesARampWithoutRefusals) {
+  const ClusterModel model =
+      RunModel({.link_bitrate = 2500e6, .has_prefix_xor = false, .has_mirrors = false, .viewer_count = 12000});
+  const auto [min_utilization, max_utilization] = std::ranges::minmax(model.GetUtilizations());
+  EXPECT_LT(max_utilization - min_utilization, 0.06);
+  EXPECT_EQ(model.avoidable_refusal_count, 0);
+}
+
+TEST(DemandPolicyTest, DoesNothingAtLightLoad) { EXPECT_TRUE(RunModel({.viewer_count = 1000}).action_counts.empty()); }
+
+TEST(DemandPolicyTest, CopiesTheOnlyTitleBeyondTheBudget) {
+  ClusterModel model = RunModel({.title_count = 1});
+  EXPECT_EQ(model.action_counts[Kind::kCopy], 5);
+  EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.99)));
+}
+
+TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
+  ClusterModel model = RunModel({.link_bitrate = 350e6, .title_count = 200, .viewer_count = 3500}, 700);
+  const double initial_efficiency = model.GetLinkEfficiency();
+  EXPECT_EQ(model.action_counts[Kind::kRetire], 0);
+  EXPECT_LT(model.action_counts[Kind::kDropLayers], 10);
+
+  model.ShufflePopularity();
+  model.RunUntil(2200);
+  EXPECT_GT(model.action_counts[Kind::kRetire], 0);
+  EXPECT_GT(model.GetLinkEfficiency(), initial_efficiency - 0.03);
+  EXPECT_LE(model.GetStorageOverhead(), 1.39);
+}
+
+}  // namespace
+}  // namespace stripecast
