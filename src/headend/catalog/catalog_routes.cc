@@ -48,7 +48,7 @@ Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*
 // Adds a GET route whose handler sees every change that was acknowledged before the request.
 void AddReadRoute(const CatalogContext& context, const std::string& pattern,
                   Result<Json> (*handler)(const CatalogContext&, const ApiCall&)) {
-  context.headend.api.AddRoute("GET", pattern, Role::kBackend, [&context, handler](const ApiCall& call) {
+  context.headend.api.AddRoute("GET", pattern, Role::kAny, [&context, handler](const ApiCall& call) {
     context.store.Refresh([&context, handler, call](const Result<>& refreshed) {
       if (!refreshed) return call.Fail(ForwardError(refreshed));
       if (const auto complete = context.CheckComplete(); !complete) return call.Fail(ForwardError(complete));

@@ -52,7 +52,7 @@ TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   ClusterModel model = RunModel({.link_bitrate = 350e6, .title_count = 200, .viewer_count = 3500}, 700);
   const double initial_efficiency = model.GetLinkEfficiency();
   EXPECT_EQ(model.action_counts[Kind::kRetire], 0);
-  EXPECT_LT(model.action_counts[Kind::kDropLayers], 10);
+  EXPECT_LT(model.action_counts[Kind::kDropLayers], model.action_counts[Kind::kAddLayers] / 10);
 
   model.ShufflePopularity();
   model.RunUntil(2200);

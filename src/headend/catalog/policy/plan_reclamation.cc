@@ -9,7 +9,7 @@ namespace {
 // An addition displaces only what is worth less by this factor at its recent peak.
 constexpr double kHysteresisFactor = 4;
 // A replica that served less than this share of a group's capacity may be retired at any load.
-constexpr double kNegligibleUtilization = 0.002;
+constexpr double kNegligibleUtilization = 0.02;
 
 struct Removal {
   double value = 0;
