@@ -68,7 +68,7 @@ GrantRenewer StreamApi::CreateGrantRenewer() const {
     // A malformed ticket names no stream, which the head-end reports.
     const proto::Ticket ticket = ReadUnverifiedTicket(signed_ticket).value_or(proto::Ticket());
     RequestGrant(client, GetStreamPath(StreamId{ticket.stream_id()}) + "/renew",
-                 {{"resume_epoch", ticket.resume_epoch()}}, std::move(done));
+                 {{"viewer_epoch", ticket.viewer_epoch()}}, std::move(done));
   };
 }
 

@@ -90,12 +90,15 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
     return done(MakeError(ErrorCode::kAlreadyExists, "idempotency_key collides with another stream; use another key"));
   }
   const bool is_renewal = operation.kind() == Operation::RENEW;
-  const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
+  const Result<> checked = CheckViewerEpoch(record, is_renewal ? request.viewer_epoch() : record.viewer_epoch());
   if (!checked) return done(ForwardError(checked));
+  if (request.viewer_epoch() > GetLatestEpoch(record)) {
+    return done(MakeError(ErrorCode::kInvalidArgument, "stream {} has had no viewer_epoch {}", FormatId(id),
+                          request.viewer_epoch()));
+  }
 
-  const Reservation* reservation = admission_.FindReservation(id);
-  if (operation.kind() != Operation::RESUME && reservation != nullptr && HasReservation(record, group_) &&
-      reservation->resume_epoch == record.ticket().resume_epoch()) {
+  if (operation.kind() == Operation::ADMIT_ONCE && HasReservation(record, group_) &&
+      admission_.FindReservation(id) != nullptr) {
     admission_.ExtendReservation(id);
     return done(std::move(record));
   }
@@ -112,8 +115,6 @@ void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletio
 
 void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
-  ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
-  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     return admission_.ReissueTicket(std::move(record), std::move(done));

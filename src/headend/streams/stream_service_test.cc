@@ -131,11 +131,22 @@ TEST_F(StreamServiceTest, ResumeInAFullGroupKeepsTheReservationAndEvictsTheOldVi
   ReportPosition(admission, {.media_time = 500s}, 0b111);
   ReportPosition(admission, {.generation = 1, .media_time = 4s}, 0b111000);
 
-  EXPECT_EQ(ResumeStream(admission).value().start_time, 4s);
+  const Admission resumed = ResumeStream(admission).value();
+  EXPECT_EQ(resumed.start_time, 4s);
+  ASSERT_TRUE(AttachViewer(resumed));
   world.RunFor(100ms);
   EXPECT_EQ(CountReservations(), stream_count);
   EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
   EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StreamServiceTest, ResumeWhoseGrantIsNeverUsedDoesNotAffectTheViewer) {
+  const Admission admission = ResumeStream(AdmitStream().value()).value();
+  ASSERT_TRUE(ResumeStream(admission));
+  EXPECT_TRUE(AttachViewer(admission));
+  ReportPosition(admission, {.media_time = 500s});
+  EXPECT_TRUE(nodes[0][7]->evictions.empty());
+  EXPECT_EQ(RenewTicket(admission).value().start_time, 500s);
 }
 
 TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
