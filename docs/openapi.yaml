@@ -53,9 +53,18 @@ paths:
   /v1/streams/{stream_id}/resume:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     post:
-      summary: Continue a stream at its position
-      description: Using the grant evicts the previous viewer. It can be refused only after the reservation has ended.
+      summary: Continue a stream at its position and evict its previous viewer
+      description: It can be refused only if the stream's reservation has ended.
       security: [{backend: []}]
+      requestBody:
+        description: With it, a repetition gets the same grant, and a delayed earlier request fails with 409.
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                client_id: {type: string, description: 16 random hexadecimal digits for each start of the client.}
+                sequence: {type: integer, description: Higher for each later resume of that client.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -63,13 +72,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/StreamId"}]
     post:
       summary: Give the current viewer a new ticket
-      description: Fails with 403 if another viewer has resumed the stream. `viewer_epoch` is from the viewer's grant.
+      description: Fails with 403 if another viewer has resumed the stream. `resume_epoch` is from the viewer's grant.
       security: [{backend: []}]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [viewer_epoch], properties: {viewer_epoch: {type: integer}}}
+            schema: {type: object, required: [resume_epoch], properties: {resume_epoch: {type: integer}}}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -217,7 +226,7 @@ components:
       properties:
         stream_id: {type: string}
         ticket: {type: string, description: Signed; valid for 12 hours.}
-        viewer_epoch: {type: integer, format: int64}
+        resume_epoch: {type: integer, format: int64}
         group: {type: object, description: "The group's index and version, and `slots` with each `viewer_address`."}
         unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
         start_s: {type: number}

@@ -13,8 +13,7 @@ auto GetVersion(const proto::StreamRecord& record) {
 }
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
-  return std::tuple(record.issued_epoch(), record.viewer_epoch(), record.released_epoch(), record.is_revoked(),
-                    record.update_unix_ms());
+  return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms());
 }
 
 }  // namespace
@@ -27,12 +26,9 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
   record.set_update_unix_ms(time.time_since_epoch() / 1ms);
 }
 
-uint64_t GetLatestEpoch(const proto::StreamRecord& record) {
-  return std::max({record.ticket().resume_epoch(), record.issued_epoch(), record.released_epoch()});
-}
-
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
-  return record.ticket().group() == group && GetLatestEpoch(record) > record.released_epoch() && !record.is_revoked();
+  return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
+         !record.is_revoked();
 }
 
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
@@ -45,7 +41,6 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
     target.set_is_paused(source.is_paused());
   }
   const auto previous_fields = GetMonotonicFields(target);
-  target.set_issued_epoch(std::max(target.issued_epoch(), source.issued_epoch()));
   target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
   target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
   target.set_is_revoked(target.is_revoked() || source.is_revoked());

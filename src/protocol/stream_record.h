@@ -19,9 +19,6 @@ inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId
 WallTime GetUpdateTime(const proto::StreamRecord& record);
 void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 
-// Returns the highest resume epoch that any ticket of the stream is known to have.
-uint64_t GetLatestEpoch(const proto::StreamRecord& record);
-
 // Returns true if the stream's latest ticket is for `group` and has not been closed, released or revoked.
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group);
 

@@ -112,7 +112,7 @@ def test_invalid_requests_name_their_cause(cluster: LocalCluster, make_film: Cal
         (backend.admit(title="film", account="a" * 129), 400, "128 bytes"),
         (backend.call("GET", "xyz"), 400, "hexadecimal"),
         (backend.call("POST", "f" * 16, "resume"), 404, "does not exist"),
-        (backend.call("POST", "0" * 16, "renew"), 400, "viewer_epoch"),
+        (backend.call("POST", "0" * 16, "renew"), 400, "resume_epoch"),
         (cluster.request("POST", "/v1/streams", {"title": "film"}, role="ingest"), 403, "backend"),
     ]:
         assert response.status == status, response.json

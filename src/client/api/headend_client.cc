@@ -43,6 +43,12 @@ class HeadendClientImpl final : public HeadendClient {
     SendAttempt(id);
   }
 
+  proto::RequestId GenerateRequestId() override {
+    if (last_request_id_.client_id() == 0) last_request_id_.set_client_id(loop_.GenerateRandom());
+    last_request_id_.set_sequence(last_request_id_.sequence() + 1);
+    return last_request_id_;
+  }
+
   void SetToken(std::string token) override { token_ = std::move(token); }
 
  private:
@@ -143,6 +149,7 @@ class HeadendClientImpl final : public HeadendClient {
   size_t current_index_ = 0;
   std::map<uint64_t, PendingCall> calls_;
   uint64_t last_call_id_ = 0;
+  proto::RequestId last_request_id_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "io/runtime.h"
 #include "protocol/api_error.h"
+#include "protocol/ticket.pb.h"
 
 namespace stripecast {
 
@@ -29,6 +30,9 @@ class HeadendClient {
   // Completes with the response body or the API's error; with kUnavailable and the last cause after `request.timeout`.
   // `done` may take a Result<Json> if it has no use for the retry delay.
   virtual void Call(ApiRequest request, Callback<ApiResult> done) = 0;
+
+  // Returns an id for the body of a request that is not idempotent without one.
+  virtual proto::RequestId GenerateRequestId() = 0;
 
   // Applies to later attempts, for key rotation.
   virtual void SetToken(std::string token) = 0;

@@ -44,7 +44,8 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
-  RequestGrant(client_, GetStreamPath(id) + "/resume", {}, std::move(done));
+  RequestGrant(client_, GetStreamPath(id) + "/resume", ConvertMessageToJson(client_.GenerateRequestId()),
+               std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
@@ -68,7 +69,7 @@ GrantRenewer StreamApi::CreateGrantRenewer() const {
     // A malformed ticket names no stream, which the head-end reports.
     const proto::Ticket ticket = ReadUnverifiedTicket(signed_ticket).value_or(proto::Ticket());
     RequestGrant(client, GetStreamPath(StreamId{ticket.stream_id()}) + "/renew",
-                 {{"viewer_epoch", ticket.viewer_epoch()}}, std::move(done));
+                 {{"resume_epoch", ticket.resume_epoch()}}, std::move(done));
   };
 }
 

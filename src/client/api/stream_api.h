@@ -36,9 +36,8 @@ class StreamApi {
 
   // The start position is on a quorum's disks before `done` runs.
   void AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done);
-  // Continues at the stored position. The first use of the grant evicts the previous viewer. It is never refused while
-  // the stream has its reservation. Fails with kNotFound for an unknown stream or a deleted title, and
-  // kPermissionDenied after revocation.
+  // Continues at the stored position and evicts the previous viewer. It is never refused while the stream has its
+  // reservation. Fails with kNotFound for an unknown stream or a deleted title, and kPermissionDenied after revocation.
   void ResumeStream(StreamId id, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.

@@ -64,12 +64,8 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   if (ticket.stream_id() == 0) ticket.set_stream_id(std::to_underlying(GenerateStreamId()));
   const StreamId id = GetStreamId(record);
   table_.PutReservation(id, reservation);
-  record.set_issued_epoch(reservation.resume_epoch);
-  record.clear_generation();
-  record.clear_sequence();
-  record.clear_is_paused();
-  quorum_.WriteRecord(record, [this, id, epoch = reservation.resume_epoch,
-                               done = std::move(done)](Result<proto::StreamRecord> stored) mutable {
+  StoreRecord(std::move(record), [this, id, epoch = reservation.resume_epoch,
+                                  done = std::move(done)](Result<proto::StreamRecord> stored) mutable {
     if (!stored) tracker_.ReleaseStream(id, epoch);
     done(std::move(stored));
   });
@@ -85,11 +81,18 @@ StreamId GroupAdmission::GenerateStreamId() const {
 void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion done) {
   Reservation reservation = *FindReservation(GetStreamId(record));
   const WallTime now = context_.loop.GetWallTime();
-  reservation.resume_epoch = GetNextEpoch(std::max(reservation.resume_epoch, GetLatestEpoch(record)), now);
+  reservation.resume_epoch = GetNextEpoch(std::max(reservation.resume_epoch, record.ticket().resume_epoch()), now);
   reservation.phase = now - Duration(record.position_us());
   table_.PutReservation(GetStreamId(record), reservation);
-  record.set_issued_epoch(reservation.resume_epoch);
+  record.mutable_ticket()->set_resume_epoch(reservation.resume_epoch);
   record.mutable_ticket()->set_mirror_level(reservation.profile.mirror_level);
+  StoreRecord(std::move(record), std::move(done));
+}
+
+void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion done) {
+  record.clear_generation();
+  record.clear_sequence();
+  record.clear_is_paused();
   quorum_.WriteRecord(record, std::move(done));
 }
 

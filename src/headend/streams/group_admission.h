@@ -26,7 +26,7 @@ class GroupAdmission {
 
   // Returns null if the stream has no reservation here.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const { return table_.FindReservation(id); }
-  // Raises the issued epoch of a stream that has a reservation. It needs no capacity, and fences no ticket yet.
+  // Passes the stream's reservation, which must exist, to a ticket with a new epoch. It needs no capacity.
   void ReissueTicket(proto::StreamRecord record, RecordCompletion done);
   // Restarts the expiry of the stream's reservation, which must exist.
   void ExtendReservation(StreamId id) { table_.PutReservation(id, *FindReservation(id)); }
@@ -47,6 +47,7 @@ class GroupAdmission {
   // Returns how many streams of the current mix fit, and the load of one.
   [[nodiscard]] std::pair<uint32_t, StreamLoad> EstimateCapacity() const;
   [[nodiscard]] StreamId GenerateStreamId() const;
+  void StoreRecord(proto::StreamRecord record, RecordCompletion done);
   void ExpireRefusals();
 
   StreamContext context_;

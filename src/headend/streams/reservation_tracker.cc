@@ -28,7 +28,7 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition) {
   const proto::Ticket& ticket = record.ticket();
   const double duration_s = ToSeconds(Duration(rendition.duration_us()));
-  return {.resume_epoch = GetLatestEpoch(record),
+  return {.resume_epoch = ticket.resume_epoch(),
           .replica = ReplicaId{ticket.replica_id()},
           .profile = {.bits_per_second = 8 * static_cast<double>(rendition.data_bytes()) / duration_s,
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),

@@ -15,6 +15,11 @@ bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
          first.rendition() == second.rendition();
 }
 
+std::partial_ordering CompareRequests(const proto::RequestId& first, const proto::RequestId& second) {
+  if (first.client_id() == 0 || first.client_id() != second.client_id()) return std::partial_ordering::unordered;
+  return first.sequence() <=> second.sequence();
+}
+
 }  // namespace
 
 StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum,
@@ -90,19 +95,26 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
     return done(MakeError(ErrorCode::kAlreadyExists, "idempotency_key collides with another stream; use another key"));
   }
   const bool is_renewal = operation.kind() == Operation::RENEW;
-  const Result<> checked = CheckViewerEpoch(record, is_renewal ? request.viewer_epoch() : record.viewer_epoch());
+  const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
   if (!checked) return done(ForwardError(checked));
-  if (request.viewer_epoch() > GetLatestEpoch(record)) {
-    return done(MakeError(ErrorCode::kInvalidArgument, "stream {} has had no viewer_epoch {}", FormatId(id),
-                          request.viewer_epoch()));
-  }
 
-  if (operation.kind() == Operation::ADMIT_ONCE && HasReservation(record, group_) &&
-      admission_.FindReservation(id) != nullptr) {
-    admission_.ExtendReservation(id);
-    return done(std::move(record));
+  const std::partial_ordering order = CompareRequests(request.resume_request(), record.ticket().resume_request());
+  if (std::is_lt(order)) {
+    return done(MakeError(ErrorCode::kFailedPrecondition, "this client has resumed stream {} with a higher sequence",
+                          FormatId(id)));
   }
-  ContinueStream(std::move(record), /*is_new_viewer=*/!is_renewal, std::move(done));
+  const bool is_new_resume = operation.kind() == Operation::RESUME && !std::is_eq(order);
+  if (is_new_resume) *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
+
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (!is_new_resume && reservation != nullptr && HasReservation(record, group_) &&
+      reservation->resume_epoch == record.ticket().resume_epoch()) {
+    admission_.ExtendReservation(id);
+    // The write that issued this epoch may have reached too few nodes.
+    return quorum_.WriteRecord(record, std::move(done));
+  }
+  ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || operation.kind() == Operation::ADMIT_ONCE,
+                 std::move(done));
 }
 
 void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletion done) {
@@ -115,6 +127,8 @@ void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletio
 
 void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
+  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     return admission_.ReissueTicket(std::move(record), std::move(done));

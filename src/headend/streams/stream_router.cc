@@ -68,7 +68,7 @@ void StreamRouter::TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::
   const proto::ReplicaInfo replica = std::move(replicas.back());
   replicas.pop_back();
   proto::Ticket& ticket = *record.mutable_ticket();
-  ticket.set_resume_epoch(GetNextEpoch(GetLatestEpoch(record), context_.loop.GetWallTime()));
+  ticket.set_resume_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
   ticket.set_group(replica.group());
   ticket.set_replica_id(replica.replica_id());
   ticket.set_seed(replica.seed());

@@ -29,6 +29,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   }
 
   proto::StreamRecord record;
+  record.set_viewer_epoch(1);
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_account(request.account());
   ticket.set_title_id(title->title_id());
@@ -88,9 +89,7 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend,
                [this](const ApiCall& call) { SendForPath(call, Operation::REVOKE, ReplyWithInfo(call)); });
   api.AddRoute("POST", "/v1/streams/{stream_id}/renew", Role::kBackend, [this](const ApiCall& call) {
-    const auto viewer_epoch = call.GetField<uint64_t>("viewer_epoch");
-    if (!viewer_epoch) return call.Fail(ForwardError(viewer_epoch));
-    SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_, *viewer_epoch), *viewer_epoch);
+    SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_));
   });
 }
 
@@ -118,13 +117,19 @@ void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& r
   SendToHomeGroup(Operation::ADMIT_ONCE, std::move(record), std::move(done));
 }
 
-void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, RecordCompletion done,
-                               uint64_t viewer_epoch) {
+void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, RecordCompletion done) {
   const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
   if (!id) return call.Fail(ForwardError(id));
   proto::StreamRecord record;
   record.mutable_ticket()->set_stream_id(std::to_underlying(*id));
-  record.mutable_ticket()->set_viewer_epoch(viewer_epoch);
+  if (kind == Operation::RENEW) {
+    const auto resume_epoch = call.GetField<uint64_t>("resume_epoch");
+    if (!resume_epoch) return call.Fail(ForwardError(resume_epoch));
+    record.mutable_ticket()->set_resume_epoch(*resume_epoch);
+  } else if (kind == Operation::RESUME) {
+    const auto parsed = ParseMessageFromJson(call.body(), *record.mutable_ticket()->mutable_resume_request());
+    if (!parsed) return call.Fail(ForwardError(parsed));
+  }
   SendToHomeGroup(kind, std::move(record), std::move(done));
 }
 
@@ -136,9 +141,8 @@ void StreamRoutes::SendToHomeGroup(Operation::Kind kind, proto::StreamRecord rec
   router_.SendOperation(home_group, std::move(operation), std::move(done));
 }
 
-RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count,
-                                              std::optional<uint64_t> viewer_epoch) {
-  return [this, call, &success_count, viewer_epoch](Result<proto::StreamRecord> record) {
+RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
+  return [this, call, &success_count](Result<proto::StreamRecord> record) {
     if (!record && record.error().code == ErrorCode::kResourceExhausted) {
       refusal_count_.Increment();
       const Duration jitter(context_.loop.GenerateRandom() % kRefusalRetryDelay.count());
@@ -152,14 +156,12 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
       return call.Fail(
           MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title"));
     }
-    ticket.set_resume_epoch(GetLatestEpoch(*record));
-    ticket.set_viewer_epoch(viewer_epoch.value_or(ticket.resume_epoch()));
     ticket.set_expiry_unix_s((context_.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
     const proto::TitleRecord& title = *context_.catalog.FindById(TitleId{ticket.title_id()});
 
     proto::GrantInfo grant;
     grant.set_stream_id(ticket.stream_id());
-    grant.set_viewer_epoch(ticket.viewer_epoch());
+    grant.set_resume_epoch(ticket.resume_epoch());
     grant.set_ticket(SignTicket(keys_, ticket));
     CopyViewerConfig(view->config, *grant.mutable_group());
     grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);

@@ -18,12 +18,9 @@ class StreamRoutes {
   void AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record);
   void SendToHomeGroup(proto::StreamOperation::Kind kind, proto::StreamRecord record, RecordCompletion done);
   // Performs `kind` on the stream in the call's path.
-  void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done,
-                   uint64_t viewer_epoch = 0);
+  void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done);
 
-  // Without `viewer_epoch`, the grant is for a new viewer.
-  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count,
-                                  std::optional<uint64_t> viewer_epoch = std::nullopt);
+  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
   RecordCompletion ReplyWithInfo(const ApiCall& call);
 
   StreamContext context_;

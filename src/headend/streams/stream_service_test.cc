@@ -3,6 +3,7 @@
 #include "client/api/headend_client.h"
 #include "client/api/stream_api.h"
 #include "headend/streams/stream_test_servers.h"
+#include "protocol/proto_json.h"
 
 namespace stripecast {
 namespace {
@@ -131,22 +132,24 @@ TEST_F(StreamServiceTest, ResumeInAFullGroupKeepsTheReservationAndEvictsTheOldVi
   ReportPosition(admission, {.media_time = 500s}, 0b111);
   ReportPosition(admission, {.generation = 1, .media_time = 4s}, 0b111000);
 
-  const Admission resumed = ResumeStream(admission).value();
-  EXPECT_EQ(resumed.start_time, 4s);
-  ASSERT_TRUE(AttachViewer(resumed));
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 4s);
   world.RunFor(100ms);
   EXPECT_EQ(CountReservations(), stream_count);
   EXPECT_EQ(nodes[0][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
   EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kPermissionDenied);
 }
 
-TEST_F(StreamServiceTest, ResumeWhoseGrantIsNeverUsedDoesNotAffectTheViewer) {
-  const Admission admission = ResumeStream(AdmitStream().value()).value();
-  ASSERT_TRUE(ResumeStream(admission));
-  EXPECT_TRUE(AttachViewer(admission));
-  ReportPosition(admission, {.media_time = 500s});
-  EXPECT_TRUE(nodes[0][7]->evictions.empty());
-  EXPECT_EQ(RenewTicket(admission).value().start_time, 500s);
+TEST_F(StreamServiceTest, RepeatedOrDelayedResumeDoesNotEvictTheViewer) {
+  const Admission admission = ResumeStream(ResumeStream(AdmitStream().value()).value()).value();
+  proto::RequestId request_id = client->GenerateRequestId();
+  for (const uint64_t sequence : {1, 2}) {
+    request_id.set_sequence(sequence);
+    const ApiRequest request{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
+                             ConvertMessageToJson(request_id)};
+    EXPECT_EQ(world.Await<Json>([&](auto done) { client->Call(request, done); }).has_value(), sequence == 2);
+    world.RunFor(1s);
+    EXPECT_TRUE(AttachViewer(admission));
+  }
 }
 
 TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {

@@ -31,14 +31,6 @@ class PositionServiceImpl final : public PositionService {
     if (auto checked = CheckEpoch(id, ticket.resume_epoch()); !checked) return checked;
     attachments_.emplace(id, ticket.resume_epoch());
     if (!log_.records().contains(id)) LoadArchivedRecord(id);
-    // The previous viewer is fenced now, not when the ticket was issued: a repeated resume request issues a ticket that
-    // no one receives.
-    proto::StreamRecord record;
-    record.mutable_ticket()->set_stream_id(ticket.stream_id());
-    record.set_viewer_epoch(ticket.viewer_epoch());
-    SetUpdateTime(loop_.GetWallTime(), record);
-    log_.MergeRecord(record);
-    EvictFencedViewers(id);
     return {};
   }
 

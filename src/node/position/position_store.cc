@@ -50,7 +50,7 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
     const proto::StreamRecord* record = log_.FindRecord(id);
     if (record != nullptr) *page->add_records() = *record;
     // What an owner has written includes all earlier state.
-    if (record != nullptr && record->issued_epoch() != 0) continue;
+    if (record != nullptr && record->viewer_epoch() != 0) continue;
     if (!archive_.HasBucket(PositionArchive::GetBucket(id))) continue;
     archived_ids.insert(id);
     buckets.try_emplace(PositionArchive::GetBucket(id));
