@@ -15,7 +15,7 @@ from tests.cluster.programs import PROGRAM_DIRECTORY, REPOSITORY
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios/ci"
-SHORT_RUN_FLAGS = [
+SHORT_RUN_FLAGS = ["--set=scenario.expect={}"] + [
     f"--set=scenario.{setting}"
     for setting in ("duration_s=12", "measure_from_s=2", "viewers.ramp_s=1", "viewers.count=20", "library.titles=3")
 ]

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import signal
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -43,4 +44,6 @@ def create_workspace(parent: Path) -> Iterator[Path]:
         try:
             yield workspace
         finally:
+            interrupt_handler = signal.signal(signal.SIGINT, signal.SIG_IGN)
             remove_workspace(workspace)
+            signal.signal(signal.SIGINT, interrupt_handler)
