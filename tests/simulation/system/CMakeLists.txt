@@ -2,3 +2,8 @@ stripecast_add_library(system_simulation DEPENDS stripecast_headend stripecast_i
                                                  stripecast_simulation stripecast_viewer)
 add_executable(stripecast-simulate simulate_main.cc)
 target_link_libraries(stripecast-simulate PRIVATE stripecast_system_simulation)
+
+# The sanitizer presets run other seeds, and fewer.
+add_test(NAME system_simulation COMMAND stripecast-simulate --seed $<IF:$<CONFIG:Release>,1,1001>
+                                        --count $<IF:$<CONFIG:Release>,300,30>)
+set_tests_properties(system_simulation PROPERTIES RUN_SERIAL ON)

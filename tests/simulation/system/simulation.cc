@@ -8,6 +8,7 @@
 
 #include "tests/simulation/system/fault_injector.h"
 #include "tests/simulation/system/invariant.h"
+#include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/viewer_workload.h"
 
 namespace stripecast {
@@ -50,10 +51,14 @@ void RunPhases(SimulatedWorld& world) {
   IngestWorkload library(cluster);
   std::list<ViewerWorkload> viewers = StartViewers(cluster, library);
 
+  std::optional<MisbehavingViewer> misbehaving_viewer;
+  if (world.random().DrawBoolean(0.2)) misbehaving_viewer.emplace(cluster, library.saved_titles().front()->name);
+
   FaultInjector faults(cluster, library, world.Now() + kFaultPeriod);
   CheckInvariant(world.RunUntil([&] { return faults.is_finished(); }, kFaultPeriod + kMaxRecoveryTime),
                  "Rebuild: a group did not regain full redundancy");
 
+  misbehaving_viewer.reset();
   std::ranges::for_each(viewers, &ViewerWorkload::Finish);
   CheckInvariant(
       world.RunUntil([&] { return std::ranges::all_of(viewers, &ViewerWorkload::is_finished); }, kMaxRecoveryTime),
