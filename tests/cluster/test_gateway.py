@@ -1,0 +1,132 @@
+"""Admission, pacing, takeover, positions and signatures, as an HLS player sees them."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+import pytest
+
+from tests.cluster.hls_client import HlsClient, issue_url
+from tests.cluster.local_cluster import LocalCluster, kill_process
+from tests.cluster.media_samples import AAC, H264, SAMPLES, encode_media
+from tests.cluster.polling import wait_until
+
+StartCluster = Callable[..., LocalCluster]
+MakeFilm = Callable[..., Path]
+
+
+def ingest_film(cluster: LocalCluster, *paths: Path) -> str:
+    """Returns the title's HLS URL."""
+    cluster.run("ingest", *paths, "--title", "film")
+    return issue_url(cluster, "film")
+
+
+def look_up_stream(cluster: LocalCluster, stream_id: str) -> Any:
+    return cluster.request("GET", f"/v1/streams/{stream_id}").json
+
+
+def start_until_refused(cluster: LocalCluster, url: str) -> str:
+    """Starts playbacks until one is refused, and returns the refusal's message."""
+    while (response := cluster.request("GET", url, role=None)).status == 200:
+        pass
+    assert response.status == 503 and int(response.headers["retry-after"]) > 0
+    return str(response.json["error"]["message"])
+
+
+def test_greedy_player_is_paced_and_only_reports_move_the_position(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    stream_id = client.report_position(0.5)
+    start_time = time.monotonic()
+    for index in range(8):
+        client.fetch_body(f"0/0/{index}.m4s")
+    assert time.monotonic() - start_time > (16 - 6 - 4) / 1.05  # The title, less the buffer and the initial lead.
+    assert look_up_stream(cluster, stream_id)["position_s"] == 0
+    for position_s, state in ((11, "playing"), (5, "paused"), (7, "stopped")):
+        client.report_position(position_s, state)
+        assert look_up_stream(cluster, stream_id)["position_s"] == position_s - 1
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
+
+
+@pytest.mark.sanitized
+def test_another_gateway_takes_over_in_a_full_cluster(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, gateways=2, link_mbit=20, with_tls=True)
+    url = ingest_film(cluster, make_film(bitrate_mbit=2))
+    assert url.startswith("https://")
+    client = HlsClient(cluster, url)
+    expected_segments = {path: client.fetch_body(path) for path in ("0/0/1.m4s", "0/1/1.m4s", "0/0/2.m4s")}
+    stream_id = client.report_position(3)
+    first_url, second_url = cluster.gateway_urls
+    assert "gateway" not in start_until_refused(cluster, url.replace(first_url, second_url))
+    kill_process(cluster.get_status()["gateways"][0]["pid"])
+    client.base_url = client.base_url.replace(first_url, second_url)
+    assert {path: client.fetch_body(path) for path in expected_segments} == expected_segments
+    assert look_up_stream(cluster, stream_id)["position_s"] == 2
+    assert client.report_position(5) == stream_id
+
+
+@pytest.mark.parametrize("setting, expected_cause", [("link_mbit", "Mbit/s link"), ("max_playbacks_per_url", "URL")])
+def test_refusal_ends_when_a_player_stops(start_cluster: StartCluster, make_film: MakeFilm, setting: str, expected_cause: str) -> None:
+    cluster = start_cluster({f"gateway.{setting}": 4})
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    assert expected_cause in start_until_refused(cluster, url)
+    client.fetch_body("0/0/5.m4s")
+    client.report_position(10, "stopped")
+    HlsClient(cluster, url).fetch_body("0/0/0.m4s")
+
+
+def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    link_token, playback_token = url.split("/")[-2], client.base_url.split("/")[-2]
+    for token in ("none", playback_token[:-2], playback_token.swapcase(), link_token):
+        assert client.send_request(f"../{token}/0/0/0.m4s").status == 401
+    assert client.send_request(url.replace(link_token, playback_token)).status == 401
+    assert client.send_request(url.replace("master.m3u8", "playbacks"), {"title": "other"}).status == 403
+    for role, expected_status in ((None, 401), ("ingest", 403), ("backend", 200)):
+        assert cluster.request("POST", f"{cluster.gateway_url}/v1/urls", {}, role=role).status == expected_status
+    for path in ("1/0/0.m4s", "0/2/0.m4s", "0/0/8.m4s", "0/0/-1.m4s", "subtitles/0/cues.vtt"):
+        assert client.send_request(path).status == 404
+    assert client.send_request("position", {"position_s": "end"}).status == 400
+
+    cluster.request("DELETE", f"/v1/streams/{client.report_position(0)}")
+    wait_until(lambda: client.send_request("0/0/0.m4s").status == 403, "the revocation applies")
+
+    expiring_url = issue_url(cluster, "film", "--expires-in", 5)
+    client = HlsClient(cluster, expiring_url)
+    wait_until(lambda: client.send_request("0/0/0.m4s").status == 401, "the URL expires")
+    assert client.send_request(expiring_url).status == 401
+
+
+def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalCluster, tmp_path: Path) -> None:
+    arguments = SAMPLES["subtitles.mkv"] + " -metadata:s:a:0 'title=\"<Режија>\"\n#EXT&' -c:a:1 ac3"
+    title = '../"<b>Филм</b>" & ?#%'
+    cluster.run("ingest", encode_media(tmp_path / "film.mkv", arguments), "--title", title)
+    client = HlsClient(cluster, issue_url(cluster, title))
+    assert 'NAME="\'<Режија>\' #EXT&",LANGUAGE="eng",DEFAULT=YES' in client.master_playlist
+    assert 'CODECS="avc1.64000c,ac-3,mp4a.40.2",RESOLUTION=320x180,FRAME-RATE=25.000' in client.master_playlist
+    assert 'CODECS="avc1.64000c,mp4a.40.2"' in client.master_playlist
+    assert client.fetch_durations("0/0") == pytest.approx([2, 2, 2, 1], abs=0.03)
+    assert "Fish &amp; <i>chips</i> --&gt; 2 &lt; 3" in client.fetch_body("subtitles/0/cues.vtt").decode()
+    manifest = client.send_request("manifest.mpd")
+    assert manifest.headers["access-control-allow-origin"] == "*"
+    labels = [label.text for label in ElementTree.fromstring(manifest.body).findall(".//{*}Label")]
+    assert labels == ['\'<Режија>\' #EXT&', "fra", "srp"]
+
+
+def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path: Path) -> None:
+    encodes = [encode_media(tmp_path / f"{size}.mp4", f"{H264} {AAC} -s {size}") for size in ("640x360", "160x90")]
+    client = HlsClient(cluster, ingest_film(cluster, *encodes))
+    assert "RESOLUTION=640x360" in client.master_playlist and "RESOLUTION=160x90" in client.master_playlist
+    small_segment, expected_audio = client.fetch_body("1/0/1.m4s"), client.fetch_body("1/1/1.m4s")
+    first_stream_id = client.report_position(2)
+    assert len(client.fetch_body("0/0/1.m4s")) > 2 * len(small_segment)
+    assert look_up_stream(cluster, client.report_position(3))["rendition"] == 0
+
+    def has_first_stream_stopped() -> bool:
+        assert client.fetch_body("1/1/1.m4s") == expected_audio
+        return bool(look_up_stream(cluster, first_stream_id)["state"] == "stopped")
+
+    wait_until(has_first_stream_stopped, "the unused rendition is released")

@@ -1,0 +1,85 @@
+"""Real video files go through ingest, and come back intact from export and over HLS."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tests.cluster import compare_playback
+from tests.cluster.hls_client import HlsClient, issue_url
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.media_samples import AAC, H264, SAMPLES, UNCHANGED_SAMPLES, encode_media, generate_sample
+
+# Samples share a cluster, and play at the same time because the gateway paces each in real time.
+BATCH_COUNT = 5
+
+
+def compare_media(source: Path, played: Path | str) -> str:
+    command = [sys.executable, compare_playback.__file__, str(source), str(played)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+
+
+def find_mismatches(cluster: LocalCluster, source: Path) -> list[str]:
+    cluster.run("ingest", source, "--title", source.name)
+    exported = source.with_name(f"{source.name}.export")
+    exported.write_bytes(cluster.export_title(source.name))
+    assert (exported.read_bytes() == source.read_bytes()) == (source.name in UNCHANGED_SAMPLES), source.name
+    verdicts = {"HLS": compare_media(source, issue_url(cluster, source.name))}
+    if source.name not in UNCHANGED_SAMPLES:
+        verdicts["export"] = compare_media(source, exported)
+    return [f"{source.name} {output}: {text}" for output, text in verdicts.items() if not text.startswith("PASS")]
+
+
+def assert_refused(cluster: LocalCluster, path: Path, expected_cause: str) -> None:
+    result = cluster.run("ingest", path, check=False)
+    assert result.returncode != 0 and expected_cause in result.stderr.replace(str(path), ""), f"{path}: {result.stderr}"
+
+
+@pytest.mark.parametrize("batch_index", [pytest.param(0, marks=pytest.mark.sanitized), *range(1, BATCH_COUNT)])
+def test_samples_keep_frames_and_timing(cluster: LocalCluster, tmp_path: Path, batch_index: int) -> None:
+    sources = [generate_sample(tmp_path, name) for name in list(SAMPLES)[batch_index::BATCH_COUNT]]
+    with ThreadPoolExecutor(len(sources)) as executor:
+        mismatches = [text for texts in executor.map(lambda path: find_mismatches(cluster, path), sources) for text in texts]
+    assert not mismatches, "".join(mismatches)
+
+
+def test_timestamp_discontinuities_become_one_timeline(cluster: LocalCluster, tmp_path: Path) -> None:
+    parts = [encode_media(tmp_path / f"{start}.ts", f"{H264} {AAC} -output_ts_offset {start}", 4) for start in (50, 0, 900)]
+    (tmp_path / "spliced.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
+    cluster.run("ingest", tmp_path / "spliced.ts")
+    url = issue_url(cluster, "spliced")
+    assert HlsClient(cluster, url).fetch_durations("0/0") == [2] * 6
+    played = compare_playback.decode_media(url, 60, discard_preroll=True)
+    assert len(played.video_track.frames) == 300
+    assert float(played.audio_tracks[0].frames[-1].end_time) == pytest.approx(12, abs=0.15)
+
+
+def test_truncated_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
+    names = "b-frames.mp4 moov-last.mp4 fragmented.mp4 late-start.ts live.mkv vp9-flac.mkv mpeg4-mp3.avi flash.flv"
+    for path in (generate_sample(tmp_path, name) for name in names.split()):
+        path.write_bytes(path.read_bytes()[: path.stat().st_size * 9 // 10 | 1])
+        assert_refused(cluster, path, "truncated")
+    indexed = generate_sample(tmp_path, "global-sidx.mp4")
+    indexed.write_bytes(indexed.read_bytes().rpartition(b"moof")[0][:-4])
+    assert_refused(cluster, indexed, "last indexed fragment")
+    assert cluster.run_json("titles") == []
+
+
+def test_unusable_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
+    generate_sample(tmp_path, "late-start.ts")
+    texts = {
+        "page.mp4": "<html>404</html>",
+        "playlist.m3u8": f"#EXTM3U\n#EXT-X-TARGETDURATION:7\n#EXTINF:7,\n{tmp_path}/late-start.ts\n#EXT-X-ENDLIST\n",
+        "script.mp4": "ffconcat version 1.0\nfile late-start.ts\n",
+    }
+    for name, text in texts.items():
+        (tmp_path / name).write_text(text)
+        assert_refused(cluster, tmp_path / name, "not in a supported video format")
+    (tmp_path / "nothing.mp4").touch()
+    assert_refused(cluster, tmp_path / "nothing.mp4", "empty")
+    assert_refused(cluster, encode_media(tmp_path / "audio.m4a", "-vn"), "no video stream")
+    encryption = f"-encryption_scheme cenc-aes-ctr -encryption_key {'1' * 32} -encryption_kid {'2' * 32}"
+    assert_refused(cluster, encode_media(tmp_path / "cenc.mp4", f"{H264} {encryption}"), "it is not fragmented")
+    assert cluster.run_json("titles") == []
