@@ -94,7 +94,9 @@ def test_plays_seeks_and_switches_audio_through_node_faults(
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])
-def test_resumes_after_a_headend_restart(cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str) -> None:
+def test_resumes_after_a_headend_restart(
+    cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
     cluster.run("ingest", encode_media(tmp_path / "film.mp4", TWO_TONES, 90), "--title", TITLE)
     page = PlayerPage(browser, cluster, engine)
     cluster.kill_all("headends")
@@ -108,8 +110,13 @@ def test_resumes_after_a_headend_restart(cluster: LocalCluster, browser: WebDriv
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])
-def test_adapts_bitrate_and_shows_subtitles(cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str) -> None:
-    encodes = [encode_media(tmp_path / f"{size}.mkv", f"{WITH_SUBTITLES} {H264} {AAC} -s {size}", 40) for size in ("320x180", "160x90")]
+def test_adapts_bitrate_and_shows_subtitles(
+    cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    encodes = [
+        encode_media(tmp_path / f"{size}.mkv", f"{WITH_SUBTITLES} {H264} {AAC} -s {size}", 40)
+        for size in ("320x180", "160x90")
+    ]
     cluster.run("ingest", *encodes, "--title", TITLE)
     page = PlayerPage(browser, cluster, engine)
     page.select_option("subtitles", "srp")

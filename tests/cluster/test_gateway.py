@@ -45,7 +45,7 @@ def test_greedy_player_is_paced_and_only_reports_move_the_position(cluster: Loca
     assert look_up_stream(cluster, stream_id)["position_s"] == 0
     for position_s, state in ((11, "playing"), (5, "paused"), (7, "stopped")):
         client.report_position(position_s, state)
-        assert look_up_stream(cluster, stream_id)["position_s"] == position_s - 1
+        assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(position_s - 1, abs=0.03)
     wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
 
 
@@ -62,12 +62,14 @@ def test_another_gateway_takes_over_in_a_full_cluster(start_cluster: StartCluste
     kill_process(cluster.get_status()["gateways"][0]["pid"])
     client.base_url = client.base_url.replace(first_url, second_url)
     assert {path: client.fetch_body(path) for path in expected_segments} == expected_segments
-    assert look_up_stream(cluster, stream_id)["position_s"] == 2
+    assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(2, abs=0.03)
     assert client.report_position(5) == stream_id
 
 
 @pytest.mark.parametrize("setting, expected_cause", [("link_mbit", "Mbit/s link"), ("max_playbacks_per_url", "URL")])
-def test_refusal_ends_when_a_player_stops(start_cluster: StartCluster, make_film: MakeFilm, setting: str, expected_cause: str) -> None:
+def test_refusal_ends_when_a_player_stops(
+    start_cluster: StartCluster, make_film: MakeFilm, setting: str, expected_cause: str
+) -> None:
     cluster = start_cluster({f"gateway.{setting}": 4})
     url = ingest_film(cluster, make_film())
     client = HlsClient(cluster, url)
@@ -113,7 +115,7 @@ def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalClus
     manifest = client.send_request("manifest.mpd")
     assert manifest.headers["access-control-allow-origin"] == "*"
     labels = [label.text for label in ElementTree.fromstring(manifest.body).findall(".//{*}Label")]
-    assert labels == ['\'<Режија>\' #EXT&', "fra", "srp"]
+    assert labels == ["'<Режија>' #EXT&", "fra", "srp"]
 
 
 def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path: Path) -> None:

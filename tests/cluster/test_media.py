@@ -41,16 +41,20 @@ def assert_refused(cluster: LocalCluster, path: Path, expected_cause: str) -> No
 def test_samples_keep_frames_and_timing(cluster: LocalCluster, tmp_path: Path, batch_index: int) -> None:
     sources = [generate_sample(tmp_path, name) for name in list(SAMPLES)[batch_index::BATCH_COUNT]]
     with ThreadPoolExecutor(len(sources)) as executor:
-        mismatches = [text for texts in executor.map(lambda path: find_mismatches(cluster, path), sources) for text in texts]
+        mismatches = [
+            text for texts in executor.map(lambda path: find_mismatches(cluster, path), sources) for text in texts
+        ]
     assert not mismatches, "".join(mismatches)
 
 
 def test_timestamp_discontinuities_become_one_timeline(cluster: LocalCluster, tmp_path: Path) -> None:
-    parts = [encode_media(tmp_path / f"{start}.ts", f"{H264} {AAC} -output_ts_offset {start}", 4) for start in (50, 0, 900)]
+    parts = [
+        encode_media(tmp_path / f"{start}.ts", f"{H264} {AAC} -output_ts_offset {start}", 4) for start in (50, 0, 900)
+    ]
     (tmp_path / "spliced.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
     cluster.run("ingest", tmp_path / "spliced.ts")
     url = issue_url(cluster, "spliced")
-    assert HlsClient(cluster, url).fetch_durations("0/0") == [2] * 6
+    assert HlsClient(cluster, url).fetch_durations("0/0") == pytest.approx([2] * 6, abs=0.03)
     played = compare_playback.decode_media(url, 60, discard_preroll=True)
     assert len(played.video_track.frames) == 300
     assert float(played.audio_tracks[0].frames[-1].end_time) == pytest.approx(12, abs=0.15)

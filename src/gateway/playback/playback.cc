@@ -32,6 +32,12 @@ Playback::Playback(PlaybackContext context, proto::PlaybackClaims claims)
   for (int index = 0; index < claims_.bits_per_second_size(); ++index) streams_.emplace_back(context, claims_, index);
 }
 
+void Playback::AdoptAdmission(const Admission& admission, Quota::Reservation link_reservation,
+                              Quota::Reservation url_reservation) {
+  url_reservation_ = std::move(url_reservation);
+  streams_[claims_.rendition()].AdoptAdmission(admission, std::move(link_reservation));
+}
+
 void Playback::LoadPresentation(Callback<Retryable<Presentation>> done) {
   Presentation presentation{.audio_rendition = GetBaseRendition(claims_)};
   for (RenditionStream& stream : streams_) {
@@ -78,7 +84,9 @@ void Playback::ReportPosition(Duration presentation_time, PlayerState state, Cal
     if (!stored) return done(std::unexpected(stored.error()));
     done(stream.stream_id());
     loop_.Post(lifetime_.Bind([this] {
-      if (player_state_ == PlayerState::kStopped) std::ranges::for_each(streams_, &RenditionStream::CloseStream);
+      if (player_state_ != PlayerState::kStopped) return;
+      url_reservation_.reset();
+      std::ranges::for_each(streams_, &RenditionStream::CloseStream);
     }));
   };
   stream.StorePosition(presentation_time, state == PlayerState::kPlaying, std::move(handle_result));

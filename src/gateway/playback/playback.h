@@ -18,8 +18,10 @@ class Playback {
   Playback(PlaybackContext context, proto::PlaybackClaims claims);
 
   [[nodiscard]] const proto::PlaybackClaims& claims() const { return claims_; }
-  [[nodiscard]] RenditionStream& GetFirstStream() { return streams_[claims_.rendition()]; }
 
+  // Opens the first stream of a new playback.
+  void AdoptAdmission(const Admission& admission, Quota::Reservation link_reservation,
+                      Quota::Reservation url_reservation);
   void LoadPresentation(Callback<Retryable<Presentation>> done);
   // Fails with kNotFound if the title has no such rendition.
   void LoadRendition(RenditionIndex index, Callback<Retryable<const Rendition*>> done);
@@ -42,6 +44,7 @@ class Playback {
   RenditionIndex audio_rendition_ = claims_.rendition();
   std::map<std::pair<RenditionIndex, RenditionIndex>, bool> has_same_audio_;
   std::optional<PlayerState> player_state_;  // Unknown until the first segment request or report.
+  Quota::Reservation url_reservation_;
   Lifetime lifetime_;
 };
 

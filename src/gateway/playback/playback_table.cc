@@ -63,8 +63,7 @@ void PlaybackTable::AdmitPlayback(proto::PlaybackClaims claims, StartCallback do
                                      if (!admission) return done(std::unexpected(admission.error()));
                                      claims.set_stream_id(std::to_underlying(admission->stream_id));
                                      Playback& playback = GetPlayback(claims);
-                                     entries_.at(claims.stream_id()).url_reservation = url_reservation;
-                                     playback.GetFirstStream().AdoptAdmission(*admission, *link_reservation);
+                                     playback.AdoptAdmission(*admission, *link_reservation, url_reservation);
                                      done(StartedPlayback{&playback});
                                    });
 }
@@ -85,19 +84,18 @@ void PlaybackTable::ResumePlayback(proto::PlaybackClaims claims, StartCallback d
 }
 
 Playback& PlaybackTable::GetPlayback(const proto::PlaybackClaims& claims) {
-  std::unique_ptr<Playback>& playback = entries_[claims.stream_id()].playback;
+  std::unique_ptr<Playback>& playback = playbacks_[claims.stream_id()];
   if (!playback)
     playback = std::make_unique<Playback>(PlaybackContext{runtime_, *headend_, link_budget_, renditions_}, claims);
   return *playback;
 }
 
 void PlaybackTable::RemoveIdlePlaybacks() {
-  std::erase_if(entries_, [now = runtime_.loop.Now()](const auto& entry) {
-    return entry.second.playback->CloseIdleStreams(now);
-  });
+  std::erase_if(playbacks_,
+                [now = runtime_.loop.Now()](const auto& entry) { return entry.second->CloseIdleStreams(now); });
   std::erase_if(renditions_, [](const auto& entry) { return entry.second.expired(); });
   GetGauge(runtime_.metrics, "gateway_playbacks", "Playbacks that have an open stream.")
-      .Set(static_cast<double>(entries_.size()));
+      .Set(static_cast<double>(playbacks_.size()));
   GetGauge(runtime_.metrics, "gateway_reserved_bits_per_second", "The sum of the open streams' mean bitrates.")
       .Set(static_cast<double>(link_budget_.reserved_bits_per_second()));
   sweep_timer_->StartAfter(kSweepInterval);

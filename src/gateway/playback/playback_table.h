@@ -28,11 +28,6 @@ class PlaybackTable {
   [[nodiscard]] HeadendClient& headend() { return *headend_; }
 
  private:
-  struct Entry {
-    std::unique_ptr<Playback> playback;
-    Quota::Reservation url_reservation;
-  };
-
   void AdmitPlayback(proto::PlaybackClaims claims, StartCallback done);
   void ResumePlayback(proto::PlaybackClaims claims, StartCallback done);
   void RemoveIdlePlaybacks();
@@ -43,8 +38,8 @@ class PlaybackTable {
   LinkBudget link_budget_;
   Quota url_quota_;
   RenditionCache renditions_;
-  std::unique_ptr<HeadendClient> headend_;  // Its pending completions hold reservations.
-  std::map<uint64_t, Entry> entries_;       // By the id of the first stream.
+  std::unique_ptr<HeadendClient> headend_;                   // Its pending completions hold reservations.
+  std::map<uint64_t, std::unique_ptr<Playback>> playbacks_;  // By the id of the first stream.
   std::unique_ptr<Timer> sweep_timer_;
 };
 

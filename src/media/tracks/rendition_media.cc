@@ -63,9 +63,10 @@ Result<std::vector<Buffer>> TrackExtractor::ExtractTracks(UnitIndex unit, ByteSp
       fragments.push_back(fragment);
     }
     int64_t decode_time = track.decode_times(index) + missing_sample_count * track.frame_duration();
+    const int64_t shift = fragments.empty() ? 0 : decode_time - fragments.front().decode_time.value_or(decode_time);
     for (TrackFragment& fragment : fragments) {
-      fragment.decode_time = decode_time;
-      decode_time += fragment.GetDuration();
+      fragment.decode_time = fragment.decode_time ? *fragment.decode_time + shift : decode_time;
+      decode_time = *fragment.decode_time + fragment.GetDuration();
     }
     outputs.push_back(fragments.empty() ? Buffer() : WriteMovieFragment(unit + 1, fragments));
   }

@@ -1,0 +1,127 @@
+"""Plays HLS viewers through nginx and two gateways, kills a node and then a gateway, and prints a JSON report."""
+
+import argparse
+import json
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from tests.cluster.local_cluster import LocalCluster, kill_process
+from tests.cluster.polling import wait_until
+from tests.cluster.programs import REPOSITORY, make_command
+
+TITLE_COUNT = 4
+CLIENT_PROCESS_COUNT = 2
+
+
+def read_cpu_seconds(pids: list[int]) -> float:
+    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_cores(processes: dict[str, list[int]], duration_s: float) -> dict[str, float]:
+    """Returns the mean number of cores that each list of process ids uses during the next `duration_s`."""
+    start_seconds = {name: read_cpu_seconds(pids) for name, pids in processes.items()}
+    time.sleep(duration_s)
+    return {
+        name: round((read_cpu_seconds(pids) - start_seconds[name]) / duration_s, 2) for name, pids in processes.items()
+    }
+
+
+def start_nginx(cluster: LocalCluster, directory: Path, cleanup: ExitStack) -> tuple[str, int]:
+    """Returns the address and the id of the master process."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    config = Path(__file__).with_name("nginx.conf").read_text().replace("@listen@", address)
+    for index, url in enumerate(cluster.gateway_urls):
+        config = config.replace(f"@gateway_{index}@", url.removeprefix("http://"))
+    (directory / "nginx.conf").write_text(config)
+    nginx = cleanup.enter_context(subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf"]))
+    cleanup.callback(nginx.terminate)
+    wait_until((directory / "nginx.pid").exists, "nginx listens")
+    return address, nginx.pid
+
+
+def issue_viewer_urls(cluster: LocalCluster, viewer_count: int) -> list[dict[str, str]]:
+    url, token = f"{cluster.gateway_url}/v1/urls", cluster.issue_token("backend")
+    titles = [f"film-{index % TITLE_COUNT}" for index in range(viewer_count)]
+    return [
+        {"title": title, "path": cluster.request("POST", url, {"title": title}, token=token).json["hls_path"]}
+        for title in titles
+    ]
+
+
+def start_client(plan: dict[str, Any], cleanup: ExitStack) -> subprocess.Popen[bytes]:
+    with tempfile.TemporaryFile("w+") as plan_file:
+        json.dump(plan, plan_file)
+        plan_file.seek(0)
+        client = subprocess.Popen(make_command(program="stripecast-hls-load"), stdin=plan_file, stdout=subprocess.PIPE)
+    cleanup.callback(client.kill)
+    return client
+
+
+def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -> dict[str, Any]:
+    duration_s = 4 * options.phase_s + 1
+    film = directory / f"film.{options.container}"
+    subprocess.run(
+        [REPOSITORY / "scripts/generate-film", film, str(duration_s + 60), str(options.bitrate_mbit)], check=True
+    )
+    cluster = LocalCluster(directory / "cluster")
+    cleanup.callback(cluster.down)
+    cluster.up(groups=options.groups, spares=0, gateways=2, link_mbit=2500)
+    for index in range(TITLE_COUNT):
+        cluster.run("ingest", film, "--title", f"film-{index}")
+    gateway_pids = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
+    address, nginx_pid = start_nginx(cluster, directory, cleanup)
+    viewers = issue_viewer_urls(cluster, options.viewers)
+
+    plan = {"server": address, "ramp_s": options.phase_s, "duration_s": duration_s}
+    clients = [
+        start_client(plan | {"viewers": viewers[index::CLIENT_PROCESS_COUNT]}, cleanup)
+        for index in range(CLIENT_PROCESS_COUNT)
+    ]
+    time.sleep(options.phase_s)
+    worker_pids = [int(pid) for pid in subprocess.check_output(["pgrep", "-P", str(nginx_pid)]).split()]
+    processes = {"gateways": gateway_pids, "nginx": worker_pids}
+    cores = {"healthy": measure_cores(processes, options.phase_s)}
+    cluster.kill_node(0, 3)
+    cores["node_dead"] = measure_cores(processes, options.phase_s)
+    kill_process(gateway_pids.pop())
+    cores["node_and_gateway_dead"] = measure_cores(processes, options.phase_s)
+
+    results = [json.loads(client.communicate()[0]) for client in clients]
+    report: dict[str, Any] = {}
+    for key in results[0]:
+        values = [result[key] for result in results]
+        report[key] = min(values) if key.startswith("min_") else max(values) if key.startswith("max_") else sum(values)
+    peak_kib = int(Path(f"/proc/{gateway_pids[0]}/status").read_text().partition("VmHWM:")[2].split()[0])
+    has_passed = (
+        report["started_viewer_count"] == options.viewers
+        and report["stall_count"] == report["mismatched_segment_count"] == 0
+    )
+    return report | {"cores": cores, "max_gateway_rss_mib": peak_kib // 1024, "passed": has_passed}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--viewers", type=int, default=2000)
+    parser.add_argument("--bitrate-mbit", type=float, default=4)
+    parser.add_argument("--groups", type=int, default=2)
+    parser.add_argument("--container", choices=["mp4", "ts"], default="mp4")
+    parser.add_argument(
+        "--phase-s", type=int, default=20, help="the length of the ramp and of each of the three phases"
+    )
+    with tempfile.TemporaryDirectory(prefix="stripecast-hls-") as directory, ExitStack() as cleanup:
+        report = run_load(parser.parse_args(), Path(directory), cleanup)
+    print(json.dumps(report))
+    return 0 if report["passed"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
