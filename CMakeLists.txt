@@ -8,16 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
-find_package(PkgConfig REQUIRED)
-find_package(Threads REQUIRED)
-find_package(absl REQUIRED)
-find_package(Boost 1.81 REQUIRED COMPONENTS url)
-find_package(nlohmann_json REQUIRED)
-find_package(OpenSSL REQUIRED)
-find_package(Protobuf REQUIRED)
-find_package(spdlog REQUIRED)
-pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+include(cmake/dependencies.cmake)
 
 option(BUILD_TESTING "Build the unit tests, the simulator and the fuzz targets" ON)
 if(BUILD_TESTING)
@@ -40,3 +31,5 @@ foreach(program stripecast stripecast-node stripecast-headend stripecast-gateway
     add_dependencies(programs ${program})
   endif()
 endforeach()
+
+include(cmake/install.cmake)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.programs import PROGRAM_DIRECTORY, REPOSITORY
+from tests.cluster.programs import REPOSITORY
 
 
 @pytest.fixture(autouse=True)
@@ -26,8 +26,6 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
 
     def start_new_cluster(settings: dict[str, object] | None = None, **flags: float) -> LocalCluster:
         clusters.append(LocalCluster(tmp_path / f"cluster-{len(clusters)}"))
-        if not (PROGRAM_DIRECTORY / "stripecast-gateway").exists():
-            flags["gateways"] = 0
         clusters[-1].up(settings, **flags)
         return clusters[-1]
 

@@ -1,8 +1,7 @@
-if(NOT TARGET stripecast_ingest OR NOT TARGET stripecast_media OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/client/api/catalog_api.cc)
-  return()
-endif()
 stripecast_add_library(commands DEPENDS stripecast_ingest stripecast_local_cluster stripecast_media stripecast_viewer
                                         stripecast_headend_streams CLI11::CLI11)
+# CLI11 is header-only and dominates the compile time of each file.
+set_target_properties(stripecast_commands PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 10)
 
 add_executable(stripecast stripecast_main.cc)
 target_link_libraries(stripecast PRIVATE stripecast_commands)

@@ -26,7 +26,7 @@ struct TitlesCommand {
   void Run(CommandContext& context) const {
     Json titles = Json::array();
     Table table = {{"DURATION", "UNITS", "MBIT/S", "SIZE", "NAME"}};
-    for (const proto::TitleInfo& info : ListTitles(context.OpenSession(Role::kAdmin), is_damaged_only)) {
+    for (const proto::TitleInfo& info : ListTitles(context.OpenSession(Role::kBackend), is_damaged_only)) {
       const Json& title = titles.emplace_back(ConvertTitleToJson(info));
       std::vector<double> bitrates;
       for (const Json& rendition : title["renditions"]) bitrates.push_back(rendition["bitrate_mbit"]);
@@ -41,7 +41,7 @@ struct TitlesCommand {
 };
 
 struct DeleteCommand {
-  void AddOptions(CLI::App& app) { app.add_option("TITLE", name, "The title's name")->required(); }
+  void AddOptions(CLI::App& app) { AddTitleArgument(app, name)->required(); }
 
   void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kAdmin);
@@ -53,11 +53,14 @@ struct DeleteCommand {
 };
 
 struct VerifyCommand {
-  void AddOptions(CLI::App& app) { app.add_option("TITLE", names, "The titles' names [all titles]"); }
+  void AddOptions(CLI::App& app) { AddTitleArgument(app, selected_name, "The title's name [all titles]"); }
 
-  void Run(CommandContext& context) {
+  void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kIngest);
-    if (names.empty()) {
+    std::vector<std::string> names;
+    if (!selected_name.empty()) {
+      names.push_back(selected_name);
+    } else {
       for (const auto& title : ListTitles(session, /*is_damaged_only=*/false)) names.push_back(title.name());
     }
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
@@ -86,7 +89,7 @@ struct VerifyCommand {
     for (const std::string& problem : result.problems) PrintDiagnostic("  " + EscapeControlCharacters(problem));
   }
 
-  std::vector<std::string> names;
+  std::string selected_name;
 };
 
 struct SummaryCommand {

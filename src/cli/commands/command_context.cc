@@ -1,6 +1,7 @@
 #include "cli/commands/command_context.h"
 
 #include "cli/commands/text_format.h"
+#include "cli/config/addresses.h"
 
 namespace stripecast {
 namespace {
@@ -70,6 +71,9 @@ ClientConfig CommandContext::LoadConfig() const {
   apply_override(config.token_file, overrides_.token_file);
   apply_override(config.key_file, overrides_.key_file);
   apply_override(config.tls.ca_file, overrides_.tls.ca_file);
+  // "auto" would connect to such a URL without TLS.
+  const auto is_loopback_https = [](const auto& url) { return url.starts_with("https://") && IsLoopbackAddress(url); };
+  if (config.tls.mode == "auto" && std::ranges::any_of(config.headends, is_loopback_https)) config.tls.mode = "always";
   apply_override(config.tls.mode, overrides_.tls.mode);
   if (overrides_.token_file.empty()) config.token = overrides_.token;
   return config;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/commands/command_context.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 
@@ -28,6 +29,14 @@ inline CLI::Validator MakeRangeValidator(double minimum, double maximum) {
     return value >= minimum && value <= maximum ? "" : fmt::format("{} is not from {} to {}", text, minimum, maximum);
   };
   return {check_value, ""};
+}
+
+// Adds the positional argument TITLE.
+inline CLI::Option* AddTitleArgument(CLI::App& app, std::string& name, const char* description = "The title's name") {
+  return app.add_option("TITLE", name, description)->check([](const std::string& text) {
+    const Result<> validity = ValidateTitleName(text);
+    return validity ? "" : validity.error().message;
+  });
 }
 
 void AddClusterCommands(CLI::App& app, CommandContext& context);

@@ -13,7 +13,7 @@ namespace {
 class ExportCommand {
  public:
   void AddOptions(CLI::App& app) {
-    app.add_option("TITLE", request_.name, "The title's name")->required();
+    AddTitleArgument(app, request_.name)->required();
     app.add_option("-o,--output", path_, "Replaced only when the export is complete; - is standard output")
         ->required()
         ->type_name("FILE")

@@ -9,12 +9,20 @@
 namespace stripecast {
 namespace {
 
+constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
+
 // A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
 // repeating the command resumes it.
 class IngestCommand {
  public:
   void AddOptions(CLI::App& app) {
-    app.add_option("FILE", paths_, "Video files, or directories of them")->required();
+    // With its default settings for a vector, CLI11 would read the path "[a,b]" as a list.
+    app.add_option("FILE", paths_, "Video files, or directories of them")
+        ->required()
+        ->expected(kMaxPathCount)
+        ->allow_extra_args(false)
+        ->take_all()
+        ->option_text("...");
     title_option_ = app.add_option("--title", "The title's name [the file's stem]; several files become its renditions")
                         ->type_name("NAME");
     app.add_flag("--replace", is_replacing_,
@@ -55,7 +63,7 @@ class IngestCommand {
       finished_.emplace(index, std::move(result));
       if (on_finished_) std::exchange(on_finished_, nullptr)({});
     };
-    if (!title.conflict.empty()) return store_result(MakeError(ErrorCode::kAlreadyExists, "{}", title.conflict));
+    if (!title.validity) return store_result(ForwardError(title.validity));
     IngestRequest request{.name = title.name, .replace = is_replacing_};
     for (const auto& file : title.files) request.renditions.emplace_back([file] { return OpenMediaFile(file); });
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/config/exceptions.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
@@ -60,9 +61,11 @@ IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional
 
   std::map<std::string, fs::path> first_file_by_name;
   for (PlannedTitle& title : plan.titles) {
+    title.validity = ValidateTitleName(title.name);
     if (const auto [first, is_new] = first_file_by_name.emplace(title.name, title.files.front()); !is_new) {
-      title.conflict =
-          fmt::format("{} has the same title name; ingest this file with --title NAME", first->second.string());
+      title.validity =
+          MakeError(ErrorCode::kAlreadyExists, "{} has the same title name; ingest this file with --title NAME",
+                    first->second.string());
     }
     for (const fs::path& file : title.files) title.source_bytes += fs::is_regular_file(file) ? fs::file_size(file) : 0;
   }

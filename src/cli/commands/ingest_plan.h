@@ -5,13 +5,15 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 namespace stripecast {
 
 struct PlannedTitle {
   std::string name;
   std::vector<std::filesystem::path> files;  // One for each rendition.
   uint64_t source_bytes = 0;
-  std::string conflict;  // If not empty, why the title must not be saved.
+  Result<> validity;  // An error if the name is invalid or belongs to an earlier title of the plan.
 };
 
 struct IngestPlan {

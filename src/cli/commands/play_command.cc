@@ -19,7 +19,7 @@ void PrintTextEvent(const Json& event) {
 class PlayCommand {
  public:
   void AddOptions(CLI::App& app) {
-    auto* title = app.add_option("TITLE", request_.title, "The title's name");
+    auto* title = AddTitleArgument(app, request_.title);
     app.add_option("-o,--output", output_path_, "- is standard output, as in `stripecast play TITLE -o - | ffplay -`")
         ->required()
         ->type_name("FILE")
@@ -40,10 +40,13 @@ class PlayCommand {
     const StreamGrant grant = RequestGrant(session);
     const auto print_event = context.is_json() ? PrintJsonEvent : PrintTextEvent;
     print_event({{"event", "admitted"}, {"stream_id", FormatId(grant.stream_id)}});
+    const GrantRenewer renew_grant = [&session](const std::string& ticket, Completion<StreamGrant> done) {
+      session.ReloadToken();
+      StreamApi(session.GetHeadends()).CreateGrantRenewer()(ticket, std::move(done));
+    };
     std::optional<Playback> playback;
     session.Await([&](Completion<> done) {
-      playback.emplace(session.GetRuntime(), grant, StreamApi(session.GetHeadends()).CreateGrantRenewer(), output_path_,
-                       print_event, std::move(done));
+      playback.emplace(session.GetRuntime(), grant, renew_grant, output_path_, print_event, std::move(done));
     });
   }
 

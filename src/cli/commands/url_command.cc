@@ -6,7 +6,7 @@ namespace {
 
 struct UrlCommand {
   void AddOptions(CLI::App& app) {
-    title_option = app.add_option("TITLE", title, "The title's name; without it, --page opens the whole catalog");
+    AddTitleArgument(app, title, "The title's name; without it, --page opens the whole catalog");
     auto* dash = app.add_flag("--dash", is_dash, "A DASH manifest instead of an HLS playlist");
     app.add_flag("--page", is_page, "The web player instead of an HLS playlist")->excludes(dash);
     app.add_option("--expires-in", expires_in_s, "The lifetime of the URL")
@@ -16,13 +16,13 @@ struct UrlCommand {
   }
 
   void Run(CommandContext& context) const {
-    if (!*title_option && !is_page) throw CLI::RequiredError("TITLE or --page");
+    if (title.empty() && !is_page) throw CLI::RequiredError("TITLE or --page");
     ClientSession& session = context.OpenSession(Role::kBackend);
     const std::string gateway = context.LoadConfig().gateway;
     if (gateway.empty()) ThrowError("no gateway is configured: pass --gateway URL");
 
     Json body = {{"account", account}};
-    if (*title_option) body["title"] = title;
+    if (!title.empty()) body["title"] = title;
     if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
     const HttpRequest request{.method = "POST",
                               .target = "/v1/urls",
@@ -36,7 +36,6 @@ struct UrlCommand {
     context.PrintResult({{"url", url}}, url);
   }
 
-  CLI::Option* title_option = nullptr;
   std::string title;
   std::string account;
   uint32_t expires_in_s = 0;

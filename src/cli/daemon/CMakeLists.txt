@@ -1,9 +1,6 @@
 stripecast_add_library(daemon DEPENDS stripecast_config absl::failure_signal_handler absl::symbolize CLI11::CLI11)
 
 foreach(server node headend gateway)
-  if(NOT TARGET stripecast_${server})
-    continue()
-  endif()
   add_executable(stripecast-${server} ${server}_main.cc)
   target_link_libraries(stripecast-${server} PRIVATE stripecast_daemon stripecast_${server})
 endforeach()

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/config/addresses.h"
 #include "cli/config/files.h"
 #include "cli/daemon/json_log.h"
 
@@ -48,9 +49,7 @@ Daemon::Daemon(const DaemonOptions& options)
 }
 
 std::string Daemon::GetUrlScheme(std::string_view address) const {
-  const bool is_loopback =
-      address.starts_with("127.") || address.starts_with("localhost") || address.starts_with("[::1]");
-  return tls_mode_ == "off" || (tls_mode_ == "auto" && is_loopback) ? "http" : "https";
+  return tls_mode_ == "off" || (tls_mode_ == "auto" && IsLoopbackAddress(address)) ? "http" : "https";
 }
 
 void Daemon::RunUntilStopped() {

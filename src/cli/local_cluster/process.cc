@@ -38,6 +38,7 @@ void BackgroundProcess::Start() const {
   std::vector<char*> arguments;
   for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
+  const std::filesystem::path working_directory = lock_file.parent_path();
   const FileDescriptor lock(lock_file, O_WRONLY | O_CREAT);
   const FileDescriptor input("/dev/null", O_RDONLY);
   const FileDescriptor log(log_file, O_WRONLY | O_CREAT | O_APPEND);
@@ -47,7 +48,7 @@ void BackgroundProcess::Start() const {
   const pid_t child = pipe2(error_pipe.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (child < 0) ThrowSystemError("cannot start {}", name);
   if (child == 0) {
-    ExecuteDetached(arguments.data(), lock.get(), input.get(), log.get());
+    if (chdir(working_directory.c_str()) == 0) ExecuteDetached(arguments.data(), lock.get(), input.get(), log.get());
     std::ignore = write(error_pipe[1], &errno, sizeof(errno));
     _exit(EXIT_FAILURE);
   }

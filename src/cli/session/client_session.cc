@@ -5,7 +5,9 @@
 namespace stripecast {
 
 ClientSession::ClientSession(const ClientConfig& config, Role role)
-    : token_(config.LoadToken(role)),
+    : config_(config),
+      role_(role),
+      token_(config.LoadToken(role)),
       system_(GetValueOrThrow(SystemRuntime::Create(config.tls))),
       headends_(HeadendClient::Create(GetRuntime(), config.headends, token_)),
       http_(HttpClient::Create(GetRuntime())) {
@@ -16,6 +18,11 @@ ClientSession::ClientSession(const ClientConfig& config, Role role)
       system_->Stop();
     });
   }
+}
+
+void ClientSession::ReloadToken() {
+  token_ = CatchError([&] { return config_.LoadToken(role_); }).value_or(token_);
+  headends_->SetToken(token_);
 }
 
 Result<Json> ClientSession::TryCallApi(ApiRequest request) {

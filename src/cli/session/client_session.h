@@ -25,6 +25,8 @@ class ClientSession {
   [[nodiscard]] Runtime GetRuntime() { return system_->GetRuntime(); }
   [[nodiscard]] HeadendClient& GetHeadends() { return *headends_; }
   [[nodiscard]] const std::string& GetToken() const { return token_; }
+  // Follows a key rotation. Keeps the previous token if its file is unreadable.
+  void ReloadToken();
 
   // Calls `start` with a completion, and returns the value that the completion receives.
   template <typename Value>
@@ -51,6 +53,8 @@ class ClientSession {
  private:
   void RunLoop();
 
+  ClientConfig config_;
+  Role role_;
   std::string token_;
   std::unique_ptr<SystemRuntime> system_;
   std::unique_ptr<HeadendClient> headends_;

@@ -1,0 +1,67 @@
+"""The packaged alert rules, in a real Prometheus that scrapes a cluster."""
+
+import json
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import urlencode
+
+import pytest
+
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.polling import wait_until
+from tests.cluster.programs import REPOSITORY
+
+RULE_FILE = REPOSITORY / "packaging" / "prometheus" / "alerts.yml"
+
+
+@pytest.fixture
+def prometheus_url(cluster: LocalCluster, tmp_path: Path) -> Iterator[str]:
+    status = cluster.get_status()
+    targets = [
+        server["url"].removeprefix("http://") for kind in ("nodes", "headends", "gateways") for server in status[kind]
+    ]
+    config = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(RULE_FILE)],
+        "scrape_configs": [{"job_name": "stripecast", "static_configs": [{"targets": targets}]}],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+    command = [
+        "prometheus",
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        "--web.listen-address=127.0.0.1:0",
+    ]
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        try:
+            listener = re.compile(rf"(127\.0\.0\.1:\d+) .*pid={process.pid},")
+            match = wait_until(lambda: listener.search(subprocess.getoutput("ss -Hltnp")), "Prometheus listens")
+            url = f"http://{match[1]}"
+            wait_until(lambda: cluster.request("GET", f"{url}/-/ready", role=None).status == 200, "Prometheus is ready")
+            yield url
+        finally:
+            process.kill()
+
+
+def test_alerts_fire_for_a_dead_node_and_for_no_spare(cluster: LocalCluster, prometheus_url: str) -> None:
+    def query_label(expression: str, label: str) -> set[str]:
+        response = cluster.request(
+            "GET", f"{prometheus_url}/api/v1/query?{urlencode({'query': expression})}", role=None
+        )
+        return {series["metric"][label] for series in response.json["data"]["result"]}
+
+    def wait_for_alerts(*names: str) -> None:
+        wait_until(
+            lambda: query_label('ALERTS{alertstate="firing"}', "alertname") == set(names), f"only {names} fire", 60
+        )
+
+    wait_until(lambda: len(query_label("up == 1", "instance")) == 11, "every server is scraped")
+    assert set(re.findall(r"stripecast_\w+", RULE_FILE.read_text())) <= query_label('{job="stripecast"}', "__name__")
+    wait_for_alerts()
+    cluster.kill_node(0, 4)
+    wait_for_alerts("StripecastNodeDown")
+    wait_for_alerts("StripecastNodeDown", "StripecastNoSpare")
+    cluster.up()
+    wait_for_alerts()
