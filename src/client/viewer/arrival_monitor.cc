@@ -29,7 +29,7 @@ void ArrivalMonitor::RecordTransfer(size_t length, Duration duration) {
 
 TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const {
   if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
-  return std::max(GetExclusiveWaitStart(slots, slot), slots[slot].last_receive_time) + GetSilenceTimeout();
+  return std::max(GetExclusiveWaitStart(slots, slot), slots[slot].silent_since) + GetSilenceTimeout();
 }
 
 TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t length,

@@ -10,7 +10,7 @@ namespace stripecast {
 
 // What a viewer has seen of one slot.
 struct SlotActivity {
-  TimePoint last_receive_time;
+  TimePoint silent_since;  // Its last message, or the end of the delay that it announced.
   TimePoint last_payload_time;
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
 };

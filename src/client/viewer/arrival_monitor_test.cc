@@ -19,7 +19,7 @@ TEST_F(ArrivalMonitorTest, OnlyASlotThatOwesAUnitCanBeSilent) {
 }
 
 TEST_F(ArrivalMonitorTest, AnnouncementsAndABusyDownlinkPostponeSilence) {
-  slots_[0].last_receive_time = kRelease + 1s;
+  slots_[0].silent_since = kRelease + 1s;
   EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 1500ms);
   slots_[1].last_payload_time = kRelease + 2s;
   EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 2500ms);

@@ -34,6 +34,10 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
     owner.handshake_time_ = std::min(owner.handshake_time_, now - connect_time);
   }
 
+  if (message.has_announced_delay_ms()) {
+    announced_time = now + std::chrono::milliseconds(message.announced_delay_ms());
+    return;
+  }
   if (message.has_subscribed()) {
     state = LinkState::kSubscribed;
     owner.failed_slots_ &= ~GetSlotBit(slot);
@@ -49,8 +53,8 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
     return owner.observer_.OnNodeMessage(slot, message, payload);
   }
   owner.StartTimer();
-  owner.observer_.OnNodeMessage(slot, message, payload);
-  if (!owner.is_closed_) owner.observer_.OnHealthChanged();
+  owner.observer_.OnHealthChanged();
+  if (!owner.is_closed_) owner.observer_.OnNodeMessage(slot, message, payload);
 }
 
 void GroupLinks::Link::OnClosed(const Error& error) {
@@ -129,7 +133,8 @@ SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
   if (!link.channel) return {.last_payload_time = link.last_payload_time};
   const TimePoint receive_time = link.channel->last_receive_time();
-  return {receive_time, link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time};
+  return {std::max(receive_time, link.announced_time),
+          link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time};
 }
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {

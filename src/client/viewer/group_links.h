@@ -74,6 +74,7 @@ class GroupLinks {
     TimePoint close_time;
     bool may_retry_early = true;
     TimePoint last_payload_time;
+    TimePoint announced_time;
     SlotMask suspected_slots = 0;  // As this node reports them.
     std::string failure_reason;
   };

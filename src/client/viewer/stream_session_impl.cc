@@ -246,6 +246,7 @@ void StreamSessionImpl::UpdateExclusion(bool has_reconstruction_failed) {
   if (report_recipients_ != 0) SendReport();
   StartTimer();
 
+  if (state_.schedule().generation() == 0) return;  // No unit has a sender yet, so none has changed.
   if (previous_slot && slot != previous_slot) observer_.OnSlotReturned(*previous_slot);
   if (slot && slot != previous_slot && !is_closed_) observer_.OnSlotExcluded(*slot, links_.GetFaultReason(*slot));
 }

@@ -16,7 +16,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
         observer_(observer),
         retains_data_(options.retains_data),
         playhead_(grant.start_time),
-        unit_end_timer_(loop_.CreateTimer([this] { OnUnitEnded(); })),
+        unit_end_timer_(loop_.CreateTimer([this] { PlayNextUnit(); })),
         session_(StreamSession::Open(runtime, grant, std::move(renew_grant), options.session, *this)) {}
 
   [[nodiscard]] const Timeline& GetTimeline() const override { return session_->GetTimeline(); }
@@ -115,8 +115,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     if (is_paused_ || buffered_units_.empty()) {
       return session_->SetPlayback(playhead_, is_paused_ ? PlaybackState::kPaused : PlaybackState::kStalled);
     }
-    phase_ = Phase::kInUnit;
-    StartClock();  // The playhead is at the start of next_unit_, so the timer expires at once.
+    unit_end_timer_->StartAfter(Duration::zero());
   }
 
   void StartClock() {
@@ -129,7 +128,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     unit_end_timer_->StartAt(playhead_time_ + (GetTimeline().GetStartTime(next_unit_) - playhead_));
   }
 
-  void OnUnitEnded() {
+  void PlayNextUnit() {
     if (next_unit_ == GetTimeline().unit_count()) {
       Close();
       return observer_.OnEnded();
@@ -142,11 +141,14 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     }
     const ReceivedUnit unit = std::move(buffered_units_.front());
     buffered_units_.pop_front();
-    if (!unit.is_pre_roll) {
+    if (unit.is_pre_roll) {
+      ContinueBetweenUnits();
+    } else {
       session_->SetPosition(unit.index, GetTimeline().GetDuration(unit.index) < kShortUnitDuration);
       ++next_unit_;
+      if (std::exchange(phase_, Phase::kInUnit) == Phase::kBetweenUnits) StartClock();
+      StartUnitEndTimer();
     }
-    StartUnitEndTimer();
     observer_.OnUnitPlaying(unit);
   }
 

@@ -9,7 +9,17 @@ namespace {
 constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
 constexpr size_t kMaxDeliveryCount = 256;
 
+// From this long before a deadline, silence is noticed as early as possible.
+constexpr Duration kCriticalSlack = 2s;
+constexpr Duration kMaxAnnouncedDelay = 600ms;
+
 }  // namespace
+
+void AnnounceDelay(Channel& channel, Duration delay) {
+  proto::NodeMessage message;
+  message.set_announced_delay_ms(delay / 1ms);
+  if (!channel.IsBlocked()) channel.Send(message);
+}
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
                            SlotIndex own_slot, Channel& channel)
@@ -28,10 +38,17 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
 }
 
 void StreamPusher::OnTimerExpired() {
-  if (loop_.Now() >= announcement_time_) {
-    announcement_time_ = TimePoint::max();
-    if (!stream_.channel.IsBlocked()) stream_.channel.Send(proto::NodeMessage());
-    for (auto& [unit, delivery] : deliveries_) delivery.CheckLateness();
+  const TimePoint now = loop_.Now();
+  if (now >= announcement_time_) {
+    Duration delay = kMaxAnnouncedDelay;
+    for (auto& [unit, delivery] : deliveries_) {
+      if (delivery.is_finished()) continue;
+      delivery.CheckLateness();
+      delay = std::clamp(delivery.push().priority.deadline - kCriticalSlack - now, Duration::zero(), delay);
+    }
+    if (stream_.channel.IsBlocked()) delay = Duration::zero();
+    AnnounceDelay(stream_.channel, delay);
+    announcement_time_ = now + delay + kAnnouncementInterval;
   }
   StartPushes();
 }

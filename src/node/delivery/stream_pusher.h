@@ -7,8 +7,10 @@
 
 namespace stripecast {
 
-// While a node owes a viewer something, it sends at least one message in this time.
-constexpr Duration kAnnouncementInterval = 150ms;
+// While a node owes a viewer something, it is never silent for longer than this plus the delay that it last announced.
+constexpr Duration kAnnouncementInterval = 200ms;
+
+void AnnounceDelay(Channel& channel, Duration delay);
 
 // Pushes this node's units of one stream on a timer, as the viewer's latest schedule dictates. Not thread-safe.
 class StreamPusher {

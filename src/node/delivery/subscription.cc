@@ -101,7 +101,7 @@ void Subscription::HandleActivationError(const Error& error) {
 
 void Subscription::OnActivationTimerExpired() {
   if (!is_loading_) return TryActivate();
-  channel_.Send(proto::NodeMessage());
+  AnnounceDelay(channel_, Duration::zero());
   activation_timer_->StartAfter(kAnnouncementInterval);
 }
 

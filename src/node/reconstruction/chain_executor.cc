@@ -7,8 +7,8 @@ namespace stripecast {
 namespace {
 
 // Failures are reported explicitly; these timeouts only release what a lost message leaves behind.
-constexpr Duration kHopTimeout = 60s;
-constexpr Duration kTaskArrivalTimeout = 3s;
+constexpr Duration kViewerHopTimeout = 6s;
+constexpr Duration kBackgroundHopTimeout = 60s;
 // Partials are due this long before the result, which still has to reach the viewer.
 constexpr Duration kPartialLeadTime = 200ms;
 
@@ -104,7 +104,7 @@ ChainExecutor::Hop& ChainExecutor::GetOrCreateHop(ChainId id) {
     hop.id = id;
     hop.start_time = loop_.Now();
     hop.timer = loop_.CreateTimer([this, &hop] { FailHop(hop, {ErrorCode::kUnavailable, "the chain timed out"}); });
-    hop.timer->StartAfter(kTaskArrivalTimeout);
+    hop.timer->StartAfter(kViewerHopTimeout);
   }
   return hop;
 }
@@ -134,7 +134,7 @@ void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(),
                                              std::span(task.upstream_slots().data(), task.upstream_slots_size()));
   for (const SlotIndex slot : task.upstream_slots()) hop.required_peers |= GetSlotBit(slot % kMaxGroupSize);
-  hop.timer->StartAfter(kHopTimeout);
+  if (hop.priority.work_class >= WorkClass::kRebuild) hop.timer->StartAfter(kBackgroundHopTimeout);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
     if (!replica) return FailHop(hop, replica.error());

@@ -7,8 +7,11 @@
 namespace stripecast {
 namespace {
 
-// How far the scheduler may run ahead of the link. It must stay well below the queue of a switch port or shaper.
-constexpr double kBurstSeconds = 0.008;
+// How far the scheduler may run ahead of the link. It must stay below the queue of a switch port or shaper,
+// and above the usual lateness of a timer.
+constexpr double kBurstSeconds = 0.016;
+// The time that one slice may occupy the link, and the pause between sends on a saturated link.
+constexpr double kSliceSeconds = 0.004;
 constexpr size_t kMinSliceLength = 4096;
 
 }  // namespace
@@ -50,8 +53,8 @@ void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> o
 }
 
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
-  const auto half_burst = static_cast<size_t>(bytes_per_second_ * kBurstSeconds / 2);
-  return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(half_burst)));
+  const auto max_length = static_cast<size_t>(bytes_per_second_ * kSliceSeconds);
+  return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(max_length)));
 }
 
 void EgressScheduler::Enqueue(Transfer& transfer) {
@@ -64,7 +67,7 @@ void EgressScheduler::SendSlices() {
   const TimePoint now = loop_.Now();
   while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
     if (link_bytes_.GetBalance(now) <= 0) {
-      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(bytes_per_second_ * kBurstSeconds / 4, now));
+      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(bytes_per_second_ * kSliceSeconds, now));
     }
     auto& transfer = static_cast<Transfer&>(*job);
     if (transfer.options_.channel != nullptr && transfer.options_.channel->IsBlocked()) {
