@@ -104,13 +104,14 @@ class Network:
     def partition_hosts(self, hosts: list[Host], subnet: str, is_one_way: bool) -> Iterator[None]:
         """Silently drops the packets from `hosts` to `subnet` and, unless `is_one_way`, those that come back."""
         priority = next(self._rule_priorities)
-        selectors = [f"from {host.address} to {SUBNETS[subnet]}" for host in hosts]
+        # The first rule exempts the runner. Any rule slows every route lookup, so none exists before a partition.
+        rules = [f"from {ROUTER_ADDRESS} table main"]
+        rules += [f"from {host.address} to {SUBNETS[subnet]} blackhole" for host in hosts]
         if not is_one_way:
-            selectors += [f"from {SUBNETS[subnet]} to {host.address}" for host in hosts]
+            rules += [f"from {SUBNETS[subnet]} to {host.address} blackhole" for host in hosts]
 
         def change_rules(verb: str) -> None:
-            commands = (f"rule {verb} priority {priority} {selector} blackhole\n" for selector in selectors)
-            run_command(["ip", "-batch", "-"], "".join(commands))
+            run_command(["ip", "-batch", "-"], "".join(f"rule {verb} priority {priority} {rule}\n" for rule in rules))
 
         change_rules("add")
         try:
@@ -127,9 +128,7 @@ def create_network() -> Iterator[Network]:
     run_command(["mount", "--make-rprivate", "/"])
     run_command(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", NAMESPACE_DIRECTORY])
     try:
-        commands = f"link set lo up\naddress add {ROUTER_ADDRESS} dev lo\n"
-        commands += f"rule add priority 0 from {ROUTER_ADDRESS} table main\n"  # Exempts the runner from partitions.
-        run_command(["ip", "-batch", "-"], commands)
+        run_command(["ip", "-batch", "-"], f"link set lo up\naddress add {ROUTER_ADDRESS} dev lo\n")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         yield Network()
     finally:
