@@ -26,10 +26,6 @@ if(BUILD_TESTING)
 endif()
 
 add_custom_target(programs)
-foreach(program stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load)
-  if(TARGET ${program})
-    add_dependencies(programs ${program})
-  endif()
-endforeach()
+add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load)
 
 include(cmake/install.cmake)

@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has repaired corrupt data"
           description: Check its disk, and consider `stripecast nodes replace`.
+      - alert: StripecastDiskFull
+        expr: stripecast_stored_bytes / (stripecast_stored_bytes + stripecast_free_bytes) > 0.9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full"
+          description: Delete titles, or add a group and run `stripecast groups rebalance`.
       - alert: StripecastViewersRefused
         expr: sum(rate(stripecast_refusals_total[5m])) > 0
         for: 10m
