@@ -86,7 +86,7 @@ class FaultInjector:
         if action == "pause":
             server.send_signal(signal.SIGSTOP if events else signal.SIGCONT)
         elif action == "throttle":
-            set_link_rate(server.host, min((event.link_mbit for event in events), default=server.host.link_mbit))
+            set_link_rate([server.host], min((event.link_mbit for event in events), default=server.host.link_mbit))
         else:
             normal_mib_s = self._cluster.shape.disk_mib_s if server in self._cluster.nodes else 0
             server.set_disk_limit(min((event.disk_mib_s for event in events), default=normal_mib_s))

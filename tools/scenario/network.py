@@ -50,10 +50,20 @@ def format_qdisc_command(device: str, link_mbit: float) -> str:
     return f"qdisc replace dev {device} root tbf {parameters}\n"
 
 
-def set_link_rate(host: Host, link_mbit: float) -> None:
-    """Shapes both directions of the link of `host`; 0 removes the limit."""
-    run_command(["tc", "-batch", "-"], format_qdisc_command(host.name, link_mbit))
-    run_command(host.wrap_command(["tc", "-batch", "-"]), format_qdisc_command("eth0", link_mbit))
+def set_link_rate(hosts: list[Host], link_mbit: float) -> None:
+    """Shapes both directions of each host's link; 0 removes the limit."""
+    # tc lists all links when it starts, so a call for each of the router's ports would take quadratic time.
+    run_command(["tc", "-batch", "-"], "".join(format_qdisc_command(host.name, link_mbit) for host in hosts))
+    run_batch_on_hosts("tc", {host: format_qdisc_command("eth0", link_mbit) for host in hosts})
+
+
+def run_batch_on_hosts(program: str, commands: dict[Host, str]) -> None:
+    with ThreadPoolExecutor(8) as executor:
+        list(
+            executor.map(
+                run_command, (host.wrap_command([program, "-batch", "-"]) for host in commands), commands.values()
+            )
+        )
 
 
 def format_router_commands(host: Host) -> str:
@@ -66,17 +76,14 @@ neighbor add {host.address} lladdr {HOST_MAC} dev {host.name} nud permanent
 """
 
 
-def configure_host(host: Host) -> None:
-    commands = f"""link set lo up
+def format_host_commands(host: Host) -> str:
+    return f"""link set lo up
 link set eth0 addrgenmode none
 link set eth0 up
 address add {host.address} peer {ROUTER_ADDRESS} dev eth0
 route add {SUBNETS["all"]} via {ROUTER_ADDRESS}
 neighbor add {ROUTER_ADDRESS} lladdr {ROUTER_MAC} dev eth0 nud permanent
 """
-    run_command(host.wrap_command(["ip", "-batch", "-"]), commands)
-    if host.link_mbit:
-        set_link_rate(host, host.link_mbit)
 
 
 def read_link_bytes() -> dict[str, tuple[int, int]]:
@@ -96,8 +103,9 @@ class Network:
             self._host_counts[subnet] += 1
             hosts.append(Host(name, str(SUBNETS[subnet][self._host_counts[subnet]]), link_mbit))
         run_command(["ip", "-batch", "-"], "".join(map(format_router_commands, hosts)))
-        with ThreadPoolExecutor(8) as executor:
-            list(executor.map(configure_host, hosts))
+        run_batch_on_hosts("ip", {host: format_host_commands(host) for host in hosts})
+        if link_mbit:
+            set_link_rate(hosts, link_mbit)
         return hosts
 
     @contextmanager
