@@ -16,6 +16,7 @@ from itertools import count
 from pathlib import Path
 
 from tools.scenario.processes import Command, run_command
+from tools.scenario.workspace import mount_tmpfs
 from tools.scenario_file import ScenarioError
 
 SUBNETS = {
@@ -27,7 +28,7 @@ SUBNETS = {
 }
 ROUTER_ADDRESS = "10.0.0.1"
 ROUTER_MAC, HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
-NAMESPACE_DIRECTORY = "/run/netns"
+NAMESPACE_DIRECTORY = Path("/run/netns")
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 QUEUE_S, MAX_BURST_BYTES, FRAME_BYTES = 0.02, 1_000_000, 1514
 
@@ -134,10 +135,7 @@ def create_network() -> Iterator[Network]:
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET):
         raise ScenarioError(f"cannot create namespaces: {os.strerror(ctypes.get_errno())}; run as root")
     run_command(["mount", "--make-rprivate", "/"])
-    run_command(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", NAMESPACE_DIRECTORY])
-    try:
+    with mount_tmpfs(NAMESPACE_DIRECTORY):
         run_command(["ip", "-batch", "-"], f"link set lo up\naddress add {ROUTER_ADDRESS} dev lo\n")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         yield Network()
-    finally:
-        run_command(["umount", "--lazy", NAMESPACE_DIRECTORY])

@@ -11,10 +11,10 @@ from tools.scenario.processes import Command, start_process
 
 
 class Server:
-    def __init__(self, host: Host, workspace: Path, log_directory: Path) -> None:
+    def __init__(self, host: Host, workspace: Path, data_directory: Path, log_directory: Path) -> None:
         self.host = host
         self.name = host.name
-        self.data_directory = workspace / "data" / host.name
+        self.data_directory = data_directory
         self.log_path = log_directory / f"{host.name}.log"
         self.control_group = ControlGroup(workspace, host.name)
         self.command: Command = []

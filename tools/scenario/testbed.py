@@ -31,7 +31,8 @@ class Testbed:
 
     def add_servers(self, subnet: str, role: str, count: int, link_mbit: float = 0) -> list[Server]:
         hosts = self.network.add_hosts(subnet, (f"{role}-{index}" for index in range(count)), link_mbit)
-        servers = [Server(host, self.workspace, self.directory.logs) for host in hosts]
+        parent = self.workspace / ("metadata" if subnet == "metadata" else "data")
+        servers = [Server(host, self.workspace, parent / host.name, self.directory.logs) for host in hosts]
         self.servers += servers
         return servers
 
@@ -57,6 +58,8 @@ def run_on_testbed(
     with ExitStack() as stack:
         network = stack.enter_context(create_network())
         workspace = stack.enter_context(create_workspace(options.data_directory))
+        # Stands for etcd's own disk. On the nodes' disk, a large ingest delays its fsync for many seconds.
+        stack.enter_context(mount_tmpfs(workspace / "metadata"))
         directory = RunDirectory(options.output_directory or workspace / "output")
         for path in (directory.logs, directory.histories):
             path.mkdir(parents=True)

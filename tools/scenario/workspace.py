@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tools.scenario.control_group import remove_control_groups
+from tools.scenario.processes import run_command
 
 NAME_PREFIX = "stripecast-scenario-"
 LOCK_NAME = "runner.lock"
@@ -47,3 +48,12 @@ def create_workspace(parent: Path) -> Iterator[Path]:
             interrupt_handler = signal.signal(signal.SIGINT, signal.SIG_IGN)
             remove_workspace(workspace)
             signal.signal(signal.SIGINT, interrupt_handler)
+
+
+@contextmanager
+def mount_tmpfs(directory: Path) -> Iterator[Path]:
+    run_command(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", directory])
+    try:
+        yield directory
+    finally:
+        run_command(["umount", "--lazy", directory])
