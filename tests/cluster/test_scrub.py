@@ -1,0 +1,60 @@
+"""Damaged files are never exported, and are repaired by reads, by `verify` and by the periodic scrub."""
+
+import os
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.polling import wait_until
+from tests.cluster.stored_files import flip_byte, list_replica_files
+
+
+@pytest.mark.sanitized
+def test_verify_repairs_data_parity_and_manifests(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    cluster.run("ingest", make_film(), "--title", "film")
+    for slot in range(8):  # The first piece of one of the slots is a parity.
+        expected_contents = {path: path.read_bytes() for path in list_replica_files(cluster.get_node(0, slot))}
+        cluster.run("verify")  # Loads the manifest, so that the scrub is the first to read the damaged file.
+        for path in expected_contents:
+            flip_byte(path)
+        (report,) = cluster.run_json("verify")
+        assert (report["damaged_piece_count"], report["repaired_piece_count"]) == (2, 2)
+        assert {path: path.read_bytes() for path in expected_contents} == expected_contents
+
+
+def test_periodic_scrub_repairs_a_truncated_file(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster({"node.scrub_interval_s": 2}, group_size=3, spares=0, gateways=0)
+    cluster.run("ingest", make_film())
+    (path,) = list_replica_files(cluster.get_node(0, 2), "*.layer0")
+    expected_bytes = path.read_bytes()
+    os.truncate(path, 1000)
+    wait_until(lambda: path.read_bytes() == expected_bytes, "the file is repaired")
+
+
+def test_node_recovers_from_damage_to_every_file(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    film = make_film(60, 2)
+    cluster.run("ingest", film, "--title", "film")
+    node = cluster.kill_node(0, 7)
+    expected_contents = {path: path.read_bytes() for path in list_replica_files(node)}
+    for path in [*expected_contents, Path(node["data_directory"], "markers.log")]:
+        path.write_bytes(bytes(path.stat().st_size))
+    cluster.up()
+
+    assert cluster.export_title("film") == film.read_bytes()
+    wait_until(lambda: {path: path.read_bytes() for path in expected_contents} == expected_contents, "all is repaired")
+
+
+def test_export_with_a_silent_node(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    film = make_film(60, 2)
+    cluster.run("ingest", film, "--title", "film")
+    pid = cluster.get_node(0, 2)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        assert cluster.export_title("film") == film.read_bytes()
+    finally:
+        os.kill(pid, signal.SIGCONT)

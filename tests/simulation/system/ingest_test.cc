@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "client/ingest/title_client.h"
+#include "tests/simulation/system/simulated_cluster.h"
+#include "tests/simulation/system/synthetic_title.h"
+
+namespace stripecast {
+namespace {
+
+// One ingest into a new cluster. The same seed always gives the same sequence of events.
+class IngestRun {
+ public:
+  IngestRun() {
+    spdlog::set_level(spdlog::level::err);
+    world.RunFor(5s);
+    RestartClient();
+  }
+
+  void RestartClient() {
+    client_.reset();
+    headends_ = cluster.CreateClient(process_);
+    client_ = TitleClient::Create(process_.runtime(), *headends_, cluster.token());
+  }
+
+  void StartIngest() {
+    client_->IngestTitle({title.name, {[this] { return title.CreateSource(); }}},
+                         [this](Result<IngestResult> value) { result = std::move(value); });
+  }
+
+  Result<VerifyResult> VerifyTitle() {
+    return world.Await<VerifyResult>([&](auto done) { client_->VerifyTitle(title.name, done); });
+  }
+
+  size_t CountReplicaFiles() {
+    size_t file_count = 0;
+    for (SimulatedServer* node : cluster.ListServers("node")) {
+      file_count += node->host().file_system.ListDirectory("replicas").value().size();
+    }
+    return file_count;
+  }
+
+  SimulatedWorld world;
+  SimulatedCluster cluster{world};
+  SyntheticTitle title = SyntheticTitle::Generate("film", world.random());
+  std::optional<Result<IngestResult>> result;
+
+ private:
+  SimulatedProcess process_{world, "client"};
+  std::unique_ptr<HeadendClient> headends_;
+  std::unique_ptr<TitleClient> client_;
+};
+
+TEST(IngestTest, PowerLossAtAnyTimeLeavesTheTitleAbsentOrComplete) {
+  for (int event_count = 0;; event_count += 5) {
+    SCOPED_TRACE(event_count);
+    IngestRun run;
+    run.StartIngest();
+    run.world.RunUntil([&, remaining = event_count]() mutable { return run.result || remaining-- <= 0; });
+    run.RestartClient();
+    for (SimulatedServer* server : run.cluster.ListServers("")) server->CutPower();
+    for (SimulatedServer* server : run.cluster.ListServers("")) server->Start();
+    const size_t durable_file_count = run.CountReplicaFiles();
+    run.world.RunFor(10s);
+
+    if (const auto verified = run.VerifyTitle()) {
+      ASSERT_EQ(durable_file_count, 2 * run.cluster.ListSlotHolders(0).size());
+      ASSERT_THAT(verified->problems, testing::IsEmpty());
+      ASSERT_EQ(verified->damaged_piece_count, 0);
+      if (run.result) break;
+    } else {
+      ASSERT_FALSE(run.result);
+      ASSERT_EQ(verified.error().code, ErrorCode::kNotFound);
+      for (int second = 0; second < 120 && run.CountReplicaFiles() > 0; ++second) run.world.RunFor(1s);
+      ASSERT_EQ(run.CountReplicaFiles(), 0);
+    }
+  }
+}
+
+TEST(IngestTest, AFullDiskFailsTheIngestAndLeavesNoFiles) {
+  IngestRun run;
+  for (SimulatedServer* node : run.cluster.ListServers("node")) {
+    SimulatedFileSystem& file_system = node->host().file_system;
+    file_system.SetCapacity(file_system.GetSpace().total_bytes - file_system.GetSpace().free_bytes + 4096);
+  }
+  run.StartIngest();
+  ASSERT_TRUE(run.world.RunUntil([&] { return run.result.has_value(); }));
+  ASSERT_FALSE(*run.result);
+  EXPECT_EQ(run.result->error().code, ErrorCode::kResourceExhausted) << run.result->error().message;
+  run.world.RunFor(30s);
+  EXPECT_EQ(run.CountReplicaFiles(), 0);
+}
+
+}  // namespace
+}  // namespace stripecast
