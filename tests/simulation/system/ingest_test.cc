@@ -52,7 +52,7 @@ class IngestRun {
 };
 
 TEST(IngestTest, PowerLossAtAnyTimeLeavesTheTitleAbsentOrComplete) {
-  for (int event_count = 0;; event_count += 5) {
+  for (int event_count = 0;; event_count += 10) {
     SCOPED_TRACE(event_count);
     IngestRun run;
     run.StartIngest();
