@@ -11,7 +11,7 @@ import pytest
 
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.polling import wait_until
-from tests.cluster.stored_files import list_replica_files, wait_for_full_redundancy
+from tests.cluster.stored_files import wait_for_full_redundancy
 
 GROUP_SIZE = 4
 # Each step of an ingest is recognized by the number of new files that match a pattern.
@@ -84,7 +84,10 @@ def test_retry_in_another_group(start_cluster: Callable[..., LocalCluster], make
     assert cluster.export_title("writing") == film.read_bytes()
 
 
-def test_no_title_is_saved_without_every_slot(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_no_title_is_saved_without_every_slot(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(spares=0, gateways=0)
     film = make_film()
     cluster.kill_node(0, 5)
     result = cluster.run("ingest", film, check=False)

@@ -56,6 +56,7 @@ def test_rebuild_resumes_after_a_crash(
     spare = next(node for node in cluster.get_status()["nodes"] if node["slot"] is None)
     expected_bytes = list_replica_files(cluster.get_node(0, 0), "*.layer0")[0].read_bytes()
     old_holder = destroy_node(cluster, 0, 0)
+    wait_until(lambda: list_replica_files(spare), "the rebuild starts")
     wait_until(lambda: read_node_metric(spare, "rebuild_bytes_total") > len(expected_bytes) / 2, "half is rebuilt")
     kill_process(spare["pid"])
     cluster.up()

@@ -13,17 +13,19 @@ constexpr uint32_t kAttemptsPerRank = 6;
 }  // namespace
 
 bool RebuildQueue::AddJob(RebuildJob job, double popularity) {
-  const bool is_new = jobs_.try_emplace(job, JobState{popularity}).second;
-  if (is_new) MarkReady(job);
+  const bool is_new = jobs_.try_emplace(job).second;
+  const bool is_ready = is_new || ready_jobs_.erase(GetRank(job)) > 0;
+  jobs_[job].popularity = std::max(jobs_[job].popularity, popularity);
+  if (is_ready) ready_jobs_.insert(GetRank(job));
   return is_new;
 }
 
 std::optional<RebuildJob> RebuildQueue::StartNextJob(TimePoint now) {
   while (!delayed_jobs_.empty() && delayed_jobs_.begin()->first <= now) {
-    MarkReady(delayed_jobs_.extract(delayed_jobs_.begin()).mapped());
+    ready_jobs_.insert(GetRank(delayed_jobs_.extract(delayed_jobs_.begin()).mapped()));
   }
   if (ready_jobs_.empty()) return std::nullopt;
-  return ready_jobs_.extract(ready_jobs_.begin()).mapped();
+  return std::get<RebuildJob>(ready_jobs_.extract(ready_jobs_.begin()).value());
 }
 
 uint32_t RebuildQueue::RetryJob(RebuildJob job, TimePoint now) {
@@ -32,9 +34,9 @@ uint32_t RebuildQueue::RetryJob(RebuildJob job, TimePoint now) {
   return ++failure_count;
 }
 
-void RebuildQueue::MarkReady(RebuildJob job) {
+RebuildQueue::Rank RebuildQueue::GetRank(RebuildJob job) const {
   const JobState& state = jobs_.at(job);
-  ready_jobs_.emplace(std::tuple(state.failure_count / kAttemptsPerRank, job.is_mirror, -state.popularity), job);
+  return {state.failure_count / kAttemptsPerRank, job.is_mirror, -state.popularity, job};
 }
 
 }  // namespace stripecast

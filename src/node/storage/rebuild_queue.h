@@ -20,7 +20,7 @@ struct RebuildJob {
 // that fails is retried after a delay that doubles; one that keeps failing yields to all others. Not thread-safe.
 class RebuildQueue {
  public:
-  // Returns false, and does nothing, if the job is already queued or running.
+  // Returns false, and at most raises its popularity, if the job is already queued or running.
   bool AddJob(RebuildJob job, double popularity);
   // Returns the next job that may run at `now`. End it with RemoveJob or RetryJob.
   std::optional<RebuildJob> StartNextJob(TimePoint now);
@@ -37,10 +37,12 @@ class RebuildQueue {
     uint32_t failure_count = 0;
   };
 
-  void MarkReady(RebuildJob job);
+  using Rank = std::tuple<uint32_t, bool, double, RebuildJob>;
+
+  [[nodiscard]] Rank GetRank(RebuildJob job) const;
 
   std::map<RebuildJob, JobState> jobs_;
-  std::multimap<std::tuple<uint32_t, bool, double>, RebuildJob> ready_jobs_;
+  std::set<Rank> ready_jobs_;
   std::multimap<TimePoint, RebuildJob> delayed_jobs_;
 };
 

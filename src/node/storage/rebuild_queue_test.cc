@@ -13,6 +13,7 @@ TEST(RebuildQueueTest, OrdersLayerZeroByPopularityBeforeMirrors) {
   RebuildQueue queue;
   queue.AddJob(kPopularMirrorJob, 9);
   queue.AddJob(kUnpopularJob, 0);
+  queue.AddJob(kPopularJob, 0);
   queue.AddJob(kPopularJob, 9);
   EXPECT_EQ(queue.StartNextJob({}), kPopularJob);
   EXPECT_FALSE(queue.AddJob(kPopularJob, 9));
