@@ -16,7 +16,7 @@ from tools.checker.run_directory import RunDirectory, check_run
 from tools.scenario.configuration import RunOptions
 from tools.scenario.network import Network, create_network
 from tools.scenario.server import Server, kill_servers
-from tools.scenario.workspace import create_workspace
+from tools.scenario.workspace import create_workspace, mount_tmpfs
 from tools.scenario_file import Scenario
 
 
