@@ -30,9 +30,10 @@ Buffer Buffer::Allocate(size_t size, size_t alignment) {
   return {{storage, static_cast<uint8_t*>(start)}, size};
 }
 
+// In libstdc++ 12, std::ranges::copy from constant bytes is a byte loop; std::copy is memmove.
 Buffer Buffer::CopyFrom(ByteSpan bytes) {
   Buffer buffer = Allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.mutable_span().begin());
+  std::copy(bytes.begin(), bytes.end(), buffer.mutable_span().begin());
   return buffer;
 }
 
@@ -42,7 +43,7 @@ Buffer Buffer::Concatenate(std::span<const Buffer> parts) {
   for (const Buffer& part : parts) size += part.size();
   Buffer buffer = Allocate(size);
   auto output = buffer.mutable_span().begin();
-  for (const Buffer& part : parts) output = std::ranges::copy(part.span(), output).out;
+  for (const Buffer& part : parts) output = std::copy_n(part.span().begin(), part.size(), output);
   return buffer;
 }
 

@@ -25,7 +25,7 @@ void XorBytes(ByteSpan first, ByteSpan second, MutableByteSpan output) {
 
   const ByteSpan longer = first.size() > second.size() ? first : second;
   if (longer.data() != output.data()) {
-    std::ranges::copy(longer.subspan(common_length), output.subspan(common_length).begin());
+    std::copy(longer.subspan(common_length).begin(), longer.end(), output.subspan(common_length).begin());
   }
   std::ranges::fill(output.subspan(longer.size()), uint8_t{0});
 }

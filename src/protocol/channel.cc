@@ -68,7 +68,7 @@ bool Channel::DispatchFrames() {
     const ByteSpan rest = input.subspan(kHeaderLength + message_length);
     if (payload_.size() != payload_length) payload_ = handler_->AllocatePayload(message, payload_length);
     const size_t copy_length = std::min(rest.size(), payload_length - payload_offset_);
-    std::ranges::copy(rest.first(copy_length), payload_.mutable_span().subspan(payload_offset_).begin());
+    std::copy_n(rest.begin(), copy_length, payload_.mutable_span().subspan(payload_offset_).begin());
     payload_offset_ += copy_length;
     if (payload_offset_ < payload_length) {
       input = input.first(kHeaderLength + message_length);
