@@ -30,6 +30,9 @@ class Buffer {
 
   [[nodiscard]] Buffer Slice(size_t offset, size_t size) const { return {{data_, data_.get() + offset}, size}; }
 
+  // Returns whether no copy or slice shares the memory, so that it may be written again.
+  [[nodiscard]] bool IsUnique() const { return data_.use_count() == 1; }
+
   [[nodiscard]] size_t size() const { return data_ ? size_ : 0; }
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] ByteSpan span() const { return {data_.get(), size()}; }

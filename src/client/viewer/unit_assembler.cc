@@ -100,14 +100,12 @@ void UnitAssembler::AddToPrefix(UnitIndex unit, const Buffer& data) {
   const UnitIndex prefix_begin = planner_.GetPrefixBegin(unit + 1);
   if (prefix_begin >= unit) {
     prefix_ = prefix_begin == unit ? data : Buffer();
-    is_prefix_shared_ = true;
     return;
   }
-  const bool can_update_in_place = !is_prefix_shared_ && prefix_.size() >= data.size();
+  const bool can_update_in_place = prefix_.IsUnique() && prefix_.size() >= data.size();
   Buffer sum = can_update_in_place ? prefix_ : Buffer::Allocate(std::max(prefix_.size(), data.size()));
   XorBytes(prefix_.span(), data.span(), sum.mutable_span());
   prefix_ = std::move(sum);
-  is_prefix_shared_ = false;
 }
 
 }  // namespace stripecast

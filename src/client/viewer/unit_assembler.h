@@ -62,8 +62,7 @@ class UnitAssembler {
   DiscardHandler on_discard_;
   UnitIndex next_unit_ = 0;
   std::map<UnitIndex, Transfer> transfers_;
-  Buffer prefix_;                  // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
-  bool is_prefix_shared_ = false;  // It is a unit that was handed out, so it must not change.
+  Buffer prefix_;  // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
 };
 
 }  // namespace stripecast

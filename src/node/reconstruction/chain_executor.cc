@@ -153,7 +153,7 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
     piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime,
                        [this, &hop](Result<ChecksummedBuffer> data) {
                          if (!data) return FailHop(hop, {ErrorCode::kDataLoss, data.error().message});
-                         hop.partial->AddLocalPiece(*data);
+                         hop.partial->AddLocalPiece(std::exchange(*data, {}));
                          AdvanceHop(hop);
                        });
   }

@@ -9,7 +9,7 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
     : loop_(context.runtime.loop),
       egress_(context.runtime, context.options.link_mbit, FromSeconds(context.options.delivery.slack_guard_s)),
       disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
-                      FromSeconds(context.options.delivery.slack_guard_s)),
+                      FromSeconds(context.options.delivery.slack_guard_s), egress_),
       piece_reader_(context, store, disk_scheduler_),
       chain_executor_(context, membership, store, piece_reader_, egress_) {}
 

@@ -51,7 +51,9 @@ ByteSpan PartialXor::Advance() {
     }
     if (step_length == 0) break;
 
-    if (output_.empty()) output_ = Buffer::Allocate(length_);
+    if (output_.empty()) {
+      output_ = local_sum_.IsUnique() && local_sum_.size() == length_ ? local_sum_ : Buffer::Allocate(length_);
+    }
     const MutableByteSpan step_output = output_.mutable_span().subspan(output_length_, step_length);
     ByteSpan sum = local_sum_.span().subspan(std::min(output_length_, local_sum_.size()));
     if (upstreams_.empty()) XorBytes(sum, {}, step_output);

@@ -7,13 +7,17 @@ constexpr int kMaxActiveReadCount = 6;
 
 }  // namespace
 
-DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard)
+DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard,
+                             EgressScheduler& egress)
     : loop_(runtime.loop),
       disk_(disk),
+      egress_(egress),
       bytes_per_second_(disk_mib_s * (1 << 20)),
-      queue_(bytes_per_second_, slack_guard, loop_.Now()),
+      queue_(std::min(bytes_per_second_, egress.bytes_per_second()), slack_guard, loop_.Now()),
       device_read_bytes_(
-          GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {}
+          GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {
+  egress.SetProgressHandler(lifetime_.Bind([this] { StartOperations(); }));
+}
 
 void DiskScheduler::Read(ReadRequest request, Completion<DiskRead> done) {
   const Priority priority = request.priority;
@@ -47,9 +51,8 @@ void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> sta
 }
 
 void DiskScheduler::StartOperations() {
-  while (active_read_count_ < kMaxActiveReadCount) {
+  while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount && !egress_.IsSaturated()) {
     const WorkQueue::Job* const job = queue_.SelectJob(loop_.Now());
-    if (job == nullptr) return;
     queue_.Remove(*job);
     queue_.RecordService(*job, job->remaining_bytes, loop_.Now());
     operations_.extract(job->sequence).mapped()->start();

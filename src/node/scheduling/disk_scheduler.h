@@ -5,12 +5,15 @@
 
 #include "io/disk.h"
 #include "io/runtime.h"
-#include "node/scheduling/work_queue.h"
+#include "node/scheduling/egress_scheduler.h"
 
 namespace stripecast {
 
 // Orders a node's disk operations by WorkQueue. Few are in flight at once, so that an urgent read never waits behind a
-// long queue in the kernel. Not thread-safe.
+// long queue in the kernel.
+//
+// Reads also wait while the link is saturated. A backlog of seconds therefore waits here, where it takes no memory, and
+// data is sent while it is still in the processor's cache. Not thread-safe.
 class DiskScheduler {
  public:
   struct ReadRequest {
@@ -21,7 +24,7 @@ class DiskScheduler {
     std::weak_ptr<void> owner;  // The read is dropped once this expires.
   };
 
-  DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard);
+  DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard, EgressScheduler& egress);
 
   void Read(ReadRequest request, Completion<DiskRead> done);
   // Runs `on_granted` when a write of `byte_count` bytes, which the caller performs itself, has its turn.
@@ -40,6 +43,7 @@ class DiskScheduler {
 
   EventLoop& loop_;
   Disk& disk_;
+  const EgressScheduler& egress_;
   double bytes_per_second_;
   WorkQueue queue_;
   std::map<uint64_t, std::unique_ptr<Operation>> operations_;  // By sequence.

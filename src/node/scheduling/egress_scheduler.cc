@@ -12,6 +12,7 @@ namespace {
 constexpr double kBurstSeconds = 0.016;
 // The time that one slice may occupy the link, and the pause between sends on a saturated link.
 constexpr double kSliceSeconds = 0.004;
+constexpr Duration kSaturatedBacklog = 25ms;
 constexpr size_t kMinSliceLength = 4096;
 
 }  // namespace
@@ -37,7 +38,7 @@ EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration sla
       bytes_per_second_(link_mbit * 1e6 / 8 * kLinkGoodputShare),
       link_bytes_(bytes_per_second_, bytes_per_second_ * kBurstSeconds, loop_.Now()),
       queue_(bytes_per_second_, slack_guard, loop_.Now()),
-      pacing_timer_(loop_.CreateTimer([this] { SendSlices(); })),
+      pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
       sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
 
 void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
@@ -59,7 +60,14 @@ size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
 
 void EgressScheduler::Enqueue(Transfer& transfer) {
   queue_.Insert(transfer);
-  if (!std::exchange(is_send_pending_, true)) loop_.Post(lifetime_.Bind([this] { SendSlices(); }));
+  if (!std::exchange(is_send_pending_, true)) loop_.Post(lifetime_.Bind([this] { SendBatch(); }));
+}
+
+bool EgressScheduler::IsSaturated() const { return queue_.GetBacklog() >= kSaturatedBacklog; }
+
+void EgressScheduler::SendBatch() {
+  SendSlices();
+  on_progress_();
 }
 
 void EgressScheduler::SendSlices() {

@@ -50,11 +50,17 @@ class EgressScheduler {
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
 
+  // Returns whether enough data is ready to keep the link busy until a disk read completes.
+  [[nodiscard]] bool IsSaturated() const;
+  // `handler` runs after each batch of sends.
+  void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
+
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
 
  private:
   void Enqueue(Transfer& transfer);
+  void SendBatch();
   void SendSlices();
   void WaitForChannel(Transfer& transfer);
 
@@ -64,6 +70,7 @@ class EgressScheduler {
   WorkQueue queue_;
   std::multimap<const Channel*, Transfer*> blocked_transfers_;
   std::unique_ptr<Timer> pacing_timer_;
+  Callback<> on_progress_ = [] {};
   bool is_send_pending_ = false;
   prometheus::Counter& sent_bytes_;
   uint64_t last_grant_id_ = 0;

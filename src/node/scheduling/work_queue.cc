@@ -36,6 +36,14 @@ WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   return rebuild != nullptr ? rebuild : GetFirstJob(WorkClass::kIdle);
 }
 
+Duration WorkQueue::GetBacklog() const {
+  size_t byte_count = 0;
+  for (const JobMap& jobs : jobs_) {
+    for (const auto& [key, job] : jobs) byte_count += job->remaining_bytes;
+  }
+  return FromSeconds(static_cast<double>(byte_count) / bytes_per_second_);
+}
+
 void WorkQueue::RecordService(const Job& job, size_t byte_count, TimePoint now) {
   // Idle capacity is free, so that using it does not delay the reserved share later.
   if (job.priority.work_class == WorkClass::kRebuild && rebuild_bytes_.GetBalance(now) > 0) {

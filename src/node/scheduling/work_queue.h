@@ -44,6 +44,7 @@ class WorkQueue {
 
   // Returns the job to serve next, or nullptr if there is none.
   [[nodiscard]] Job* SelectJob(TimePoint now) const;
+  [[nodiscard]] Duration GetBacklog() const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
  private:
