@@ -10,6 +10,17 @@ namespace {
 
 bool HasOtherSlot(SlotMask mask, int slot) { return (mask & ~GetSlotBit(slot)) != 0; }
 
+bool HasDamage(const GroupView& group, int slot) {
+  return !group.slots[slot].status.storage().damaged_replica_ids().empty();
+}
+
+// While `has_damage`, a former holder may have the only copy of a piece.
+void RemoveUnneededHolders(proto::SlotAssignment& assignment, bool has_damage) {
+  auto& holders = *assignment.mutable_former_holders();
+  const auto is_unneeded = [has_damage](const auto& former) { return !has_damage || former.is_damaged(); };
+  holders.erase(std::remove_if(holders.begin(), holders.end(), is_unneeded), holders.end());
+}
+
 GroupChange StartSlotChange(const GroupView& group, int slot, const char* event_type, std::string_view description) {
   return {group.config, event_type, fmt::format("{} in slot {}", description, slot)};
 }
@@ -36,8 +47,9 @@ GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& s
 }
 
 std::optional<GroupChange> SparePolicy::PlanChange(const GroupView& group) {
-  for (const auto rule : {&SparePolicy::CompleteRebuild, &SparePolicy::UpdateAddresses, &SparePolicy::ReturnSlot,
-                          &SparePolicy::AssignNewDisk, &SparePolicy::AssignSpare}) {
+  for (const auto rule :
+       {&SparePolicy::CompleteRebuild, &SparePolicy::ReleaseFormerHolders, &SparePolicy::UpdateAddresses,
+        &SparePolicy::ReturnSlot, &SparePolicy::AssignNewDisk, &SparePolicy::AssignSpare}) {
     for (int slot = 0; slot < group.config.slots_size(); ++slot) {
       if (auto change = (this->*rule)(group, slot)) return change;
     }
@@ -51,6 +63,15 @@ std::optional<GroupChange> SparePolicy::CompleteRebuild(const GroupView& group, 
   GroupChange change =
       StartSlotChange(group, slot, "rebuild_completed", assignment.node_name() + " has completed its rebuild");
   change.config.mutable_slots(slot)->set_needs_rebuild(false);
+  RemoveUnneededHolders(*change.config.mutable_slots(slot), HasDamage(group, slot));
+  return change;
+}
+
+std::optional<GroupChange> SparePolicy::ReleaseFormerHolders(const GroupView& group, int slot) {
+  if (group.config.slots(slot).former_holders().empty() || HasSlot(group.GetFaultySlots(), slot) ||
+      HasDamage(group, slot))
+    return std::nullopt;
+  GroupChange change = StartSlotChange(group, slot, "slot_repaired", "no damaged replica remains");
   change.config.mutable_slots(slot)->clear_former_holders();
   return change;
 }
@@ -76,10 +97,14 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
     const bool has_more_data =
         !HasSlot(group.unreachable_slots, slot) &&
         report->status().storage().stored_bytes() > group.slots[slot].status.storage().stored_bytes();
-    const bool is_eligible = !former.is_evicted() || HasOtherSlot(group.suspected_slots, slot);
-    if (!(has_more_data && is_eligible) && !IsReplacementDue(group, slot)) continue;
+    const bool completes_sooner = assignment.needs_rebuild() && has_more_data &&
+                                  (!former.is_evicted() || HasOtherSlot(group.suspected_slots, slot));
+    const bool may_repair_damage = group.GetFaultySlots() == 0 && HasDamage(group, slot);
+    const bool is_preferred = !former.is_damaged() && (completes_sooner || may_repair_damage);
+    if (!is_preferred && !IsReplacementDue(group, slot)) continue;
     GroupChange change = StartSlotChange(group, slot, "slot_returned", node->name() + " is reinstated");
     change.AssignSlot(slot, *node);
+    change.config.mutable_slots(slot)->mutable_former_holders()->rbegin()->set_is_damaged(may_repair_damage);
     return change;
   }
   return std::nullopt;

@@ -25,6 +25,7 @@ class SparePolicy {
 
  private:
   std::optional<GroupChange> CompleteRebuild(const GroupView& group, int slot);
+  std::optional<GroupChange> ReleaseFormerHolders(const GroupView& group, int slot);
   std::optional<GroupChange> UpdateAddresses(const GroupView& group, int slot);
   std::optional<GroupChange> ReturnSlot(const GroupView& group, int slot);
   std::optional<GroupChange> AssignNewDisk(const GroupView& group, int slot);

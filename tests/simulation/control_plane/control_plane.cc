@@ -155,6 +155,7 @@ proto::NodeStatus ControlPlane::AdvanceStorageModel(const Membership& membership
       stored.byte_count = std::min(stored.byte_count + kRebuiltBytesPerReport, kSlotBytes);
     }
     storage.set_complete_epoch(stored.byte_count == kSlotBytes ? assignment.epoch() : 0);
+    if (damaged_node_names.contains(assignment.node_name())) storage.add_damaged_replica_ids(1);
     storage.set_rebuild_total_bytes(kSlotBytes);
     storage.set_rebuild_done_bytes(stored.byte_count);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/api/headend_client.h"
 #include "headend/cluster/cluster_view.h"
@@ -53,6 +54,7 @@ class ControlPlane {
 
   SimulatedWorld world;
   MemoryDatabase database;
+  std::set<std::string> damaged_node_names;  // These holders report an unrecoverable piece.
 
  private:
   struct NodeProcess;

@@ -86,6 +86,29 @@ TEST(SpareTest, AFormerHolderIsNotGivenToAnotherGroupUntilItsSlotIsRebuilt) {
   EXPECT_EQ(plane.GetHolderName(1, 3), "node-0-3");
 }
 
+TEST(SpareTest, ARebuildWithDamageKeepsTheFormerHolderAndReinstatesItOnce) {
+  ControlPlane plane({});
+  plane.damaged_node_names = {"spare-0", "node-0-3"};
+  ReplaceHolder(plane, 3);
+  ASSERT_TRUE(plane.WaitForFullRedundancy(25s));
+  plane.world.RunFor(5s);
+  plane.StartNode("node-0-3");
+  EXPECT_TRUE(WaitForHolder(plane, 3s, 3, "node-0-3"));
+  EXPECT_FALSE(WaitForHolder(plane, 20s, 3, "spare-0"));
+  EXPECT_EQ(plane.GetNodeStatus("spare-0")["state"], "spare");
+}
+
+TEST(SpareTest, ARepairReleasesTheFormerHolder) {
+  ControlPlane plane({});
+  plane.damaged_node_names = {"spare-0"};
+  ReplaceHolder(plane, 3);
+  plane.world.RunFor(30s);
+  EXPECT_FALSE(plane.CallApi("DELETE", "/v1/nodes/node-0-3"));
+  plane.damaged_node_names.clear();
+  plane.world.RunFor(2s);
+  EXPECT_TRUE(plane.CallApi("DELETE", "/v1/nodes/node-0-3"));
+}
+
 TEST(SpareTest, ALaggingNodeIsReinstatedOnlyAfterASecondFailure) {
   ControlPlane plane({});
   plane.GetMembership("node-0-3").SetLagging(true);
