@@ -173,12 +173,115 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/titles:
+    get:
+      summary: List titles in the byte order of their names
+      parameters:
+        - {name: after, in: query, description: The `next_after` of the previous page., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TitlePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      summary: Get a title's current version and its replicas
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: The title.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TitleLocation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a title; its admitted viewers can finish
+      description: With `version`, a repeated call succeeds and leaves a later version in place.
+      parameters: [{name: version, in: query, schema: {type: integer, minimum: 1}}]
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/ingests:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    post:
+      summary: Begin an ingest
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BeginIngestRequest"}}}
+      responses:
+        "200":
+          description: Where to write, or the title if it is already saved from the same sources.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestGrant"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/ingests/{ingest_id}:
+    parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
+    delete:
+      summary: Abort an ingest unless it is published
+      security: [{ingest: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/ingests/{ingest_id}/renew:
+    parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
+    post:
+      summary: Keep an ingest from expiring; call it every 10 s
+      security: [{ingest: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/ingests/{ingest_id}/publish:
+    parameters: [{$ref: "#/components/parameters/TitleName"}, {$ref: "#/components/parameters/IngestId"}]
+    post:
+      summary: Publish an ingest after every slot has synced it
+      description: Fails with `failed_precondition` if the ingest has expired or a slot has changed its node.
+      security: [{ingest: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PublishIngestRequest"}}}
+      responses:
+        "200":
+          description: The version, also for a repeated call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog:
+    get:
+      summary: Count the titles and the stored bytes
+      security: [{backend: []}, {ingest: []}]
+      responses:
+        "200":
+          description: The totals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogSummary"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/rebalance:
+    post:
+      summary: Start moving replicas until the groups are equally filled
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/restore:
+    post:
+      summary: Merge the nodes' markers into a catalog from an etcd backup
+      responses:
+        "200":
+          description: What has changed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreReport"}}}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     backend: {type: http, scheme: bearer, description: "Admits viewers, and reads positions and the catalog."}
     ingest: {type: http, scheme: bearer, description: Saves and exports titles.}
     admin: {type: http, scheme: bearer, description: "Operates the cluster, and has both other roles."}
   parameters:
+    TitleName:
+      name: name
+      in: path
+      required: true
+      description: 1 to 255 bytes of UTF-8 without control characters, other than `.` and `..`.
+      schema: {type: string}
+    IngestId: {name: ingest_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     StreamId: {name: stream_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     Group: {name: group, in: path, required: true, schema: {type: integer, minimum: 0}}
     ServerName: {name: name, in: path, required: true, schema: {type: string}}
@@ -208,6 +311,106 @@ components:
                 required: [code, message]
                 properties: {code: {type: string}, message: {type: string}, retry_after_s: {type: number}}
   schemas:
+    Rendition:
+      type: object
+      properties:
+        manifest_sha256: {type: string}
+        sha256: {type: string}
+        source_sha256: {type: string}
+        duration_us: {type: integer}
+        unit_count: {type: integer}
+        data_bytes: {type: integer}
+        parity_bytes: {type: integer}
+        max_unit_length: {type: integer}
+        peak_stripe_bits_per_second: {type: number}
+        stripe_bits_per_second_deviation: {type: number}
+    Title:
+      type: object
+      properties:
+        title_id: {type: string}
+        version: {type: integer}
+        name: {type: string}
+        renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
+    TitlePage:
+      type: object
+      properties:
+        titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
+        next_after: {type: string}
+    Replica:
+      type: object
+      properties:
+        replica_id: {type: string}
+        rendition: {type: integer}
+        group: {type: integer}
+        group_size: {type: integer}
+        seed: {type: string}
+        mirror_level: {type: integer}
+    SlotAssignment:
+      type: object
+      properties:
+        node_id: {type: string}
+        epoch: {type: integer}
+        internal_address: {type: string}
+        viewer_address: {type: string}
+    GroupConfig:
+      type: object
+      properties:
+        group: {type: integer}
+        version: {type: integer}
+        slots: {type: array, items: {$ref: "#/components/schemas/SlotAssignment"}}
+    ReplicaLocation:
+      type: object
+      properties:
+        replica: {$ref: "#/components/schemas/Replica"}
+        group: {$ref: "#/components/schemas/GroupConfig"}
+        is_damaged: {type: boolean}
+    TitleLocation:
+      type: object
+      properties:
+        title: {$ref: "#/components/schemas/Title"}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaLocation"}}
+    BeginIngestRequest:
+      type: object
+      properties:
+        rendition_count: {type: integer}
+        estimated_bytes: {type: integer}
+        replace: {type: boolean}
+        source_sha256s: {type: array, items: {type: string}}
+        excluded_groups: {type: array, items: {type: integer}}
+    IngestGrant:
+      type: object
+      properties:
+        existing_title: {oneOf: [{$ref: "#/components/schemas/Title"}, {type: "null"}]}
+        ingest_id: {type: string}
+        title_id: {type: string}
+        name: {type: string}
+        group: {oneOf: [{$ref: "#/components/schemas/GroupConfig"}, {type: "null"}]}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    PublishIngestRequest:
+      type: object
+      properties:
+        renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
+    GroupStorage:
+      type: object
+      properties:
+        group: {type: integer}
+        replica_count: {type: integer}
+        stored_bytes: {type: integer}
+        is_draining: {type: boolean}
+    CatalogSummary:
+      type: object
+      properties:
+        title_count: {type: integer}
+        damaged_title_count: {type: integer}
+        title_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        is_rebalancing: {type: boolean}
+        groups: {type: array, items: {$ref: "#/components/schemas/GroupStorage"}}
+    RestoreReport:
+      type: object
+      properties:
+        restored_title_count: {type: integer}
+        renamed_titles: {type: array, items: {type: string}}
     AdmitRequest:
       type: object
       required: [title]

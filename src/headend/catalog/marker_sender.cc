@@ -8,6 +8,14 @@ constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 constexpr int kMaxMarkersPerRequest = 256;
 
+// A dead node must not block a drain. If it returns, it gets the tombstones from its peers.
+bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, SlotMask missing_slots) {
+  if (group.config.is_draining() && replica.state() == proto::REPLICA_STATE_DELETED) {
+    missing_slots &= ~group.suspected_slots;
+  }
+  return missing_slots == 0;
+}
+
 }  // namespace
 
 void MarkerSender::SendPendingMarkers() {
@@ -23,18 +31,20 @@ void MarkerSender::SendPendingMarkers() {
     Delivery& delivery = deliveries_[id];
     if (delivery.revision != replica.pending_marker_revision()) delivery = {replica.pending_marker_revision()};
 
-    bool is_delivered = true;
+    SlotMask missing_slots = 0;
     for (SlotIndex slot = 0; slot < group->slots.size(); ++slot) {
       const proto::SlotTarget target = GetSlotTarget(group->config, slot);
       if (delivery.acknowledging_node_ids.contains(target.node_id())) continue;
-      is_delivered = false;
+      missing_slots |= GetSlotBit(slot);
       if (next_send_times_.contains(target.node_id())) continue;
       auto& [address, request] = requests[target.node_id()];
       address = GetSlotAddress(group->config, slot);
       *request.mutable_target() = target;
       if (request.markers_size() < kMaxMarkersPerRequest) *request.add_markers() = MakeMarker(*title, replica);
     }
-    if (is_delivered && !std::exchange(delivery.is_finishing, true)) FinishDelivery(id, delivery.revision);
+    if (IsDelivered(replica, *group, missing_slots) && !std::exchange(delivery.is_finishing, true)) {
+      FinishDelivery(id, delivery.revision);
+    }
   }
   for (const auto& [node_id, call] : requests) SendRequest(call.first, call.second);
 }
