@@ -13,4 +13,4 @@ def list_replicas(cluster: LocalCluster, name: str) -> list[Any]:
 
 
 def count_replica_files(cluster: LocalCluster, replica: Any) -> int:
-    return len(list(Path(cluster.directory, "data").glob(f"node-*/replicas/{replica['replica_id']}*")))
+    return len(list(Path(cluster.directory, "data").glob(f"node-*/replicas/*{replica['replica_id']}*")))

@@ -20,9 +20,7 @@ std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done) {
   };
 }
 
-bool CatalogContext::IsRestored(const GroupView& group) const {
-  return std::ranges::count(store.state().restored_group_ids(), group.config.group_id()) != 0;
-}
+bool CatalogContext::IsRestored(const GroupView& group) const { return store.IsGroupRestored(group.config.group_id()); }
 
 Result<> CatalogContext::CheckComplete() const {
   if (!cluster.IsLoaded()) return MakeError(ErrorCode::kUnavailable, "the head-end is starting");
@@ -36,7 +34,7 @@ Result<> CatalogContext::CheckComplete() const {
 
 const GroupView* CatalogContext::FindOwnedGroup(const proto::ReplicaRecord& replica) const {
   const GroupView* group = cluster.FindGroup(replica.info().group());
-  return group != nullptr && group->is_owned && store.IsLoaded() ? group : nullptr;
+  return group != nullptr && group->is_owned && IsRestored(*group) ? group : nullptr;
 }
 
 bool CatalogContext::IsIntact(const proto::ReplicaRecord& replica) const {

@@ -23,7 +23,7 @@ struct CatalogContext {
   [[nodiscard]] bool IsRestored(const GroupView& group) const;
   // Fails while titles may be missing because a reachable group is not restored yet.
   [[nodiscard]] Result<> CheckComplete() const;
-  // Returns null unless this head-end owns the replica's group.
+  // Returns null unless this head-end owns the replica's group and that group is restored.
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] ReplicaPredicate GetIntactPredicate() const;
