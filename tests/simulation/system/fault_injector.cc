@@ -17,7 +17,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, IngestWorkload& library,
   for (GroupIndex group = 0; group < cluster.group_count(); ++group)
     ScheduleFault(10s, [=, this] { StartEpisode(group); });
   if (random_.DrawBoolean(0.7)) ScheduleFault(20s, [this] { InjectControlPlaneFault(); });
-  if (random_.DrawBoolean(0.2)) ScheduleFault(end_time - world_.Now(), [this] { CutAllPower(); });
+  const Duration period = end_time - world_.Now();
+  if (random_.DrawBoolean(0.2)) ScheduleFault(period, [this] { CutAllPower(); });
+  if (random_.DrawBoolean(0.1)) ScheduleFault(period, [this] { cluster_.EraseMetadata(); });
+  if (random_.DrawBoolean(0.3)) ScheduleFault(period, [this] { library_.DeleteTitle(); });
+  if (cluster.group_count() > 1 && random_.DrawBoolean(0.3)) ScheduleFault(period, [this] { cluster_.DrainGroup(); });
 }
 
 void FaultInjector::Schedule(Duration delay, Callback<> callback) {

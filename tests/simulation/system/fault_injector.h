@@ -9,7 +9,7 @@ namespace stripecast {
 //
 // Each group goes through a sequence of episodes, and has recovered from one before the next starts. Most episodes have
 // one faulty node, which no viewer may notice. The others have several, and count as an outage of the group. Faults of
-// head-ends and etcd, and a power loss on all servers, overlap with the episodes.
+// head-ends and etcd, a power loss on all servers, a deletion and a drain overlap with the episodes.
 class FaultInjector {
  public:
   FaultInjector(SimulatedCluster& cluster, IngestWorkload& library, TimePoint end_time);

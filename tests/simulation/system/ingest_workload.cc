@@ -38,6 +38,17 @@ void IngestWorkload::StartIngest(std::optional<Duration> crash_delay) {
   });
 }
 
+void IngestWorkload::DeleteTitle() {
+  if (saved_titles_.size() == 1) return;
+  SyntheticTitle& title = titles_.at(world_.random().DrawElement(saved_titles_)->name);
+  title.is_deleted = true;
+  std::erase(saved_titles_, &title);
+  CatalogApi(*reader_.headends).DeleteTitle(title.name, [this, &title](const Result<>& result) {
+    spdlog::info("deleting {}: {}", title.name, result ? "done" : result.error().message);
+    if (result) deleted_names_.insert(title.name);
+  });
+}
+
 void IngestWorkload::RepairTitles(Callback<> done) { RepairTitlesAfter("", std::move(done)); }
 
 void IngestWorkload::RepairTitlesAfter(const std::string& name, Callback<> done) {
@@ -61,6 +72,7 @@ void IngestWorkload::CheckDurability() {
                    "Durability: {} was acknowledged but is not listed", title->name);
   }
   for (const proto::TitleInfo& title : listed_titles) {
+    CheckInvariant(!deleted_names_.contains(title.name()), "Durability: {} is listed after its deletion", title.name());
     std::string bytes;
     const UnitSink sink = [&](ByteSpan unit) {
       bytes += AsText(unit);

@@ -15,6 +15,9 @@ class IngestWorkload {
   // Starts an ingest in a new process. With `crash_delay`, kills that process after this time.
   void StartIngest(std::optional<Duration> crash_delay);
 
+  // Deletes a title, which may be playing, unless it is the only one.
+  void DeleteTitle();
+
   // Has the nodes check and repair every title, until none has a problem.
   void RepairTitles(Callback<> done);
   // Runs the simulation to check that every acknowledged title is listed and that every listed title reads back.
@@ -36,6 +39,7 @@ class IngestWorkload {
   SimulatedWorld& world_;
   std::map<std::string, SyntheticTitle> titles_;
   std::vector<const SyntheticTitle*> saved_titles_;
+  std::set<std::string> deleted_names_;    // Of acknowledged deletions.
   std::map<std::string, Client> writers_;  // By title.
   Client reader_;
 };

@@ -29,6 +29,7 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
   position_ = unit;
   resume_units_.insert(unit);
   play_time_.reset();
+  received_units_.clear();
   wait_time_ = {};
   schedule_change_time_ = loop_.Now();
 }
@@ -41,6 +42,7 @@ void PlaybackChecker::RecordPause(bool is_paused) {
 
 void PlaybackChecker::OnUnitReceived(const ReceivedUnit& unit) {
   spdlog::debug("received unit {}{}", unit.index, unit.is_reconstructed ? ", reconstructed" : "");
+  received_units_.insert(unit.index);
   const Duration played_time =
       std::min(loop_.Now() - play_time_.value_or(loop_.Now()), title_.units[position_].duration);
   const Duration buffered_duration =
@@ -89,8 +91,9 @@ void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
 void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
   spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
-  CheckInvariant(MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
-                 "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
+  CheckInvariant(
+      !received_units_.contains(unit) || MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
+      "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
 }
 
 void PlaybackChecker::OnEnded() {
@@ -101,7 +104,8 @@ void PlaybackChecker::OnEnded() {
 
 void PlaybackChecker::OnError(const Error& error) {
   spdlog::info("the stream ended: {}", error.message);
-  CheckInvariant(is_fencing_expected_, "Continuity: the stream failed: {}", error.message);
+  CheckInvariant(is_fencing_expected_ || (title_.is_deleted && error.code == ErrorCode::kNotFound),
+                 "Continuity: the stream failed: {}", error.message);
   has_ended_ = true;
 }
 

@@ -45,6 +45,7 @@ class PlaybackChecker final : public ViewerObserver {
   UnitIndex position_ = 0;
   std::optional<TimePoint> play_time_;  // When the unit at position_ started to play.
   std::set<UnitIndex> resume_units_;
+  std::set<UnitIndex> received_units_;
   std::map<SlotIndex, TimePoint> exclusion_times_;
   TimePoint schedule_change_time_;
   bool is_paused_ = false;

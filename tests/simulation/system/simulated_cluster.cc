@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/api/catalog_api.h"
 #include "protocol/credentials.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulated_store.h"
@@ -68,24 +69,44 @@ std::vector<SimulatedServer*> SimulatedCluster::ListServers(std::string_view nam
 }
 
 std::vector<SimulatedServer*> SimulatedCluster::ListSlotHolders(GroupIndex group) {
-  proto::GroupConfig config;
-  config.ParseFromString(database_.ReadRange(MakePrefixRange("cluster/groups/")).value().entries.at(group).value);
+  ReadGroupConfigs();
   std::vector<SimulatedServer*> holders;
-  for (const auto& slot : config.slots()) holders.push_back(&servers_.at(slot.node_name()));
+  for (const auto& slot : group_configs_.at(group).slots()) holders.push_back(&servers_.at(slot.node_name()));
   return holders;
+}
+
+void SimulatedCluster::DrainGroup() {
+  const GroupIndex group = random_.DrawInteger(0, group_count_ - 1);
+  CatalogApi(*operator_client_).SetGroupDraining(group, /*is_draining=*/true, [group](const Result<>& result) {
+    spdlog::info("draining group {}: {}", group, result ? "requested" : result.error().message);
+  });
+}
+
+void SimulatedCluster::EraseMetadata() {
+  spdlog::info("fault: etcd loses its data");
+  ReadGroupConfigs();
+  database_ = {};
+}
+
+void SimulatedCluster::ReadGroupConfigs() {
+  const RangeResult range = database_.ReadRange(MakePrefixRange("cluster/groups/")).value();
+  for (const KeyValue& entry : range.entries) {
+    if (proto::GroupConfig config; config.ParseFromString(entry.value)) group_configs_[config.group()] = config;
+  }
 }
 
 void SimulatedCluster::WaitForGroupStatus(GroupIndex group, std::function<bool(const Json&)> predicate, Callback<> done,
                                           int match_count) {
   if (match_count == kRequiredStatusMatchCount) return done();
   world_.Schedule(1s, [=, this, done = std::move(done)]() mutable {
-    operator_client_->Call({.target = "/v1/status"},
-                           [=, this, done = std::move(done)](const ApiResult& status) mutable {
-                             const bool is_current = status && status->at("is_metadata_available");
-                             if (is_current) spdlog::debug("status: {}", status->at("groups").at(group).dump());
-                             const bool matches = is_current && predicate(status->at("groups").at(group));
-                             WaitForGroupStatus(group, predicate, std::move(done), matches ? match_count + 1 : 0);
-                           });
+    operator_client_->Call(
+        {.target = "/v1/status"}, [=, this, done = std::move(done)](const ApiResult& status) mutable {
+          const bool is_current =
+              status && status->at("is_metadata_available") && status->at("groups").size() == group_count_;
+          if (is_current) spdlog::debug("status: {}", status->at("groups").at(group).dump());
+          const bool matches = is_current && predicate(status->at("groups").at(group));
+          WaitForGroupStatus(group, predicate, std::move(done), matches ? match_count + 1 : 0);
+        });
   });
 }
 

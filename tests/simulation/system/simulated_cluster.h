@@ -46,6 +46,10 @@ class SimulatedCluster {
   std::vector<SimulatedServer*> ListServers(std::string_view name_prefix);
   std::vector<SimulatedServer*> ListSlotHolders(GroupIndex group);
 
+  // Moves the titles and positions of a random group to the others.
+  void DrainGroup();
+  void EraseMetadata();
+
   // Polls the status API, and calls `done` when `predicate` has held for the entry of `group` for a few seconds.
   void WaitForGroupStatus(GroupIndex group, std::function<bool(const Json&)> predicate, Callback<> done,
                           int match_count = 0);
@@ -55,6 +59,7 @@ class SimulatedCluster {
 
  private:
   void AddServer(const std::string& name, SimulatedServer::Program program);
+  void ReadGroupConfigs();
   void StartHeadends(uint32_t group_size);
   void StartNodes(uint32_t node_count);
 
@@ -64,6 +69,7 @@ class SimulatedCluster {
   KeyRing keys_{"simulation", 1, {{1, std::string(32, 'k')}}};
   std::string token_;
   MemoryDatabase database_;
+  std::map<GroupIndex, proto::GroupConfig> group_configs_;  // The last ones that database_ held.
   std::vector<std::string> headend_urls_;
   std::map<std::string, SimulatedServer> servers_;
   SimulatedProcess operator_process_{world_, "operator"};

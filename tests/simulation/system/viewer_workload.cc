@@ -22,7 +22,7 @@ ViewerWorkload::ViewerWorkload(SimulatedCluster& cluster, const IngestWorkload& 
 }
 
 void ViewerWorkload::CloseStream() {
-  playback_.viewer->Close();
+  if (playback_.viewer) playback_.viewer->Close();
   playback_.viewer.reset();
   playback_.checker.reset();
 }
@@ -50,9 +50,13 @@ void ViewerWorkload::ResumeStream() {
   });
 }
 
-// The cluster always has capacity, and no title is deleted, so only an outage justifies an error.
+// The cluster always has capacity, so only an outage justifies a refusal.
 void ViewerWorkload::RetryAfterError(const Error& error, void (ViewerWorkload::*request)()) {
   spdlog::info("no grant: {}", error.message);
+  if (error.code == ErrorCode::kNotFound && title_->is_deleted) {
+    CloseStream();
+    return AdmitStream();
+  }
   const bool has_outage =
       std::ranges::any_of(cluster_.outage_counts, [](const auto& entry) { return entry.second > 0; });
   CheckInvariant(error.code == ErrorCode::kUnavailable || (error.code == ErrorCode::kResourceExhausted && has_outage),
@@ -69,9 +73,18 @@ void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<Unit
   grant_ = grant;
   playback_.checker =
       std::make_unique<PlaybackChecker>(process_.loop(), *title_, unit, [this] { return IsInOutage(); });
-  playback_.viewer =
-      Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, *playback_.checker);
+  playback_.viewer = Viewer::Start(process_.runtime(), grant, std::bind_front(&ViewerWorkload::RenewGrant, this), {},
+                                   *playback_.checker);
   ScheduleAction();
+}
+
+void ViewerWorkload::RenewGrant(const std::string& ticket, Completion<StreamGrant> done) {
+  StreamApi(*headends_)
+      .CreateGrantRenewer()(ticket, [this, done = std::move(done)](const Result<StreamGrant>& grant) mutable {
+        spdlog::info("renewal: {}", grant ? fmt::format("group {}", grant->group.group()) : grant.error().message);
+        if (grant && grant->stream_id == grant_.stream_id) grant_ = *grant;
+        done(grant);
+      });
 }
 
 // The previous viewer seeks, which must not change the stored position.
@@ -93,7 +106,7 @@ void ViewerWorkload::RunAction() {
   PlaybackChecker& checker = *playback_.checker;
   if (is_finishing_) {
     if (!std::exchange(has_final_resume_, true)) return ResumeStream();
-    is_finished_ = checker.has_played();
+    is_finished_ = checker.has_played() || checker.has_ended();
     return is_finished_ ? CloseStream() : ScheduleAction();
   }
   if (checker.has_ended() || random_.DrawBoolean(0.05)) {

@@ -27,6 +27,7 @@ class ViewerWorkload {
   void ResumeStream();
   void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
   void StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units);
+  void RenewGrant(const std::string& ticket, Completion<StreamGrant> done);
   void CheckFencing(Playback previous);
   void ScheduleAction();
   void RunAction();

@@ -1,0 +1,116 @@
+#!/usr/bin/python3
+"""Checks that the simulator catches deliberate bugs.
+
+Applies each mutation to a copy of the source tree in build-mutation/, builds the simulator there, and requires that a
+seed which passes without the mutation violates the expected promise with it.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+COPY = ROOT / "build-mutation"
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    expected_promise: str
+    path: str
+    pattern: str
+    replacement: str
+
+
+MUTATIONS = [
+    Mutation(
+        "no fsync before acknowledging a replica",
+        "Durability|Rebuild|Continuity",
+        "src/node/storage/layer_writer.cc",
+        r"if \(status_\) status_ = co_await SyncFile\(\);",
+        "",
+    ),
+    Mutation(
+        "no fsync before acknowledging a position",
+        "Position|Admission",
+        "src/node/position/position_log.cc",
+        r"disk_\.SyncFile\(GetLogPath\(file_index\),",
+        "disk_.SyncDirectory(kPositionDirectory,",
+    ),
+    Mutation(
+        "no fencing of the previous viewer",
+        "Position",
+        "src/protocol/stream_record.cc",
+        r" && resume_epoch >= record\.viewer_epoch\(\)",
+        "",
+    ),
+    Mutation(
+        "no hold-down",
+        "One sender",
+        "src/client/viewer/hold_down_timer.h",
+        r"kInitialHoldDown = \w+",
+        "kInitialHoldDown = 0s",
+    ),
+    Mutation(
+        "positions merged by highest unit",
+        "Position",
+        "src/protocol/stream_record.cc",
+        r"record\.generation\(\), record\.sequence\(\), record\.position_us\(\)",
+        "record.position_us(), record.generation(), record.sequence()",
+    ),
+    Mutation(
+        "reconstruction from unverified parity",
+        "Integrity",
+        "src/node/reconstruction/piece_reader.cc",
+        r"read->data\.checksum != GetPieceChecksum",
+        r"!request.piece.is_parity && \g<0>",
+    ),
+]
+
+
+def find_violations(seed_count: int, job_count: int) -> dict[int, str]:
+    """Builds and runs the simulator in COPY. Returns the message of each failing seed."""
+    build = ["cmake", "--build", "build", "--target", "stripecast-simulate", f"-j{job_count}"]
+    for command in (["cmake", "--preset", "release"], build):
+        environment = os.environ | {"CCACHE_BASEDIR": str(COPY), "CCACHE_NOHASHDIR": "1"}
+        subprocess.run(command, cwd=COPY, env=environment, check=True, stdout=subprocess.DEVNULL)
+    simulate = [str(COPY / "build/bin/stripecast-simulate"), f"--count={seed_count}", f"--jobs={job_count}"]
+    output = subprocess.run(simulate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+    return {int(seed): message for seed, message in re.findall(r"^seed (\d+): (.*)", output, re.MULTILINE)}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--count", type=int, default=100, help="seeds for each mutation")
+    parser.add_argument("--jobs", type=int, default=int(subprocess.check_output(ROOT / "scripts/count-jobs")))
+    arguments = parser.parse_args()
+
+    shutil.rmtree(COPY, ignore_errors=True)
+    shutil.copytree(ROOT, COPY, ignore=shutil.ignore_patterns("build", "build-*", ".git"))
+    baseline = find_violations(arguments.count, arguments.jobs)
+    print(f"no mutation: {len(baseline)} of {arguments.count} seeds fail")
+    missed_count = 0
+    for mutation in MUTATIONS:
+        path = COPY / mutation.path
+        source = path.read_text()
+        mutated_source, match_count = re.subn(mutation.pattern, mutation.replacement, source)
+        if match_count != 1:
+            sys.exit(f'the pattern of "{mutation.name}" matches {mutation.path} {match_count} times; expected 1')
+        path.write_text(mutated_source)
+        violations = find_violations(arguments.count, arguments.jobs)
+        path.write_text(source)
+        new_seeds = sorted(violations.keys() - baseline.keys())
+        seeds = [seed for seed in new_seeds if re.match(mutation.expected_promise, violations[seed])]
+        example = f", such as {seeds[0]}: {violations[seeds[0]]}" if seeds else ""
+        print(f"{mutation.name}: caught by {len(seeds)} seeds{example}", flush=True)
+        missed_count += not seeds
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
