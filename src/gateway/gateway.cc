@@ -14,14 +14,15 @@ constexpr Duration kMaxUrlLifetime = std::chrono::days(30);
 
 class GatewayImpl : public Gateway {
  public:
-  GatewayImpl(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::unique_ptr<HttpServer> server)
+  GatewayImpl(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers,
+              std::unique_ptr<HttpServer> server)
       : loop_(runtime.loop),
         keys_(keys),
         server_(std::move(server)),
         api_(runtime, *server_, keys),
-        playbacks_(runtime, keys, options) {
-    AddPlaybackRoutes(*server_, {runtime, keys, playbacks_});
-    AddLinkRoutes(*server_, {runtime, keys, playbacks_});
+        shards_(runtime, keys, options, workers) {
+    AddPlaybackRoutes(*server_, {runtime, keys, shards_});
+    AddLinkRoutes(*server_, {runtime, keys, shards_});
     api_.AddRoute("POST", "/v1/urls", Role::kBackend, std::bind_front(&GatewayImpl::IssueUrls, this));
     AddWebAssetRoutes(*server_, "/player/", GetPlayerAssets());
     AddMonitoringRoutes(*server_, runtime, [] { return true; });
@@ -64,19 +65,25 @@ class GatewayImpl : public Gateway {
       if (!location) return call.Fail(ForwardError(location));
       call.Reply(paths);
     };
-    CatalogApi(playbacks_.headend()).LocateTitle(link->title(), reply_if_found);
+    shards_.PostTask(*link, [&loop = loop_, title = link->title(), reply_if_found](Shard& shard) {
+      CatalogApi(shard.playbacks.headend())
+          .LocateTitle(title, [&loop, reply_if_found](Result<proto::TitleLocation> location) {
+            loop.Post(std::bind_front(reply_if_found, std::move(location)));
+          });
+    });
   }
 
   EventLoop& loop_;
   const KeyRing& keys_;
   std::unique_ptr<HttpServer> server_;
   JsonApi api_;
-  PlaybackTable playbacks_;
+  ShardPool shards_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& keys, GatewayOptions options) {
+Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
+                                                std::span<const Runtime> workers) {
   if (options.headends.empty()) return MakeError(ErrorCode::kInvalidArgument, "the setting \"headends\" is required");
   if (options.takeover_reserve_mbit >= options.link_mbit) {
     return MakeError(ErrorCode::kInvalidArgument, "takeover_reserve_mbit ({}) must be less than link_mbit ({})",
@@ -84,7 +91,7 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& 
   }
   auto server = HttpServer::Listen(runtime, options.listen);
   if (!server) return ForwardError(server);
-  return std::make_unique<GatewayImpl>(runtime, keys, options, std::move(*server));
+  return std::make_unique<GatewayImpl>(runtime, keys, options, workers, std::move(*server));
 }
 
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 
 #include "gateway/gateway_options.h"
@@ -13,8 +14,10 @@ namespace stripecast {
 // any other gateway can continue a playback. docs/players.md lists the routes. Not thread-safe.
 class Gateway {
  public:
-  // `keys` must outlive the gateway.
-  static Result<std::unique_ptr<Gateway>> Start(Runtime runtime, const KeyRing& keys, GatewayOptions options);
+  // `keys` must outlive the gateway. The playbacks run on the loops of `workers`, or on that of `runtime` if there are
+  // none. Those loops must not run during this call, or during or after the gateway's destruction.
+  static Result<std::unique_ptr<Gateway>> Start(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
+                                                std::span<const Runtime> workers = {});
   virtual ~Gateway() = default;
 
   // Returns "host:port" with the port that was bound.

@@ -19,8 +19,8 @@ Json DescribeTitle(const proto::TitleInfo& title) {
   return {{"name", title.name()}, {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
 }
 
-void ListTitles(RouteContext context, const PlayerCall& call, const proto::LinkClaims& link) {
-  CatalogApi catalog(context.playbacks.headend());
+void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {
+  CatalogApi catalog(shard.playbacks.headend());
   if (!link.title().empty()) {
     const auto send_title = [call, link](const proto::TitleLocation& location) {
       call.ReplyJson({{"account", link.account()},
@@ -37,7 +37,7 @@ void ListTitles(RouteContext context, const PlayerCall& call, const proto::LinkC
   catalog.ListTitles(call.GetParameter("after"), kTitlesPerPage, call.ContinueWith(send_page));
 }
 
-void StartPlayback(RouteContext context, const PlayerCall& call, proto::LinkClaims link) {
+void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
   const Json body = call.ParseBody();
   const auto title = GetJsonField<std::string>(body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
@@ -50,23 +50,23 @@ void StartPlayback(RouteContext context, const PlayerCall& call, proto::LinkClai
   if (!stream_id) return call.Fail(ForwardError(stream_id));
   link.set_title(*title);
 
-  const auto describe_playback = [context, call](const StartedPlayback& started) {
-    const auto send_description = [context, call, started](const Rendition* rendition) {
+  const auto describe_playback = [&shard, call](const StartedPlayback& started) {
+    const auto send_description = [&shard, call, started](const Rendition* rendition) {
       call.ReplyJson({{"stream_id", FormatId(StreamId{started.playback->claims().stream_id()})},
                       {"position_s", std::max(0.0, ToSeconds(started.media_time - rendition->time_offset))},
-                      {"url", FormatPlaybackUrl(context.keys, *started.playback)}});
+                      {"url", FormatPlaybackUrl(shard.keys, *started.playback)}});
     };
     started.playback->LoadRendition(started.playback->claims().rendition(), call.ContinueWith(send_description));
   };
-  context.playbacks.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
+  shard.playbacks.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
 }
 
-void StartPlaybackWithManifest(std::string_view file_name, RouteContext context, const PlayerCall& call,
+void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const PlayerCall& call,
                                const proto::LinkClaims& link) {
-  const auto send_manifest = [context, call, file_name](const StartedPlayback& started) {
-    SendManifest(call, *started.playback, file_name, FormatPlaybackUrl(context.keys, *started.playback));
+  const auto send_manifest = [&shard, call, file_name](const StartedPlayback& started) {
+    SendManifest(call, *started.playback, file_name, FormatPlaybackUrl(shard.keys, *started.playback));
   };
-  context.playbacks.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
+  shard.playbacks.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
 }
 
 }  // namespace
@@ -76,9 +76,9 @@ void AddLinkRoutes(HttpServer& server, RouteContext context) {
     const auto authorize_call = [context, handler](const PlayerCall& call) {
       const auto link = VerifyLinkToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!link) return call.Fail(ForwardError(link));
-      handler(context, call, *link);
+      context.shards.PostTask(*link, [=](Shard& shard) { handler(shard, call, *link); });
     };
-    AddPlayerRoute(server, context.runtime.metrics, method, "/links/{token}/" + std::string(path), authorize_call);
+    AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), authorize_call);
   };
   add_route("GET", "titles", ListTitles);
   add_route("POST", "playbacks", StartPlayback);

@@ -85,9 +85,10 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
       const auto claims =
           VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!claims) return call.Fail(ForwardError(claims));
-      handler(call, context.playbacks.GetPlayback(*claims));
+      context.shards.PostTask(claims->link(),
+                              [=](Shard& shard) { handler(call, shard.playbacks.GetPlayback(*claims)); });
     };
-    AddPlayerRoute(server, context.runtime.metrics, method, "/playbacks/{token}/" + std::string(path), authorize_call);
+    AddPlayerRoute(server, context.runtime, method, "/playbacks/{token}/" + std::string(path), authorize_call);
   };
   for (const std::string_view name : {kHlsFileName, kDashFileName}) {
     add_route("GET", name,

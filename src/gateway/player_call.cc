@@ -3,6 +3,7 @@
 namespace stripecast {
 
 struct PlayerCall::State {
+  EventLoop& server_loop;
   HttpRequest request;
   HttpResponder responder;
   Counters counters;
@@ -12,8 +13,8 @@ PlayerCall::Counters::Counters(prometheus::Registry& registry)
     : sent_bytes(GetCounter(registry, "gateway_sent_bytes_total", "Bytes of the responses to players.")),
       refusals(GetCounter(registry, "gateway_refusals_total", "Requests that were refused for lack of capacity.")) {}
 
-PlayerCall::PlayerCall(HttpRequest request, HttpResponder responder, Counters counters)
-    : state_(std::make_shared<State>(State{std::move(request), std::move(responder), counters})) {}
+PlayerCall::PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponder responder, Counters counters)
+    : state_(std::make_shared<State>(State{server_loop, std::move(request), std::move(responder), counters})) {}
 
 const std::string& PlayerCall::GetParameter(const std::string& name) const { return state_->request.parameters[name]; }
 
@@ -43,16 +44,15 @@ void PlayerCall::SendResponse(HttpResponse response) const {
   response.headers["cache-control"] = "no-store";  // A cached response would hide the player's progress.
   response.headers["x-content-type-options"] = "nosniff";
   state_->counters.sent_bytes.Increment(static_cast<double>(response.body.size()));
-  state_->responder(std::move(response));
+  state_->server_loop.Post(std::bind_front(std::move(state_->responder), std::move(response)));
 }
 
-void AddPlayerRoute(HttpServer& server, prometheus::Registry& metrics, const std::string& method,
-                    const std::string& pattern, std::function<void(const PlayerCall&)> handler) {
-  const PlayerCall::Counters counters(metrics);
-  server.AddRoute(method, pattern,
-                  [counters, handler = std::move(handler)](HttpRequest request, HttpResponder respond) {
-                    handler(PlayerCall(std::move(request), std::move(respond), counters));
-                  });
+void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
+                    const std::function<void(const PlayerCall&)>& handler) {
+  const PlayerCall::Counters counters(runtime.metrics);
+  server.AddRoute(method, pattern, [=](HttpRequest request, HttpResponder respond) {
+    handler(PlayerCall(runtime.loop, std::move(request), std::move(respond), counters));
+  });
   server.AddRoute("OPTIONS", pattern, [](const HttpRequest& /*request*/, HttpResponder respond) {
     respond({.status = 204,
              .headers = {{"access-control-allow-origin", "*"},

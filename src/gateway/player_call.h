@@ -2,12 +2,12 @@
 
 #include <memory>
 
-#include "gateway/playback/link_budget.h"
+#include "gateway/playback/retryable.h"
 
 namespace stripecast {
 
-// One request of a player. Copies share it, and exactly one of them answers. Every answer allows any origin, because
-// the credential is in the URL.
+// One request of a player. Copies share it, and exactly one of them answers, on any thread. Every answer allows any
+// origin, because the credential is in the URL.
 class PlayerCall {
  public:
   struct Counters {
@@ -17,7 +17,7 @@ class PlayerCall {
     prometheus::Counter& refusals;
   };
 
-  PlayerCall(HttpRequest request, HttpResponder responder, Counters counters);
+  PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponder responder, Counters counters);
 
   // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
   [[nodiscard]] const std::string& GetParameter(const std::string& name) const;
@@ -47,7 +47,7 @@ class PlayerCall {
 };
 
 // Adds a route and the answer to its CORS preflight.
-void AddPlayerRoute(HttpServer& server, prometheus::Registry& metrics, const std::string& method,
-                    const std::string& pattern, std::function<void(const PlayerCall&)> handler);
+void AddPlayerRoute(HttpServer& server, Runtime runtime, const std::string& method, const std::string& pattern,
+                    const std::function<void(const PlayerCall&)>& handler);
 
 }  // namespace stripecast

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "gateway/playback/playback_table.h"
 #include "gateway/player_call.h"
+#include "gateway/shard_pool.h"
 
 namespace stripecast {
 
-// What the route handlers use. The referents outlive the requests.
+// What the routes use to verify a request and pass it to its shard. The referents outlive the requests.
 struct RouteContext {
   Runtime runtime;
   const KeyRing& keys;
-  PlaybackTable& playbacks;
+  ShardPool& shards;
 };
 
 // Adds the routes under /links/{token}/, which list the catalog and start playbacks.

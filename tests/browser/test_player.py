@@ -12,7 +12,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
 from selenium.webdriver.support.select import Select
 
-from tests.cluster.hls_client import issue_url
+from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_samples import AAC, H264, WITH_SUBTITLES, encode_media
 from tests.cluster.polling import wait_until
@@ -119,7 +119,7 @@ def test_adapts_bitrate_and_shows_subtitles(
     ]
     cluster.run("ingest", *encodes, "--title", TITLE)
     page = PlayerPage(browser, cluster, engine)
-    page.select_option("subtitles", "srp")
+    page.select_option("subtitles", "Track 1")
     page.wait_for("[...video.textTracks].some((track) => track.activeCues?.[0]?.text.startsWith('Други ред'))")
     page.wait_for("video.videoHeight === 180")
     page.select_option("quality", "90p")
@@ -135,3 +135,23 @@ def test_seeks_into_a_long_gop(cluster: LocalCluster, browser: WebDriver, tmp_pa
     page.wait_for("video.currentTime > 51")
     assert page.evaluate_script("monitor.stalls") == []
     assert page.evaluate_script("video.played.start(video.played.length - 1)") == pytest.approx(38, abs=0.1)
+
+
+def test_encrypted_title_plays_with_its_key(cluster: LocalCluster, browser: WebDriver) -> None:
+    # A test pattern, encrypted by Shaka Packager (scheme cenc) with 16 bytes 0x11 as the key id and 0x22 as the key.
+    source = Path(__file__).with_name("encrypted.mp4")
+    cluster.run("ingest", source)
+    assert cluster.export_title("encrypted") == source.read_bytes()
+    playlist = HlsClient(cluster, issue_url(cluster, "encrypted")).fetch_body("0/0/playlist.m3u8").decode()
+    assert "METHOD=SAMPLE-AES-CTR" in playlist and f"KEYID=0x{'11' * 16}" in playlist
+    browser.get(issue_url(cluster, "--page"))
+    script = """
+    const player = dashjs.MediaPlayer().create();
+    player.setProtectionData({"org.w3.clearkey": {clearkeys: {EREREREREREREREREREREQ: "IiIiIiIiIiIiIiIiIiIiIg"}}});
+    player.initialize(video, arguments[0], true);
+    """
+    browser.execute_script(script, issue_url(cluster, "encrypted", "--dash"))
+    wait_until(
+        lambda: browser.execute_script("return video.currentTime > 5.9 && !!video.mediaKeys"), "the title has played"
+    )
+    assert browser.execute_script("return video.played.end(0) - video.played.start(0)") == pytest.approx(6, abs=0.1)

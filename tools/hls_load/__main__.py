@@ -74,7 +74,8 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     )
     cluster = LocalCluster(directory / "cluster")
     cleanup.callback(cluster.down)
-    cluster.up(groups=options.groups, spares=0, gateways=2, link_mbit=2500)
+    settings = {"gateway.worker_threads": options.worker_threads}
+    cluster.up(settings, groups=options.groups, spares=0, gateways=2, link_mbit=2500)
     for index in range(TITLE_COUNT):
         cluster.run("ingest", film, "--title", f"film-{index}")
     gateway_pids = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
@@ -113,6 +114,7 @@ def main() -> int:
     parser.add_argument("--viewers", type=int, default=2000)
     parser.add_argument("--bitrate-mbit", type=float, default=4)
     parser.add_argument("--groups", type=int, default=2)
+    parser.add_argument("--worker-threads", type=int, default=4)
     parser.add_argument("--container", choices=["mp4", "ts"], default="mp4")
     parser.add_argument(
         "--phase-s", type=int, default=20, help="the length of the ramp and of each of the three phases"

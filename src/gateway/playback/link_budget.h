@@ -1,21 +1,11 @@
 #pragma once
 
 #include "gateway/playback/quota.h"
-#include "protocol/api_error.h"
+#include "gateway/playback/retryable.h"
 
 namespace stripecast {
 
-// A Result whose error may carry a retry delay.
-template <typename T = void>
-using Retryable = std::expected<T, ApiError>;
-
-inline std::unexpected<ApiError> MakeRetryable(std::unexpected<Error> error, Duration retry_after = {}) {
-  return std::unexpected(ApiError{std::move(error.error()), retry_after});
-}
-
-constexpr Duration kRefusalRetryDelay = 5s;
-
-// Admission against the gateway's own link.
+// Admission against the gateway's own link. Thread-safe.
 class LinkBudget {
  public:
   LinkBudget(double link_mbit, double takeover_reserve_mbit)

@@ -10,18 +10,17 @@ constexpr Duration kSweepInterval = 1s;
 
 }  // namespace
 
-PlaybackTable::PlaybackTable(Runtime runtime, const KeyRing& keys, const GatewayOptions& options)
+PlaybackTable::PlaybackTable(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
+                             LinkBudget& link_budget)
     : runtime_(runtime),
-      keys_(keys),
       max_playbacks_per_url_(options.max_playbacks_per_url),
-      link_budget_(options.link_mbit, options.takeover_reserve_mbit),
+      link_budget_(link_budget),
       headend_(HeadendClient::Create(runtime, options.headends, IssueToken(keys, Role::kBackend))),
-      sweep_timer_(runtime.loop.CreateTimer([this] {
-        headend_->SetToken(IssueToken(keys_, Role::kBackend));  // Follows a key rotation.
-        RemoveIdlePlaybacks();
-      })) {
+      sweep_timer_(runtime.loop.CreateTimer([this] { RemoveIdlePlaybacks(); })) {
   RemoveIdlePlaybacks();
 }
+
+void PlaybackTable::UpdateKeys(const KeyRing& keys) { headend_->SetToken(IssueToken(keys, Role::kBackend)); }
 
 void PlaybackTable::StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done) {
   if (link.title().empty()) return done(MakeRetryable(MakeError(ErrorCode::kInvalidArgument, "no title is named")));
@@ -94,8 +93,9 @@ void PlaybackTable::RemoveIdlePlaybacks() {
   std::erase_if(playbacks_,
                 [now = runtime_.loop.Now()](const auto& entry) { return entry.second->CloseIdleStreams(now); });
   std::erase_if(renditions_, [](const auto& entry) { return entry.second.expired(); });
+  const auto playback_count = static_cast<double>(playbacks_.size());
   GetGauge(runtime_.metrics, "gateway_playbacks", "Playbacks that have an open stream.")
-      .Set(static_cast<double>(playbacks_.size()));
+      .Increment(playback_count - std::exchange(reported_playback_count_, playback_count));
   GetGauge(runtime_.metrics, "gateway_reserved_bits_per_second", "The sum of the open streams' mean bitrates.")
       .Set(static_cast<double>(link_budget_.reserved_bits_per_second()));
   sweep_timer_->StartAfter(kSweepInterval);

@@ -16,9 +16,10 @@ class PlaybackTable {
   };
   using StartCallback = Callback<Retryable<StartedPlayback>>;
 
-  // `keys` must outlive the table.
-  PlaybackTable(Runtime runtime, const KeyRing& keys, const GatewayOptions& options);
+  // `link_budget` must outlive the table.
+  PlaybackTable(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, LinkBudget& link_budget);
 
+  void UpdateKeys(const KeyRing& keys);
   // Admits a playback of the title of `link`, or continues `resumed_stream` if that is not zero. That fails with
   // kNotFound unless the stream is of the link's account and the title's current version.
   void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done);
@@ -33,9 +34,9 @@ class PlaybackTable {
   void RemoveIdlePlaybacks();
 
   Runtime runtime_;
-  const KeyRing& keys_;
   uint32_t max_playbacks_per_url_;
-  LinkBudget link_budget_;
+  LinkBudget& link_budget_;
+  double reported_playback_count_ = 0;  // This table's share of the gauge.
   Quota url_quota_;
   RenditionCache renditions_;
   std::unique_ptr<HeadendClient> headend_;                   // Its pending completions hold reservations.

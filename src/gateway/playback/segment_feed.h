@@ -3,8 +3,8 @@
 #include <list>
 
 #include "gateway/playback/fragment_buffer.h"
-#include "gateway/playback/link_budget.h"
 #include "gateway/playback/playback_clock.h"
+#include "gateway/playback/retryable.h"
 
 namespace stripecast {
 

@@ -88,15 +88,11 @@ std::string WriteMasterPlaylist(const Presentation& presentation, std::string_vi
 std::string WriteMediaPlaylist(const Rendition& rendition, TrackIndex track) {
   std::string body = FormatKeyTags(*rendition.media, track) + "#EXT-X-MAP:URI=\"init.mp4\"\n";
   const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
-  Duration start_time{};  // Players add up the durations, so the first includes any delay of the track.
-  Duration max_duration{};
   for (size_t index = 0; const Segment& segment : rendition.tracks[track].segments) {
-    const Duration duration = ConvertTicksToDuration(segment.end_ticks, timescale) - start_time;
+    const Duration duration = ConvertTicksToDuration(segment.end_ticks - segment.start_ticks, timescale);
     body += fmt::format("#EXTINF:{:.6f},\n{}.m4s\n", ToSeconds(duration), index++);
-    start_time += duration;
-    max_duration = std::max(max_duration, duration);
   }
-  return FormatVodPlaylist(max_duration, body);
+  return FormatVodPlaylist(rendition.tracks[track].max_duration, body);
 }
 
 std::string WriteSubtitlePlaylist(const Presentation& presentation) {

@@ -34,7 +34,7 @@ std::vector<Segment> ListSegments(const proto::MediaTrack& track, const std::vec
     const int64_t ticks = std::max<int64_t>(0, track.decode_times(unit) + track.presentation_offset());
     if (segments.empty() || (is_start_due && ticks > segments.back().start_ticks)) {
       if (!segments.empty()) segments.back().end_ticks = ticks;
-      segments.push_back({.first_unit = static_cast<UnitIndex>(unit), .start_ticks = ticks});
+      segments.push_back({.first_unit = static_cast<UnitIndex>(unit), .start_ticks = segments.empty() ? 0 : ticks});
     }
     is_start_due = false;
     segments.back().last_unit = unit;
@@ -57,8 +57,8 @@ SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale)
     list.peak_bits_per_second = std::max(list.peak_bits_per_second, compute_bitrate(segment.size, ticks));
     total_size += segment.size;
   }
-  list.mean_bits_per_second =
-      compute_bitrate(total_size, list.segments.back().end_ticks - list.segments.front().start_ticks);
+  list.mean_bits_per_second = compute_bitrate(total_size, list.segments.back().end_ticks);
+  list.end_time = ConvertTicksToDuration(list.segments.back().end_ticks, timescale);
   return list;
 }
 
@@ -89,8 +89,7 @@ const proto::MediaDescription& Presentation::GetSubtitleSource() const {
 }
 
 Duration Presentation::GetDuration() const {
-  const Rendition& rendition = GetAudioRendition();
-  return rendition.timeline.duration() - rendition.time_offset;
+  return std::ranges::max_element(GetAudioRendition().tracks, {}, &SegmentList::end_time)->end_time;
 }
 
 }  // namespace stripecast

@@ -20,7 +20,8 @@ struct Segment {
 };
 
 struct SegmentList {
-  std::vector<Segment> segments;
+  std::vector<Segment> segments;  // The first starts at 0, also if its track starts later, or players would skip ahead.
+  Duration end_time{};
   Duration max_duration{};
   uint64_t peak_bits_per_second = 0;
   uint64_t mean_bits_per_second = 0;

@@ -1,0 +1,133 @@
+openapi: 3.1.0
+info:
+  title: Stripecast gateway API
+  version: "1"
+  description: The signed token in a path is the credential of that request. See players.md.
+servers:
+  - url: http://127.0.0.1:7420
+paths:
+  /v1/urls:
+    post:
+      summary: Sign a link
+      security: [{backend: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                title: {type: string, description: Omit it to permit the whole catalog.}
+                account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
+                expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
+      responses:
+        "200":
+          description: Paths that are valid on every gateway. The last two require a title.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  page_path: {type: string}
+                  link_path: {type: string}
+                  hls_path: {type: string}
+                  dash_path: {type: string}
+        default: &error {$ref: "openapi.yaml#/components/responses/Error"}
+  /links/{token}/titles:
+    parameters:
+      - &token {name: token, in: path, required: true, schema: {type: string}}
+      - {name: after, in: query, schema: {type: string}, description: The last name of the previous page.}
+    get:
+      summary: List up to 200 of the titles that the link permits
+      responses:
+        "200":
+          description: The titles, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  account: {type: string}
+                  has_more: {type: boolean}
+                  titles:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, duration_s: {type: number}}}
+        default: *error
+  /links/{token}/playbacks:
+    parameters: [*token]
+    post:
+      summary: Admit a playback, or resume a stream
+      description: A refusal is a 503 with Retry-After. A stream of another account or title version is a 404.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                title: {type: string, description: Required if the link is for the whole catalog.}
+                stream_id: {type: string, description: The stream to resume.}
+      responses:
+        "200":
+          description: The playback.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  stream_id: {type: string}
+                  position_s: {type: number, description: Where the player should start.}
+                  url: {type: string, description: "The playback's directory, relative to this request."}
+        default: *error
+  /links/{token}/{manifest}:
+    parameters:
+      - *token
+      - &manifest {name: manifest, in: path, required: true, schema: {enum: [master.m3u8, manifest.mpd]}}
+    get:
+      summary: Admit a playback of the link's title and read its playlist
+      responses: &manifest_responses
+        "200": {description: An HLS master playlist or a DASH MPD.}
+        default: *error
+  /playbacks/{token}/{manifest}:
+    parameters: [*token, *manifest]
+    get:
+      summary: Read the playlist of an existing playback
+      responses: *manifest_responses
+  /playbacks/{token}/{rendition}/{track}/{file}:
+    parameters:
+      - *token
+      - {name: rendition, in: path, required: true, schema: {type: integer}}
+      - &track {name: track, in: path, required: true, schema: {type: integer}}
+      - {name: file, in: path, required: true, schema: {type: string, examples: [playlist.m3u8, init.mp4, 0.m4s]}}
+    get:
+      summary: Read a track's playlist, init segment or media segment
+      responses:
+        "200": {description: The file. A media segment may be delayed by pacing.}
+        default: *error
+  /playbacks/{token}/subtitles/{track}/{file}:
+    parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
+    get:
+      summary: Read a subtitle track's playlist or cues
+      responses:
+        "200": {description: The file.}
+        default: *error
+  /playbacks/{token}/position:
+    parameters: [*token]
+    post:
+      summary: Report the player's position
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [position_s]
+              properties:
+                position_s: {type: number, minimum: 0}
+                state: {enum: [playing, paused, stopped], default: playing}
+      responses:
+        "200":
+          description: The stream that holds the position.
+          content: {application/json: {schema: {type: object, properties: {stream_id: {type: string}}}}}
+        default: *error
+components:
+  securitySchemes:
+    backend: {type: http, scheme: bearer}

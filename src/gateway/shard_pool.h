@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "gateway/playback/playback_table.h"
+
+namespace stripecast {
+
+// The playbacks of one event loop. Use it only on that loop.
+struct Shard {
+  Shard(Runtime runtime, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
+      : loop(runtime.loop), keys(std::move(initial_keys)), playbacks(runtime, keys, options, link_budget) {}
+
+  EventLoop& loop;
+  KeyRing keys;
+  PlaybackTable playbacks;
+};
+
+// Spreads a gateway's playbacks over worker loops, which receive, verify and extract the units. It belongs to the loop
+// that serves HTTP. See journal/gateway.md.
+class ShardPool {
+ public:
+  // The arguments are those of Gateway::Start.
+  ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers);
+
+  // Runs `task` on the shard that has the playbacks of `link`.
+  void PostTask(const proto::LinkClaims& link, Callback<Shard&> task);
+
+ private:
+  void DistributeKeys();
+
+  const KeyRing& keys_;
+  LinkBudget link_budget_;
+  std::deque<Shard> shards_;
+  std::unique_ptr<Timer> key_timer_;
+};
+
+}  // namespace stripecast
