@@ -237,9 +237,7 @@ def parse_scenario(document: Any) -> Scenario:
     title_count = library.get_integer("titles", 1)
     viewer_count, ramp_s = parse_viewers(root)
     duration_s = root.get_number("duration_s", MIN_POSITIVE)
-    measure_from_s = root.get_number("measure_from_s", default=ramp_s + 15)
-    if measure_from_s >= duration_s:
-        raise root.make_error("duration_s", f"more than measure_from_s={measure_from_s}")
+    measure_from_s = root.get_number("measure_from_s", 0, duration_s, default=min(ramp_s + 15, duration_s))
     if not isinstance(document.get("events", []), list):
         raise root.make_error("events", "a list")
     events = [

@@ -33,7 +33,7 @@ def test_repetitions_are_expanded_in_time_order() -> None:
         ({"sead": 1}, "scenario.sead: unknown key"),
         ({"seed": 1.5}, "scenario.seed: expected an integer"),
         ({"duration_s": True}, "scenario.duration_s: expected a number"),
-        ({"duration_s": 40}, "more than measure_from_s=45"),
+        ({"measure_from_s": 121}, "scenario.measure_from_s: expected a number from 0 to 120"),
         ({"cluster": {"groups": 1}}, "scenario.cluster.group_size: missing key"),
         ({"library": VALID_DOCUMENT["library"] | {"duration_s": [9, 3]}}, "scenario.library.duration_s: expected [low"),
         ({"events": [PAUSE | {"disk": "empty"}]}, "scenario.events[0].disk: unknown key"),

@@ -39,11 +39,11 @@ COLUMN_DIGITS = {
 
 
 class CapacitySearch:
-    def __init__(self, arguments: argparse.Namespace, system: str, fault: str, slots: asyncio.Semaphore) -> None:
+    def __init__(self, arguments: argparse.Namespace, system: str, fault: str, job_limit: asyncio.Semaphore) -> None:
         self._arguments = arguments
         self._system = system
         self._fault = fault
-        self._slots = slots
+        self._job_limit = job_limit
         self._reports: dict[tuple[int, int], Report] = {}
 
     async def measure_capacity(self) -> str:
@@ -59,13 +59,13 @@ class CapacitySearch:
         return f"| {' | '.join(cells)} |"
 
     async def _passes_trials(self, count: int, seeds: range) -> bool:
-        for seed in seeds:
+        async def passes_trial(seed: int) -> bool:
             if (count, seed) not in self._reports:
-                async with self._slots:
+                async with self._job_limit:
                     self._reports[count, seed] = await self._run_trial(count, seed)
-            if not self._reports[count, seed]["passed"]:
-                return False
-        return True
+            return bool(self._reports[count, seed]["passed"])
+
+        return all(await asyncio.gather(*map(passes_trial, seeds)))
 
     async def _run_trial(self, count: int, seed: int) -> Report:
         """Reuses the report of an earlier invocation if the output directory has it."""
@@ -96,9 +96,11 @@ class CapacitySearch:
 
 
 async def run_searches(arguments: argparse.Namespace) -> list[str]:
-    slots = asyncio.Semaphore(arguments.jobs)
+    job_limit = asyncio.Semaphore(arguments.jobs)
     searches = [
-        CapacitySearch(arguments, system, fault, slots) for system in arguments.systems for fault in arguments.faults
+        CapacitySearch(arguments, system, fault, job_limit)
+        for system in arguments.systems
+        for fault in arguments.faults
     ]
     return list(await asyncio.gather(*(search.measure_capacity() for search in searches)))
 

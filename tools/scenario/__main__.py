@@ -13,7 +13,7 @@ from tools.scenario.command_line import add_directory_options, run_main
 from tools.scenario.configuration import RunOptions
 from tools.scenario.scenario_run import ScenarioRun
 from tools.scenario.testbed import print_progress, run_on_testbed
-from tools.scenario_file import Scenario, load_scenario, parse_scenario
+from tools.scenario_file import Scenario, ScenarioError, load_scenario, parse_scenario
 
 
 def parse_setting(text: str) -> tuple[str, Any]:
@@ -44,6 +44,8 @@ def run_scenario(scenario: Scenario, options: RunOptions, report_path: Path) -> 
 
 def run_capacity_search(scenario: Scenario, options: RunOptions, report_path: Path) -> dict[str, Any]:
     """Returns the report of the best trial. Each trial's files have its viewer count in their names."""
+    if scenario.measure_from_s == scenario.duration_s:
+        raise ScenarioError(f"--find-capacity needs a measure_from_s below duration_s={scenario.duration_s}")
     reports: dict[int, dict[str, Any]] = {}
 
     def measure_viewers(count: int) -> int | None:

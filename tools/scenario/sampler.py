@@ -19,13 +19,14 @@ PAGE_MIB = os.sysconf("SC_PAGE_SIZE") / 2**20
 @dataclass(frozen=True)
 class Counters:
     time: float
-    cpu_s: dict[str, float]  # For "host" and for each role of server.
+    cpu_s: dict[str, float]  # For "host", "stolen" and each role of server.
     link_bytes: dict[str, tuple[int, int]]
 
 
-def read_host_cpu_s() -> float:
-    user, nice, system, _idle, _iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split(None, 8)[1:8])
-    return (user + nice + system + irq + softirq) / TICKS_PER_SECOND
+def read_host_cpu_s() -> dict[str, float]:
+    """Returns the busy time as "host", and as "stolen" the time that a hypervisor gave to other guests."""
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split(None, 9)[1:9])
+    return {"host": (user + nice + system + irq + softirq) / TICKS_PER_SECOND, "stolen": steal / TICKS_PER_SECOND}
 
 
 def read_process_usage(process_id: int) -> tuple[float, float]:
@@ -58,7 +59,7 @@ class Sampler:
 
     def sample_counters(self) -> None:
         """Adds one row for the time since the previous call."""
-        now, cpu_s, row = self._get_time(), {"host": read_host_cpu_s()}, {}
+        now, cpu_s, row = self._get_time(), read_host_cpu_s(), {}
         for role, servers in self._servers_by_role.items():
             process_ids = list(filter(None, map(Server.get_process_id, servers)))
             usages = {process_id: read_process_usage(process_id) for process_id in process_ids}
@@ -90,8 +91,8 @@ class Sampler:
         if first and last and last.time > first.time:
             scale = window_s / (last.time - first.time)
             cpu_s = {role: (last.cpu_s[role] - first.cpu_s[role]) * scale for role in last.cpu_s}
-            observations.host_cpu_s = cpu_s.pop("host")
-            observations.server_cpu_s = sum(cpu_s.values())
+            observations.host_cpu_s = cpu_s["host"]
+            observations.server_cpu_s = sum(cpu_s[role] for role in self._servers_by_role)
         ratios, rebuild_rates = [], []
         for metrics in self._metrics_by_process.values():
             ratios.append(metrics["stripecast_max_reconstruction_ingress_ratio"])

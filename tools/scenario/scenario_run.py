@@ -141,9 +141,10 @@ class ScenarioRun:
         needed_nodes = [node for (group, _), node in dead_holders.items() if dead_counts[group] > 1]
         for server in self._cluster.members + self._cluster.headends + needed_nodes:
             server.start_process()
-        titles, deadline = list(self._saved_title_bytes), time.monotonic() + RECOVERY_TIMEOUT_S
+        titles, deadline = list(self._saved_title_bytes), math.inf
         while titles and time.monotonic() < deadline:
             failures = [outcome for outcome in await self._load.transfer_titles("read-back", titles) if outcome.error]
+            deadline = min(deadline, time.monotonic() + RECOVERY_TIMEOUT_S)
             excused_groups = self._ledger.groups_beyond_parity
             titles = [
                 failure.title for failure in failures if not failure.groups or set(failure.groups) - excused_groups
