@@ -79,6 +79,29 @@ def test_existing_cluster_grows_but_does_not_shrink(start_cluster: Callable[...,
     assert result.returncode == 1 and "cannot change --groups" in result.stderr
 
 
+def test_removed_group_and_retired_node_stay_removed_after_a_restart(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    for title in ("a", "b"):
+        cluster.run("ingest", make_film(), "--title", title)
+    cluster.up(groups=2)
+    cluster.run("groups", "rebalance", "--wait")
+    assert all(group["replica_count"] > 0 for group in cluster.run_json("catalog", "summary")["groups"])
+    cluster.run("groups", "drain", 0, "--wait")
+    cluster.run("groups", "remove", 0)
+    cluster.run("nodes", "retire", "node-0")
+
+    cluster.down()
+    cluster.up()
+    assert [group["group"] for group in cluster.get_status()["groups"]] == [1]
+    assert cluster.export_title("a") == cluster.export_title("b") == make_film().read_bytes()
+    cluster.run("nodes", "maintenance", "node-3")
+    assert "degraded" in cluster.run("nodes", "maintenance", "node-4", check=False).stderr
+    cluster.run("nodes", "maintenance", "node-3", "--end")
+    cluster.run("nodes", "maintenance", "node-4")
+
+
 def test_parallel_starts_of_one_directory_do_not_conflict(cluster: LocalCluster) -> None:
     cluster.down()
     with ThreadPoolExecutor() as executor:

@@ -32,7 +32,7 @@ export function compareSeverities(first: Severity, second: Severity): number {
 }
 
 /** Returns the problems, the most severe first. */
-export function findProblems(status: ClusterStatus): Problem[] {
+export function findProblems(status: ClusterStatus, damagedTitleCount: number): Problem[] {
   const problems: Problem[] = [];
   const addProblem = (severity: Severity, names: string[], description: string): void => {
     const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ");
@@ -49,6 +49,8 @@ export function findProblems(status: ClusterStatus): Problem[] {
     findGroups((group) => group.redundancy === "unavailable"),
     "unavailable: several slots are faulty",
   );
+  if (damagedTitleCount > 0)
+    problems.push({ severity: "critical", message: `titles with lost units: ${damagedTitleCount}` });
   addProblem("critical", findServers("down"), "down");
   addProblem("critical", findServers("suspected"), "unresponsive");
   addProblem("critical", status.is_metadata_available ? [] : ["etcd"], "unavailable");

@@ -8,7 +8,10 @@ import { renderEvents, renderServers } from "./sidebar_view.js";
 import type { ClusterStatus } from "./status.js";
 
 const POLL_INTERVAL_MS = 1000;
+const CATALOG_POLL_INTERVAL_MS = 10_000;
 const REQUEST_TIMEOUT_MS = 3000;
+
+let damagedTitleCount = 0;
 
 function showBanner(severity: Severity, headline: string, detail: string): void {
   const banner = getElement("#banner");
@@ -19,7 +22,7 @@ function showBanner(severity: Severity, headline: string, detail: string): void 
 }
 
 function showStatus(status: ClusterStatus): void {
-  const problems = findProblems(status);
+  const problems = findProblems(status, damagedTitleCount);
   const [headline, ...details] = problems.map((problem) => problem.message);
   if (problems.length > 0) {
     showBanner(problems[0].severity, headline, details.join(" · "));
@@ -43,11 +46,13 @@ function loadToken(): string | null {
   return sessionStorage.getItem("token");
 }
 
-/** Returns null if the head-end rejects `token`. */
-async function fetchStatus(token: string): Promise<ClusterStatus | null> {
+/** Returns null if there is no token, or the head-end rejects it. */
+async function fetchJson<T>(path: string): Promise<T | null> {
+  const token = loadToken();
+  if (!token) return null;
   const headers = { authorization: `Bearer ${encodeURIComponent(token)}` };
-  const response = await fetch("v1/status", { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.ok) return (await response.json()) as ClusterStatus;
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (response.ok) return (await response.json()) as T;
   if (response.status !== 401 && response.status !== 403) throw new Error(`HTTP status ${response.status}`);
   sessionStorage.removeItem("token");
   showBanner("warning", "The token was rejected", "it needs the admin role and a current key");
@@ -57,8 +62,7 @@ async function fetchStatus(token: string): Promise<ClusterStatus | null> {
 async function pollStatus(): Promise<void> {
   const content = getElement("main");
   try {
-    const token = loadToken();
-    const status = token ? await fetchStatus(token) : null;
+    const status = await fetchJson<ClusterStatus>("v1/status");
     if (status) showStatus(status);
     getElement("#login").hidden = status !== null;
     content.hidden = status === null;
@@ -70,8 +74,16 @@ async function pollStatus(): Promise<void> {
   setTimeout(() => void pollStatus(), POLL_INTERVAL_MS);
 }
 
+async function pollCatalog(): Promise<void> {
+  // pollStatus reports a head-end that does not answer.
+  const summary = await fetchJson<{ damaged_title_count: number }>("v1/catalog").catch(() => null);
+  damagedTitleCount = summary?.damaged_title_count ?? damagedTitleCount;
+  setTimeout(() => void pollCatalog(), summary ? CATALOG_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
+}
+
 getElement("#login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement<HTMLInputElement>("#token").value.trim());
 });
 void pollStatus();
+void pollCatalog();

@@ -21,6 +21,9 @@ class ClusterStarter {
   ClusterStarter(ClusterDirectory& directory, ClientSession& session) : directory_(directory), session_(session) {}
 
   void Run() {
+    for (const BackgroundProcess& node : directory_.ListProcesses(ProcessKind::kNode)) {
+      if (!std::filesystem::exists(node.lock_file)) new_node_names_.insert(node.name);
+    }
     StartAndWait(ProcessKind::kEtcd, [&] { return FindUnhealthyServer(ProcessKind::kEtcd, "/health"); });
     StartAndWait(ProcessKind::kHeadend, [&] { return FindUnhealthyServer(ProcessKind::kHeadend, "/healthz"); });
     StartMissingProcesses(ProcessKind::kGateway);
@@ -84,6 +87,9 @@ class ClusterStarter {
   Blocker FindUnregisteredNode() {
     const Json status = GetLocalStatus(directory_, session_);
     for (const Json& node : status.at("nodes")) {
+      // Head-ends do not list a node that an operator has retired.
+      const bool is_retired = !node.contains("node_id") && !new_node_names_.contains(node.at("name"));
+      if (is_retired && directory_.topology().formed_group_count > 0) continue;
       if (node.at("state") == "running" || node.at("state") == "down") {
         return node.at("name").get<std::string>() + " has not registered";
       }
@@ -93,6 +99,7 @@ class ClusterStarter {
 
   Blocker FindUnreadyGroup() {
     const Json status = session_.CallApi({.target = "/v1/status"});
+    if (status.at("groups").empty()) return "the cluster has no group";
     for (const Json& group : status.at("groups")) {
       const uint32_t index = group.at("group");
       const std::string redundancy = group.at("redundancy");
@@ -105,6 +112,7 @@ class ClusterStarter {
   ClusterDirectory& directory_;
   ClientSession& session_;
   std::set<std::string> started_names_;
+  std::set<std::string> new_node_names_;  // Never started before.
 };
 
 }  // namespace

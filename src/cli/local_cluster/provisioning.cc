@@ -1,5 +1,6 @@
 #include "cli/local_cluster/provisioning.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
@@ -132,7 +133,9 @@ class ConfigWriter {
       const toml::table previous = std::filesystem::exists(config_file) ? ReadTomlFile(config_file) : toml::table();
       toml::table config = previous.empty() ? MakeDaemonConfig(kind, process.name) : previous;
       if (const toml::table* settings = settings_[GetKindName(kind)].as_table()) MergeTable(config, *settings);
-      if (config != previous) WriteTomlFile(config_file, config);
+      if (config == previous) continue;
+      WriteTomlFile(config_file, config);
+      if (process.IsRunning()) spdlog::warn("{} is running; its new settings apply at its next start", process.name);
     }
   }
 
