@@ -17,6 +17,7 @@ constexpr double kBitrateDeviationCount = 3;
 constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
 constexpr double kMaxInPhaseBacklogSeconds = 0.5;
+constexpr double kMaxSkewShare = 0.035;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
 double GetLinkGoodput(const GroupResources& resources) { return resources.link_mbit * 1e6 * kLinkGoodputShare; }
@@ -84,6 +85,10 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
 double ComputeBudget(const GroupResources& resources) {
   return GetSurvivorCount(resources) * std::min(GetLinkGoodput(resources), GetDiskRate(resources)) *
          GetStreamShare(resources);
+}
+
+double ComputeBusiestLinkLimit(const GroupResources& resources) {
+  return GetLinkGoodput(resources) * std::min(1.0, resources.utilization + kMaxSkewShare);
 }
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length) {

@@ -43,6 +43,10 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
 // Returns the admissible sum of link rates or disk rates, whichever is lower, before margins.
 double ComputeBudget(const GroupResources& resources);
 
+// Returns the admissible LayoutSkew::GetMaxLinkRate. The busiest node may use most of the headroom of the mean, and
+// the share of a rebuild, which yields to urgent units.
+double ComputeBusiestLinkLimit(const GroupResources& resources);
+
 // Returns true if one node can send a unit of `unit_length` bytes in the time that a unit plays.
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length);
 

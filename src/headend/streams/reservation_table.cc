@@ -15,12 +15,21 @@ const Reservation* ReservationTable::FindReservation(StreamId id) const {
   return entry == entries_.end() ? nullptr : &entry->second.reservation;
 }
 
-bool ReservationTable::HasCapacity(const Reservation& candidate, const GroupResources& resources) const {
-  StreamLoad load = PriceStream(group_size_, candidate.profile);
+bool ReservationTable::HasCapacity(const Reservation& candidate, const GroupResources& resources) {
+  const Entry entry{candidate, PriceStream(group_size_, candidate.profile)};
+  StreamLoad load = entry.load;
   load.Add(load_, 1);
   if (ComputeLoadShare(resources, load) > 1) return false;
   const auto usage = replicas_.find(candidate.replica);
-  return usage == replicas_.end() || usage->second.phases.HasHeadroom(candidate.phase, resources, load);
+  if (usage != replicas_.end() && !usage->second.phases.HasHeadroom(candidate.phase, resources, load)) return false;
+  AccountEntry(entry, 1);
+  const bool has_capacity = GetLoadShare(resources) <= 1;
+  AccountEntry(entry, -1);
+  return has_capacity;
+}
+
+double ReservationTable::GetLoadShare(const GroupResources& resources) const {
+  return std::max(ComputeLoadShare(resources, load_), skew_.GetMaxLinkRate() / ComputeBusiestLinkLimit(resources));
 }
 
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
@@ -32,7 +41,10 @@ void ReservationTable::PutReservation(StreamId id, const Reservation& reservatio
 
 void ReservationTable::EraseReservation(StreamId id) {
   if (const auto entry = entries_.extract(id)) AccountEntry(entry.mapped(), -1);
-  if (entries_.empty()) load_ = {};  // Discards rounding errors.
+  if (!entries_.empty()) return;
+  // Discards rounding errors.
+  load_ = {};
+  skew_ = LayoutSkew(group_size_);
 }
 
 void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
@@ -66,6 +78,8 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   const Reservation& reservation = entry.reservation;
   load_.Add(entry.load, sign);
+  skew_.AddStream(reservation.replica, {group_size_, reservation.seed, reservation.unit_count}, reservation.profile,
+                  entry.load, sign);
   ReplicaUsage& usage = replicas_[reservation.replica];
   usage.reservation_count += sign;
   usage.bits_per_second += sign * reservation.profile.bits_per_second;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "headend/streams/layout_skew.h"
 #include "headend/streams/phase_histogram.h"
 #include "layout/stripe_map.h"
 
@@ -15,6 +16,8 @@ namespace stripecast {
 struct Reservation {
   uint64_t resume_epoch = 0;  // Of the latest ticket.
   ReplicaId replica{};
+  uint64_t seed = 0;
+  UnitIndex unit_count = 0;
   StreamProfile profile;
   WallTime phase;  // See PhaseHistogram.
 };
@@ -31,7 +34,7 @@ struct ReplicaUsage {
 // The reservations of one group, their total load and their expiry. Not thread-safe.
 class ReservationTable {
  public:
-  explicit ReservationTable(uint32_t group_size) : group_size_(group_size) {}
+  explicit ReservationTable(uint32_t group_size) : group_size_(group_size), skew_(group_size) {}
 
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
@@ -39,8 +42,10 @@ class ReservationTable {
   // Returns null if the stream has none. Any change of the table invalidates the result.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
 
-  // Returns true if `candidate` fits beside the existing reservations, in total and in its phase.
-  [[nodiscard]] bool HasCapacity(const Reservation& candidate, const GroupResources& resources) const;
+  // Returns true if `candidate` fits beside the existing reservations, in total, in its phase and on each link.
+  [[nodiscard]] bool HasCapacity(const Reservation& candidate, const GroupResources& resources);
+  // Returns the reserved share of the tightest limit.
+  [[nodiscard]] double GetLoadShare(const GroupResources& resources) const;
 
   // Adds or replaces a reservation without checking capacity, and restarts its expiry.
   void PutReservation(StreamId id, const Reservation& reservation);
@@ -70,6 +75,7 @@ class ReservationTable {
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;
   StreamLoad load_;
+  LayoutSkew skew_;
 };
 
 }  // namespace stripecast

@@ -13,7 +13,7 @@ constexpr GroupResources kResources{.link_mbit = 1000, .disk_mib_s = 1000, .util
 // Offers `stream_count` streams of one replica with phases `interval` apart.
 void OfferStreams(ReservationTable& table, uint64_t stream_count, Duration interval) {
   for (uint64_t index = 0; index < stream_count; ++index) {
-    const Reservation reservation{1, ReplicaId{1}, {4e6, 0, 0, true}, WallTime(24h + index * interval)};
+    const Reservation reservation{1, ReplicaId{1}, 0, 3000, {4e6, 0, 0, true}, WallTime(24h + index * interval)};
     if (table.HasCapacity(reservation, kResources)) table.PutReservation(StreamId{index}, reservation);
   }
 }
@@ -30,8 +30,20 @@ TEST(ReservationTableTest, LimitsACrowdInPhaseToOneSecondOfOneLink) {
   const double transfer_s = static_cast<double>(table.size()) * 8e6 / 950e6;
   EXPECT_GT(transfer_s, 0.5);
   EXPECT_LT(transfer_s, 1);
-  EXPECT_TRUE(table.HasCapacity({1, ReplicaId{2}, {4e6}, WallTime(24h)}, kResources));
-  EXPECT_TRUE(table.HasCapacity({1, ReplicaId{1}, {4e6}, WallTime(24h + 1s)}, kResources));
+  EXPECT_TRUE(table.HasCapacity({1, ReplicaId{2}, 0, 3000, {4e6}, WallTime(24h)}, kResources));
+  EXPECT_TRUE(table.HasCapacity({1, ReplicaId{1}, 0, 3000, {4e6}, WallTime(24h + 1s)}, kResources));
+}
+
+TEST(ReservationTableTest, ShortTitleIsLimitedByItsBusiestSlot) {
+  // With a full mirror, each survivor sends one unit of a whole stripe; one of them also sends the eighth unit.
+  for (const auto& [unit_count, expected_count] : {std::pair(7U, 1596), std::pair(8U, 945)}) {
+    ReservationTable table(8);
+    for (uint64_t index = 0; index < 2000; ++index) {
+      const Reservation reservation{1, ReplicaId{1}, 0, unit_count, {4e6, 0, 6, true}, WallTime(index * 1s)};
+      if (table.HasCapacity(reservation, kResources)) table.PutReservation(StreamId{index}, reservation);
+    }
+    EXPECT_NEAR(table.size(), expected_count, 1);
+  }
 }
 
 TEST(ReservationTableTest, RepricesAndPinsARaisedMirrorLevel) {

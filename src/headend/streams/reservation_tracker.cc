@@ -30,6 +30,8 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Rend
   const double duration_s = ToSeconds(Duration(rendition.duration_us()));
   return {.resume_epoch = ticket.resume_epoch(),
           .replica = ReplicaId{ticket.replica_id()},
+          .seed = ticket.seed(),
+          .unit_count = rendition.unit_count(),
           .profile = {.bits_per_second = 8 * static_cast<double>(rendition.data_bytes()) / duration_s,
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),

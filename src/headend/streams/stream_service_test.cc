@@ -20,6 +20,7 @@ class StreamServiceTest : public testing::Test {
     proto::TitleInfo& version = *catalog.title.add_versions();
     version.set_version(1);
     version.add_renditions()->set_duration_us(6000'000'000);
+    version.mutable_renditions(0)->set_unit_count(3000);
     version.mutable_renditions(0)->set_data_bytes(3000'000'000);
     for (GroupIndex group = 0; group < configs.size(); ++group) {
       headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog);
