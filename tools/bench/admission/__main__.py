@@ -21,7 +21,7 @@ from tests.cluster.programs import make_command, run_program
 
 GROUP_SIZE = 8
 NODES_PER_PROCESS = 40
-RENDITION = {
+RENDITION: dict[str, object] = {
     **dict.fromkeys(["manifest_sha256", "sha256", "source_sha256"], "0" * 64),
     "duration_us": 6_000_000_000,
     "unit_count": 3000,

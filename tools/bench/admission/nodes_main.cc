@@ -40,6 +40,8 @@ class StandInNode {
   void StartServing() {
     server_->AddMethod<proto::PutMarkersRequest>(
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
+    server_->AddMethod<proto::ListMarkersRequest>(
+        Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::MarkerPage()); });
     server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto& poll, const RpcResponder& responder) {
       proto::ViewerList viewers;
       for (const auto& [id, record] : replica_->store().log().records()) {
