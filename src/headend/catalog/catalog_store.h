@@ -40,7 +40,7 @@ class CatalogStore final : public CatalogView {
   [[nodiscard]] const std::map<std::string, proto::TitleRecord>& uncommitted_titles() const { return batch_.titles; }
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
-  [[nodiscard]] bool IsGroupRestored(uint64_t group_id) const {
+  [[nodiscard]] bool IsGroupRestored(uint64_t group_id) const override {
     return std::ranges::count(state_.restored_group_ids(), group_id) != 0;
   }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {

@@ -14,6 +14,8 @@ class CatalogView {
 
   // False from the start of the process until the catalog has been read once.
   [[nodiscard]] virtual bool IsLoaded() const = 0;
+  // False until the catalog has the titles of the group with this id, after a start or a loss of etcd.
+  [[nodiscard]] virtual bool IsGroupRestored(uint64_t group_id) const = 0;
 
   // Each returns null if there is no record. A record is valid until the caller returns to the event loop. A deleted
   // title has a record with no current version.

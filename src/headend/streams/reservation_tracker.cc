@@ -52,7 +52,8 @@ ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& qu
 
 void ReservationTracker::StartRecovery() {
   recovery_lifetime_.Reset();
-  if (!context_.catalog.IsLoaded()) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+  const uint64_t group_id = context_.cluster.FindGroup(group_)->config.group_id();
+  if (!context_.catalog.IsGroupRestored(group_id)) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
   quorum_.ReadReservedRecords(std::bind_front(&ReservationTracker::RecoverStreams, this));
 }
 
@@ -74,7 +75,7 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
   quorum_.ReadRecord(id, [this, id, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
     if (!record) return done(ForwardError(record));
     if (record->has_ticket() && table_.FindReservation(id) == nullptr) {
-      // A stream that the catalog cannot price, as after a loss of etcd, plays on and is adopted by a later round.
+      // A stream whose title this head-end has not yet read plays on and is adopted by a later round.
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
       } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, record->ticket())) {

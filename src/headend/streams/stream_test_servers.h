@@ -47,6 +47,7 @@ struct TestNode : TestServer, Membership {
 };
 
 struct TestCatalog : CatalogView {
+  [[nodiscard]] bool IsGroupRestored(uint64_t) const override { return true; }
   [[nodiscard]] bool IsLoaded() const override { return true; }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
     return name == title.name() ? &title : nullptr;

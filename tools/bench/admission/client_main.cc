@@ -28,7 +28,7 @@ class AdmissionClient {
   bool RunRequests() {
     admission_timer_->StartAfter(0s);
     system_->Run();
-    return stream_ids_.size() == options_.stream_count + options_.resume_count;
+    return !has_failed_;
   }
 
  private:
@@ -44,7 +44,7 @@ class AdmissionClient {
 
   void RecordResponse(const char* kind, TimePoint due_time, const AdmissionResult& admission) {
     if (!admission) {
-      fmt::print(stderr, "{} failed: {}\n", kind, admission.error().message);
+      if (!std::exchange(has_failed_, true)) fmt::print(stderr, "{} failed: {}\n", kind, admission.error().message);
       return system_->Stop();
     }
     fmt::print("{} {}\n", kind, ToSeconds(loop_.Now() - due_time));
@@ -65,6 +65,7 @@ class AdmissionClient {
   std::unique_ptr<Timer> admission_timer_ = loop_.CreateTimer([this] { SendDueAdmissions(); });
   TimePoint start_time_ = loop_.Now();
   size_t sent_count_ = 0;
+  bool has_failed_ = false;
   std::vector<StreamId> stream_ids_;  // One for each response.
 };
 
