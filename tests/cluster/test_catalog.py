@@ -81,6 +81,7 @@ def test_viewers_finish_a_replaced_and_a_deleted_version(start_cluster: StartClu
 def test_publish_fails_after_a_slot_change_or_expiry(start_cluster: StartCluster) -> None:
     cluster = start_cluster({"headend.catalog.ingest_timeout_s": 8}, group_size=3, gateways=0)
     assert list_names(cluster) == []
+    assert cluster.request("DELETE", "/v1/titles/unknown/ingests/0000000000000001").status == 200
     path = begin_ingest(cluster, "film")
     cluster.run("nodes", "replace", cluster.get_node(0, 1)["name"])
     body = {"renditions": [RENDITION]}
@@ -110,7 +111,8 @@ def test_catalog_is_the_same_after_etcd_is_wiped(
         cluster.kill_all("headends")
     shutil.rmtree(cluster.directory / "data" / "etcd-0")
     cluster.up()
-    wait_until(lambda: len(list_names(cluster)) >= 2, "both titles are restored")
+    assert all(Backend(cluster).admit(title=title["name"]).status == 200 for title, _ in expected_catalog)
+    assert read_catalog(cluster) == expected_catalog
     assert cluster.run_json("catalog", "restore")["renamed_titles"] == []
     assert read_catalog(cluster) == expected_catalog
     assert cluster.export_title("replaced") == make_film(seed=1).read_bytes()

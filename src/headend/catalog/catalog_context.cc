@@ -29,7 +29,7 @@ Result<> CatalogContext::CheckComplete() const {
       return MakeError(ErrorCode::kUnavailable, "the catalog is reading the markers of group {}", index);
     }
   }
-  return {};
+  return store.CheckComplete();
 }
 
 const GroupView* CatalogContext::FindOwnedGroup(const proto::ReplicaRecord& replica) const {

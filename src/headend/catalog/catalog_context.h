@@ -21,7 +21,7 @@ std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done);
 struct CatalogContext {
   // Returns whether the catalog lists everything that was ever published to `group`.
   [[nodiscard]] bool IsRestored(const GroupView& group) const;
-  // Fails while titles may be missing because a reachable group is not restored yet.
+  // Fails while titles may be missing because a restore is in progress or a reachable group awaits one.
   [[nodiscard]] Result<> CheckComplete() const;
   // Returns null unless this head-end owns the replica's group and that group is restored.
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;

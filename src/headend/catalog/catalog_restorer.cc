@@ -112,7 +112,7 @@ void CatalogRestorer::ReadMarkers(const std::shared_ptr<Scan>& scan, const std::
 void CatalogRestorer::MergeNextTitles(const std::shared_ptr<Scan>& scan) {
   const size_t title_count = std::min(scan->markers.size(), kMaxConcurrentMerges);
   if (title_count == 0) return scan->done({});
-  const auto on_merged = JoinCompletions(title_count, lifetime_.Bind([this, scan](const Result<>& result) {
+  const auto on_merged = JoinCompletions(title_count + 1, lifetime_.Bind([this, scan](const Result<>& result) {
     if (!result) return scan->done(result);
     MergeNextTitles(scan);
   }));
@@ -127,6 +127,12 @@ void CatalogRestorer::MergeNextTitles(const std::shared_ptr<Scan>& scan) {
     scan->markers.erase(scan->markers.begin());
     MergeTitle(std::move(markers), *scan->outcome, on_merged);
   }
+  if (context_.store.IsGroupRestored(scan->group.group_id())) return on_merged({});
+  context_.store.UpdateState(
+      [this](proto::CatalogState& state) {
+        state.set_restore_time_unix_us(context_.loop.GetWallTime().time_since_epoch().count());
+      },
+      on_merged);
 }
 
 void CatalogRestorer::MergeTitle(std::vector<proto::ReplicaMarker> markers, Outcome& outcome, Completion<> done) {

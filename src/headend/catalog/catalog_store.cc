@@ -15,6 +15,8 @@ constexpr uint32_t kPageSize = 2000;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kMaxWriteDelay = 50ms;
+// After a loss of etcd, nothing says how many groups there are. Their nodes register within this time of each other.
+constexpr Duration kRegistrationWindow = 8s;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
 
@@ -56,6 +58,13 @@ void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
         return {};
       },
       std::move(done));
+}
+
+Result<> CatalogStore::CheckComplete() const {
+  if (state_.restored_group_ids().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
+  const WallTime restore_time = std::max(wipe_time_, WallTime(Duration(state_.restore_time_unix_us())));
+  if (std::chrono::abs(loop_.GetWallTime() - restore_time) >= kRegistrationWindow) return {};
+  return MakeError(ErrorCode::kUnavailable, "the catalog is being restored from the nodes");
 }
 
 void CatalogStore::Refresh(Completion<> done) {
@@ -112,6 +121,7 @@ void CatalogStore::ApplyPage(const RangeResult& page) {
   if (!page.has_more && !state_value_.empty() &&
       (state.catalog_id() != state_.catalog_id() || state.sequence() < state_.sequence())) {
     spdlog::warn("the catalog in etcd was wiped or restored from a backup; reloading it");
+    if (state.catalog_id() != state_.catalog_id()) wipe_time_ = loop_.GetWallTime();
     index_ = {};
     state_.Clear();
     state_value_.clear();

@@ -50,6 +50,7 @@ class CatalogStore final : public CatalogView {
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId id) const override {
     return index_.FindByReplica(id);
   }
+  [[nodiscard]] Result<> CheckComplete() const override;
   void Refresh(Completion<> done) override;
   void AddObserver(Callback<const proto::TitleRecord&> observer) override { observers_.push_back(std::move(observer)); }
 
@@ -85,6 +86,7 @@ class CatalogStore final : public CatalogView {
   // The stored form of `state_`; empty if the key does not exist.
   std::string state_value_;
   bool is_loaded_ = false;
+  WallTime wipe_time_;
   bool needs_read_ = true;
   // One read or transaction runs at a time.
   bool is_busy_ = false;

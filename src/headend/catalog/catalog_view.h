@@ -27,6 +27,10 @@ class CatalogView {
   // that a title does not exist. Concurrent calls share one etcd read.
   virtual void Refresh(Completion<> done) = 0;
 
+  // Fails with kUnavailable while titles may be missing because they are being restored after a loss of etcd. Check it
+  // before reporting that a title does not exist.
+  [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }
+
   // `observer` is called with each record that has changed, for the lifetime of this object.
   virtual void AddObserver(Callback<const proto::TitleRecord&> observer) = 0;
 };

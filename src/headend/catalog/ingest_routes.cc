@@ -61,8 +61,9 @@ void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix
     const std::string name = call.GetParameter("name");
     if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
     const auto response = std::make_shared<Json>();
-    const auto edit = [handler, call, response](Draft& draft) -> Result<> {
-      Result<Json> result = handler(call, draft);
+    const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
+      const Result<> complete = context_.CheckComplete();
+      Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
       if (!result) return ForwardError(result);
       *response = std::move(*result);
       return {};
@@ -78,7 +79,6 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
   proto::BeginIngestRequest request;
   if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
   if (const auto valid = ValidateIngestRequest(request); !valid) return ForwardError(valid);
-  if (const auto complete = context_.CheckComplete(); !complete) return ForwardError(complete);
   const auto is_needed = IsIngestNeeded(draft.title, request, context_.GetIntactPredicate());
   if (!is_needed) return ForwardError(is_needed);
   proto::IngestGrant grant;

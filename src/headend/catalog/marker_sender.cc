@@ -51,10 +51,11 @@ void MarkerSender::SendPendingMarkers() {
 
 void MarkerSender::SendTitleMarkers(const std::string& name, Callback<> on_done) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
-  const proto::TitleRecord& title = *context_.store.FindByName(name);
-  for (const auto& replica : title.replicas()) {
+  const proto::TitleRecord* title = context_.store.FindByName(name);
+  if (title == nullptr) return on_done();
+  for (const auto& replica : title->replicas()) {
     if (replica.pending_marker_revision() != 0 && context_.cluster.FindGroup(replica.info().group()) != nullptr) {
-      *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
+      *requests[replica.info().group()].add_markers() = MakeMarker(*title, replica);
     }
   }
   if (requests.empty()) return on_done();

@@ -59,7 +59,11 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
 
 bool IsReplicaIntact(const std::map<GroupIndex, GroupView>& groups, const proto::ReplicaRecord& replica) {
   const auto group = groups.find(replica.info().group());
-  return group != groups.end() && !replica.is_damaged() && std::popcount(group->second.GetFaultySlots()) <= 1;
+  const auto reports_damage = [&](const SlotView& slot) {
+    return std::ranges::binary_search(slot.status.storage().damaged_replica_ids(), replica.info().replica_id());
+  };
+  return group != groups.end() && !replica.is_damaged() && std::popcount(group->second.GetFaultySlots()) <= 1 &&
+         std::ranges::none_of(group->second.slots, reports_damage);
 }
 
 uint64_t EstimateStoredBytes(uint64_t data_bytes, uint32_t group_size) {
