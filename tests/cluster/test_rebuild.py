@@ -108,6 +108,31 @@ def test_two_lost_disks_are_reported_and_repaired_from_the_source(
     assert cluster.export_title("film") == film.read_bytes()
 
 
+def test_double_failures_are_repaired_from_another_replica(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(groups=2, group_size=3, spares=2, gateways=0)
+    cluster.run("ingest", make_film(60, 2), "--title", "film")
+    source_group, group = (0, 1) if list_replica_files(cluster.get_node(0, 0)) else (1, 0)
+    cluster.play("film").wait_for_unit(0)  # The stream keeps the drained replica in existence.
+    cluster.run("groups", "drain", source_group)
+    nodes = [cluster.get_node(group, slot) for slot in range(3)]
+    wait_until(lambda: all(list_replica_files(node, "*.manifest") for node in nodes), "the title is copied")
+    paths = [list_replica_files(node, "*.layer0")[0] for node in nodes[:2]]
+    expected_contents = [path.read_bytes() for path in paths]
+
+    for path in paths:
+        flip_byte(path)
+    wait_until(lambda: cluster.run_json("verify")[0]["repaired_piece_count"], "the copy is published and verified")
+    wait_until(lambda: [path.read_bytes() for path in paths] == expected_contents, "the stripe is repaired")
+
+    for node in [destroy_node(cluster, group, slot) for slot in range(2)]:
+        cluster.run("nodes", "replace", node["name"], "--force")
+    spares = [cluster.get_node(group, slot) for slot in range(2)]
+    wait_until(lambda: all(list_replica_files(spare, "*.manifest") for spare in spares), "both slots are rebuilt")
+    assert [list_replica_files(spare, "*.layer0")[0].read_bytes() for spare in spares] == expected_contents
+
+
 def test_stale_disk_catches_up(cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path) -> None:
     film = make_film()
     cluster.run("ingest", film, "--title", "deleted")
