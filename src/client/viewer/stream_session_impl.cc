@@ -273,7 +273,6 @@ TimePoint StreamSessionImpl::GetLateTime(std::span<const SlotActivity> activitie
   const UnitIndex unit = assembler_.next_unit();
   if (links_.GetFaultySlots() != 0 || unit >= GetTimeline().unit_count()) return TimePoint::max();
   const UnitPlan plan = state_.planner().PlanUnit(unit);
-  if (plan.is_reconstructed) return TimePoint::max();  // Any hop may be the slow one.
   const auto transfer = assembler_.transfers().find(unit);
   const size_t length = transfer == assembler_.transfers().end() ? 0 : transfer->second.data.size();
   return arrival_monitor_.GetLateTime(activities, plan.sender, length, state_.GetDeadline(unit));
@@ -298,7 +297,12 @@ void StreamSessionImpl::OnTimerExpired() {
     if (now >= arrival_monitor_.GetSilenceTime(activities, slot)) links_.Disconnect(slot, "silent");
     if (now >= report_times_[slot] + kKeepaliveInterval) QueueReport(kAllSlots);
   }
-  if (now >= GetLateTime(activities)) AvoidSlot(state_.planner().PlanUnit(assembler_.next_unit()).sender, "too slow");
+  if (now >= GetLateTime(activities)) {
+    const UnitPlan plan = state_.planner().PlanUnit(assembler_.next_unit());
+    // Any hop of a reconstruction may be the slow one, so the slot in hold-down sends the unit itself.
+    if (!plan.is_reconstructed) AvoidSlot(plan.sender, "too slow");
+    UpdateExclusion(/*has_reconstruction_failed=*/plan.is_reconstructed);
+  }
   if (now >= resend_time_ && !resend_units_.empty()) RequestResends();
   if (now >= renewal_time_) {
     renewal_time_ = TimePoint::max();

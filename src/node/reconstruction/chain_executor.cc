@@ -91,9 +91,8 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
 void ChainExecutor::OnPeerFailure(SlotIndex slot, const Error& error) {
   for (auto next = hops_.begin(); next != hops_.end();) {
     Hop& hop = next++->second;
-    if (!HasSlot(hop.required_peers, slot)) continue;
-    hop.failure_recipients &= ~GetSlotBit(slot);  // That peer sees the failure at its own end of the connection.
-    FailHop(hop, error);
+    // This also notifies that peer, on a new connection: after a reboot it knows nothing of the one that failed.
+    if (HasSlot(hop.required_peers, slot)) FailHop(hop, error);
   }
 }
 
