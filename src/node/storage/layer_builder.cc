@@ -12,10 +12,10 @@ constexpr size_t kMaxBatchPieceCount = 32;
 
 // The window holds what the link carries in kWindowDuration, but between these numbers of batches and at most these
 // bytes.
-constexpr Duration kWindowDuration = 100ms;
+constexpr Duration kWindowDuration = 400ms;
 constexpr size_t kMinWindowBatchCount = 4;
 constexpr size_t kMaxWindowPieceCount = 256;
-constexpr size_t kMaxWindowBytes = size_t{48} << 20;
+constexpr size_t kMaxWindowBytes = size_t{64} << 20;
 
 size_t ComputeWindowBytes(const NodeOptions& options) {
   const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
