@@ -28,6 +28,10 @@ void StreamRouter::SendOperation(GroupIndex group, proto::StreamOperation operat
   if (view == nullptr || view->config.owner().rpc_address().empty()) {
     return done(MakeError(ErrorCode::kUnavailable, "group {} has no known owner", group));
   }
+  if (view->config.group() != group) {
+    // After a loss of etcd, an unknown group may not have been restored yet.
+    if (const auto complete = context_.catalog.CheckComplete(); !complete) return done(ForwardError(complete));
+  }
   operation.set_group(view->config.group());
   if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
   const bool has_alternative = operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica();
@@ -46,6 +50,7 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion do
   proto::Ticket& ticket = *record.mutable_ticket();
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (title == nullptr || title->current_version() == 0 || title->current_version() != ticket.title_version()) {
+    if (const auto complete = context_.catalog.CheckComplete(); !complete) return done(ForwardError(complete));
     return done(
         MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced", FormatId(TitleId{ticket.title_id()})));
   }

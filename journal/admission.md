@@ -1,0 +1,59 @@
+# Admission margins
+
+A group's mean degraded load may reach 0.96 of its survivors' goodput. Three effects put one node above that mean.
+
+## Few viewers
+
+A queue model of one survivor (prefix XOR, 4 Mbit/s streams, 20,000 s, one seed) gave these largest backlogs. A viewer
+has at most 4 s of slack.
+
+| Nodes, link | Viewers at 0.96 | Backlog | Viewers with the placement limit | Backlog |
+|---|---|---|---|---|
+| 8, 20 Mbit/s | 23 | 7.5 s | 14 | 2.9 s |
+| 8, 50 | 58 | 4.6 s | 46 | 2.0 s |
+| 8, 100 | 116 | 2.7 s | 105 | 1.7 s |
+| 8, 1400 | 1625 | 0.5 s | 1625 | 0.5 s |
+| 3, 50 | 19 | 2.3 s | 18 | 2.1 s |
+| 12, 50 | 88 | 5.1 s | 71 | 2.6 s |
+
+The limit is separate instead of subtracted from 0.96, because this excess ends with each stripe. Subtracted, it would
+cost 10% at 1,600 viewers for nothing.
+
+## Short, popular titles
+
+Wrong guess: that hashed shuffles make every title even. `overload_group_size_12.json` (16 titles of 30 to 90 s) kept one
+node at its link rate for 19 s. A title of two or three stripes gives some slots one unit more, for all of its viewers.
+A purely statistical margin was estimated to cost 2 to 3% everywhere, so admission counts each slot's transfers instead.
+
+| Real processes, one run each | Link efficiency | Stalled viewers | Final slack p10 |
+|---|---|---|---|
+| Seed 52, mean only | 0.725 | 0 | 2.5 s |
+| Seed 53, mean only | 0.688 | 17 | 1.2 s |
+| Seed 52, busiest link | 0.620 | 1 | 3.7 s |
+| Seed 53, busiest link | 0.588 | 0 | 3.8 s |
+
+The remaining stall is no drain: the second unit after a seek in the burst was a reconstruction that took 2.15 s.
+
+With 400 titles in six groups the limit costs nearly nothing. These figures are modelled: the real `ReservationTable`
+under 200 s of arrivals, with an assumed placement and three seeds.
+
+| Workload | Mean only | Busiest link |
+|---|---|---|
+| `capacity.json`, graded mirrors | 0.742 to 0.744 | 0.742 to 0.744 |
+| No mirrors, uniform popularity | 0.580 | 0.580 |
+| `evening_peak.json`, full chain | 12,000 viewers | 12,000 viewers |
+
+The full chain has only about 2% to spare at that peak, so it depends on evenly loaded groups.
+
+## Flash crowds
+
+200 starts a second of one title are 1.6 Gbit/s on one link. A token bucket for each replica would cover starts at 0 only,
+so each replica has a histogram of phases. A seek does not update a stream's phase; seeks are never refused anyway.
+
+## Other decisions
+
+- The owner polls each node once a second for its full list of connections, 9 bytes for each stream. Deltas would be
+  smaller, but a full list needs no recovery protocol. Polls are staggered, so a close is seen within 125 ms.
+- A stream is repriced when its viewer reports a higher mirror level, not when the catalog has it: until then it would
+  still be reconstructed at the old cost.
+- `look_ahead` is only copied to the ticket. Its saving is not priced, so it adds no capacity.
