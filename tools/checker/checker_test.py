@@ -115,7 +115,6 @@ def test_viewer_that_does_not_continue_is_stalled(events: Events) -> None:
         pytest.param(format_receive(15), [], id="skipped unit"),
         pytest.param(format_receive(13), [(2.2, format_receive(13)), (2.3, format_receive(13))], id="repeated unit"),
         pytest.param("play 12", [(4.1, "play 12"), (4.2, "play 12")], id="repeated play"),
-        pytest.param("play 12", [(3.5, "play 12")], id="early play"),
         pytest.param("close", [(10.1, "end")], id="early end"),
         pytest.param("close", [(9, "discard 16 100 1"), (10.1, "close")], id="corrupt transfer"),
     ],
@@ -127,6 +126,10 @@ def test_wrong_unit_is_reported(text: str, replacements: Events) -> None:
 @pytest.mark.parametrize("arrival", [(2.0, format_receive(13)), (2.2, format_receive(13, reorder_delay_us=200_000))])
 def test_early_unit_is_an_overrun(arrival: tuple[float, str]) -> None:
     assert list_broken_promises(replace_event(make_session(), format_receive(13), [arrival])) == ["buffer_overruns"]
+
+
+def test_early_play_is_an_overrun() -> None:
+    assert list_broken_promises(replace_event(make_session(), "play 12", [(3.5, "play 12")])) == ["buffer_overruns"]
 
 
 def test_pause_moves_deadlines_and_the_buffer_limit() -> None:

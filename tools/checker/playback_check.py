@@ -96,7 +96,8 @@ class PlaybackCheck:
         if unit != self._next_played or unit not in self._buffered_lengths:
             self._report(self._time, "wrong_units", f"played unit {unit} out of order or before its arrival")
         elif delay_s < -MAX_PLAY_ADVANCE_S:
-            self._report(self._time, "wrong_units", f"played unit {unit} {-delay_s:.3f} s early, skipping media")
+            # A viewer whose clock is ahead of its first frame also has its units released that much too early.
+            self._report(self._time, "buffer_overruns", f"played unit {unit} {-delay_s:.3f} s early")
         if self._is_running:
             self._context.tally.record_maximum("max_play_delay_s", delay_s)
         else:
