@@ -1,0 +1,57 @@
+# Spending the storage budget on hot replicas and mirror layers
+
+## Problem
+
+Popularity is uneven (Zipf 0.9 over 400 titles gives the top title 11% of all viewers, two thirds of a group), and
+admission reserves 1.375 transfers per unit for an unmirrored title. The budget of 1.39 times the title bytes leaves about
+640 layers of a mean title, and one extra replica costs 8 to 14 of them. An admitted stream never moves, and nothing can be
+published once a node is dead, so the policy must finish during the ramp.
+
+## Method
+
+All figures are **modelled**, not measured. `policy/test_cluster_model.h` runs the production planner once a second against
+viewers that behave as in a scenario file. Admission may reserve 0.91 of seven links (0.825 with spares), background work
+gets 40% of the idle link capacity, and the policy stops at the kill. Efficiency is the mean from the kill to 280 s.
+"Avoidable" is the mean number of refused viewers for whom another group had room. 24 seeds unless stated.
+
+## Mirror designs on capacity.json
+
+| Design | `link_efficiency`, mean (worst) | Storage, worst | Copies | Avoidable |
+|---|---|---|---|---|
+| No policy | 0.529 (0.475) | 1.149 | 0 | 780 |
+| Copies only (`mirrors = "off"`) | 0.579 (0.579) | 1.181 | 7.0 | 2 |
+| Copies and full mirrors (`"full"`, the starting design) | 0.719 (0.706) | 1.390 | 6.0 | 5 |
+| Copies and graded mirrors (the default) | 0.743 (0.740) | 1.389 | 6.7 | 2 |
+| Graded, background work at 10% of idle capacity | 0.742 (0.738) | 1.382 | 7.1 | 1 |
+| Graded, uniform popularity | 0.704 (0.700) | 1.390 | 16.8 | 1 |
+| Graded, Zipf 1.2 | 0.768 (0.746) | 1.389 | 5.9 | 10 |
+| Graded, 100 titles | 0.716 (0.700) | 1.390 | 5.7 | 21 |
+
+The default has a mean cost of 1.07, and every group is full at 60 s in every seed. It takes 524 mirror jobs against 97.
+
+On evening_peak.json with `full_chain`, no policy leaves 2,129 avoidable refusals. With it there are 6.7 copies and 7
+avoidable refusals (worst seed 46), and the busiest group averages at most 2.9% above the mean.
+
+## What was tried (12 seeds)
+
+| Change | Result |
+|---|---|
+| Release the whole mirror budget at the first sign of a ramp | 0.737 against 0.743, and storage 1.401: early counts are noise, streams pin the wrong layers, and later copies exceed the budget |
+| Release it fully at an unmirrored utilization of 1.0, 1.3 or 1.6 | 0.742, 0.743, 0.741; kept 1.3 |
+| Tolerated imbalance of 4%, 2%, 1% or 0.5% | `full_chain` spread 4.7%, 2.8%, 2.9%, 2.9%; capacity 0.745, 0.743, 0.743, 0.743, but one group at 91% with 4%; kept 1% |
+| Share of admitted streams that outlast the forecast: 0, 0.4, 0.7, 0.9 | Spread 3.9%, 2.9%, 2.8%, 2.9%; kept 0.7 |
+| A margin of 30% on each group's unreplicated demand (24 seeds) | Avoidable 7 to 3 and spread 1.5% with `full_chain`, but five more copies cost 0.005 on capacity.json; removed |
+
+The guess beforehand was 15 copies. Seven are enough, because the few hottest titles act as the adjustable load of all groups.
+
+## The floor of the budget
+
+A fixed floor, such as room for one title in every group, fails for two premieres and for groups of three, where parity
+alone exceeds the budget. Instead a copy ignores the budget when its source is expected to be full and its target has room:
+the admission promise outranks a default. Three titles reach 3.9 times their size under overload, and the excess is reclaimed
+after they cool. With 100 or 400 titles, no seed ended above 1.39.
+
+## Reclaiming
+
+The first rule retired a replica only if that added under 0.2% to another busy group, so a saturated cluster never retired
+any. The limit is now 2%. Oscillation is prevented by a factor of four in value, decaying peaks, and a least lifetime.
