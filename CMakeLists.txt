@@ -26,6 +26,6 @@ if(BUILD_TESTING)
 endif()
 
 add_custom_target(programs)
-add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load)
+add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load stripecast-hls-load)
 
 include(cmake/install.cmake)

@@ -33,7 +33,7 @@ void EnableCrashStackTraces(const char* program_path) {
 }  // namespace
 
 Daemon::Daemon(const DaemonOptions& options)
-    : tls_mode_(options.tls.mode),
+    : tls_(options.tls),
       key_file_(std::filesystem::absolute(options.key_file)),
       keys_(ReadKeyFile(key_file_)),
       system_(GetValueOrThrow(SystemRuntime::Create(options.tls))),
@@ -49,7 +49,7 @@ Daemon::Daemon(const DaemonOptions& options)
 }
 
 std::string Daemon::GetUrlScheme(std::string_view address) const {
-  return tls_mode_ == "off" || (tls_mode_ == "auto" && IsLoopbackAddress(address)) ? "http" : "https";
+  return tls_.mode == "off" || (tls_.mode == "auto" && IsLoopbackAddress(address)) ? "http" : "https";
 }
 
 void Daemon::RunUntilStopped() {

@@ -19,6 +19,7 @@ class Daemon {
 
   [[nodiscard]] SystemRuntime& GetSystem() { return *system_; }
   [[nodiscard]] Runtime GetRuntime() { return system_->GetRuntime(); }
+  [[nodiscard]] const TlsOptions& GetTlsOptions() const { return tls_; }
   [[nodiscard]] const KeyRing& GetKeys() const { return keys_; }
   // Returns "http" or "https", as a client of `address` has to use.
   [[nodiscard]] std::string GetUrlScheme(std::string_view address) const;
@@ -31,7 +32,7 @@ class Daemon {
   void ReloadKeyFile();
   void ApplyKeys(Result<KeyRing> keys);
 
-  std::string tls_mode_;
+  TlsOptions tls_;
   std::string key_file_;
   KeyRing keys_;
   bool is_key_file_valid_ = true;

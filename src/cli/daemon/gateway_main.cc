@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/daemon/daemon.h"
 #include "gateway/gateway.h"
 
@@ -5,7 +7,20 @@ namespace stripecast {
 namespace {
 
 void ServeGateway(Daemon& daemon, GatewayOptions options) {
-  const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), daemon.GetKeys(), std::move(options)));
+  std::vector<std::unique_ptr<SystemRuntime>> systems;
+  std::vector<Runtime> workers;
+  while (workers.size() < options.worker_threads) {
+    systems.push_back(GetValueOrThrow(SystemRuntime::Create(daemon.GetTlsOptions())));
+    workers.push_back(systems.back()->GetRuntime());
+  }
+  const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), daemon.GetKeys(), options, workers));
+  std::vector<std::jthread> threads;
+  for (const auto& system : systems) {
+    threads.emplace_back([&system](const std::stop_token& stop_token) {
+      const std::stop_callback stop_loop(stop_token, [&system] { system->Stop(); });
+      system->Run();
+    });
+  }
   daemon.RunUntilStopped();
 }
 

@@ -57,7 +57,12 @@ Result<> SegmentFeed::AddUnit(const ReceivedUnit& unit) {
 
 bool SegmentFeed::IsSequential(TrackIndex track, const Segment& segment) const {
   const std::optional<UnitIndex> missing_unit = buffer_.FindMissingUnit(track, segment);
-  return !missing_unit || (clock_ && *missing_unit >= next_received_unit_ && segment.first_unit <= requested_end_unit_);
+  if (!missing_unit) return true;
+  // The tracks of one player can be a segment apart, and a seek for one would fail the other's request.
+  const Duration tolerance = requests_.empty() ? Duration::zero() : rendition_.tracks[kVideoTrack].max_duration + 1s;
+  const Timeline& timeline = rendition_.timeline;
+  return clock_ && *missing_unit >= next_received_unit_ &&
+         timeline.GetStartTime(segment.first_unit) <= timeline.GetStartTime(requested_end_unit_) + tolerance;
 }
 
 void SegmentFeed::SeekToSegment(const Segment& segment) {
