@@ -18,7 +18,7 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
     : context_(context),
       loop_(context.runtime.loop),
       spare_delay_(spare_delay),
-      state_{.self = std::move(self)},
+      state_{.self = std::move(self), .start_time = loop_.Now()},
       store_(context.store, state_.self.name(), state_.records),
       view_(loop_, state_, events_),
       node_poller_(context, state_, [this] { view_.ScheduleRefresh(); }),
@@ -30,44 +30,50 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
 }
 
 void ClusterController::StartRound() {
+  round_start_time_ = loop_.Now();
   store_.ReadChanges([this](const Result<>& read) {
     if (!read) return FinishRound(read);
     if (state_.records.read_count == 1) headend_poller_.PollHeadends();
     PropagateRecords();
+    if (const auto unique = CheckNameIsUnique(); !unique) return FinishRound(unique);
     WriteHeartbeat();
+    ApplyPolicies();
   });
 }
 
-void ClusterController::WriteHeartbeat() {
+Result<> ClusterController::CheckNameIsUnique() const {
   const std::string& name = state_.self.name();
   if (has_written_heartbeat_ && state_.IsHeadendLive(name, loop_.Now())) {
     const proto::HeadendRecord& recorded = state_.records.headends.at(name).value;
     if (recorded.instance_id() != state_.self.instance_id()) {
-      return FinishRound(MakeError(ErrorCode::kAlreadyExists, "the head-end at {} is also named \"{}\"; rename one",
-                                   recorded.rpc_address(), name));
+      return MakeError(ErrorCode::kAlreadyExists, "the head-end at {} is also named \"{}\"; rename one",
+                       recorded.rpc_address(), name);
     }
   }
+  return {};
+}
+
+void ClusterController::WriteHeartbeat() {
   const std::vector<GroupIndex> unreachable_groups = node_poller_.GetUnreachableGroups();
   state_.self.mutable_unreachable_groups()->Assign(unreachable_groups.begin(), unreachable_groups.end());
   store_.CommitUpdate({.headends = {state_.self}}, [this](const Result<>& written) { FinishRound(written); });
 }
 
 void ClusterController::FinishRound(const Result<>& result) {
-  round_timer_->StartAfter(kControlInterval);
+  round_timer_->StartAt(round_start_time_ + kControlInterval);
   state_.is_metadata_available = result.has_value();
   consecutive_round_count_ = result ? consecutive_round_count_ + 1 : 0;
   if (std::exchange(has_logged_failure_, !result) != !result) {
     view_.RecordEvent(result ? "metadata_available" : "metadata_unavailable",
                       fmt::format("{}: {}", state_.self.name(), result ? "etcd is reachable" : result.error().message));
   }
-  view_.RefreshView();
+  view_.ScheduleRefresh();
   UpdateClusterMetrics(state_, view_, loop_.Now(), context_.runtime.metrics);
-  if (!result) return;
-  has_written_heartbeat_ = true;
-  ApplyPolicies();
+  if (result) has_written_heartbeat_ = true;
 }
 
 void ClusterController::ApplyPolicies() {
+  view_.RefreshView();
   const TimePoint now = loop_.Now();
   std::vector<GroupChange> changes = PlanAdoptions(state_, now);
   std::ranges::move(PlanTakeovers(state_, now, consecutive_round_count_ >= kRebalanceRoundCount),

@@ -25,6 +25,7 @@ class ClusterController {
 
  private:
   void StartRound();
+  [[nodiscard]] Result<> CheckNameIsUnique() const;
   void WriteHeartbeat();
   void FinishRound(const Result<>& result);
   void ApplyPolicies();
@@ -42,6 +43,7 @@ class ClusterController {
   HeadendPoller headend_poller_;
 
   std::unique_ptr<Timer> round_timer_;
+  TimePoint round_start_time_;
   uint64_t consecutive_round_count_ = 0;
   bool has_written_heartbeat_ = false;
   bool has_logged_failure_ = false;

@@ -8,7 +8,7 @@
 namespace stripecast {
 namespace {
 
-constexpr uint64_t kHeartbeatTimeoutReadCount = 4;
+constexpr uint64_t kHeartbeatTimeoutReadCount = 2;
 constexpr uint64_t kRespondingHeartbeatTimeoutReadCount = 16;
 
 }  // namespace
@@ -99,13 +99,14 @@ bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
   if (record == records.headends.end() || record->second.value.is_retired()) return false;
   if (record->second.value.instance_id() == self.instance_id()) return true;
 
-  return records.read_count - record->second.read_index <
-         (IsHeadendResponding(name, now) ? kRespondingHeartbeatTimeoutReadCount : kHeartbeatTimeoutReadCount);
+  return records.read_count - record->second.read_index < (GetHeadendSilence(name, now) < kReportTimeout
+                                                               ? kRespondingHeartbeatTimeoutReadCount
+                                                               : kHeartbeatTimeoutReadCount);
 }
 
-bool ClusterState::IsHeadendResponding(const std::string& name, TimePoint now) const {
+Duration ClusterState::GetHeadendSilence(const std::string& name, TimePoint now) const {
   const auto response = headend_response_times.find(name);
-  return response != headend_response_times.end() && now - response->second < kReportTimeout;
+  return now - (response != headend_response_times.end() ? response->second : start_time);
 }
 
 }  // namespace stripecast

@@ -43,13 +43,15 @@ struct ClusterState {
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
 
-  // A head-end is dead when its heartbeat in etcd is absent and it answers no poll, both for about 2 s, or when its
+  // A head-end is dead when two reads of etcd show no new heartbeat and it has answered no poll for 2 s, or when its
   // heartbeat alone is absent for about 8 s. Heartbeats age with successful reads only, so an outage of etcd, or a
   // pause of this process, changes nothing.
   [[nodiscard]] bool IsHeadendLive(const std::string& name, TimePoint now) const;
-  [[nodiscard]] bool IsHeadendResponding(const std::string& name, TimePoint now) const;
+  // Returns the time since the last response of the head-end `name`, or since `start_time`.
+  [[nodiscard]] Duration GetHeadendSilence(const std::string& name, TimePoint now) const;
 
   proto::HeadendRecord self;
+  TimePoint start_time;
   ClusterRecords records;
   bool is_metadata_available = false;
   std::map<NodeId, NodeObservation> nodes;

@@ -30,7 +30,6 @@ NodePoller::NodePoller(HeadendContext context, ClusterState& state, Callback<> o
     : context_(context),
       state_(state),
       on_report_(std::move(on_report)),
-      start_time_(context.runtime.loop.Now()),
       timer_(context.runtime.loop.CreateTimer([this] { RunInterval(); })) {
   timer_->StartAfter(kControlInterval);
 }
@@ -83,9 +82,8 @@ bool NodePoller::ShouldPollGroup(const proto::GroupConfig& config) const {
   const std::string& owner_name = config.owner().name();
   if (owner_name == state_.self.name() || unreachable_interval_counts_.contains(config.group())) return true;
   const auto owner = state_.records.headends.find(owner_name);
-  const auto response = state_.headend_response_times.find(owner_name);
-  const TimePoint response_time = response == state_.headend_response_times.end() ? start_time_ : response->second;
-  return owner == state_.records.headends.end() || context_.runtime.loop.Now() - response_time > 2 * kControlInterval ||
+  return owner == state_.records.headends.end() ||
+         state_.GetHeadendSilence(owner_name, context_.runtime.loop.Now()) > 2 * kControlInterval ||
          std::ranges::count(owner->second.value.unreachable_groups(), config.group()) != 0;
 }
 

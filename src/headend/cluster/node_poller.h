@@ -31,7 +31,6 @@ class NodePoller {
   HeadendContext context_;
   ClusterState& state_;
   Callback<> on_report_;
-  TimePoint start_time_;
   std::unique_ptr<Timer> timer_;
   std::map<NodeId, uint64_t> sent_versions_;  // In the current interval.
   std::map<GroupIndex, uint32_t> unreachable_interval_counts_;

@@ -58,7 +58,9 @@ GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& con
   if (const auto admission = state.admission.find(config.group()); admission != state.admission.end()) {
     view.admission = admission->second;
   }
-  if (!view.is_owned && !state.IsHeadendResponding(config.owner().name(), now)) view.admission.set_is_admitting(false);
+  if (!view.is_owned && state.GetHeadendSilence(config.owner().name(), now) >= kReportTimeout) {
+    view.admission.set_is_admitting(false);
+  }
   return view;
 }
 

@@ -1,0 +1,43 @@
+# The control plane: ownership, liveness and spares
+
+## Problem
+
+Several head-ends must share 125 groups, resume admission within 5 s of an owner's failure, keep admitting while etcd is
+down, and assign spares without ever giving up the last copy of a slot. The cost for each node must not grow with the cluster.
+
+## Choices
+
+These were decided by reasoning; only the chosen options were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Head-end liveness | etcd leases: an owner cannot tell an outage of etcd from its own expiry, and a restarted process has to wait for, or revoke, its old lease | A heartbeat key, aged in successful reads, together with direct polls |
+| Following etcd | Watches: 3.4 can lose events | One range read with `min_mod_revision` twice a second. Keys are never deleted, and the absence of the reader's own key reveals a wipe |
+| Node reports | Nodes push to their owner: after a takeover, each must first find the new one | The owner polls; the same call delivers the configuration. Other head-ends fetch its reports in one batch |
+| Fences | The revision of the group's record, which an address change or a maintenance period also raises, and would fail a publish | Two keys compared by value |
+| The 15 s delay | Measured by the owner: each takeover would restart it | Measured by the nodes |
+| Silence | Elapsed time: a node that wakes from a pause would find all peers silent | A count of its own heartbeat intervals |
+| When a former holder is reinstated | Whenever it answers the head-end: a node that is cut off from its peers only, or lags only under load, would flap | It reaches a majority, has more bytes than the spare and was not evicted |
+
+All of a group's state is in its `GroupConfig`, which every member stores, so one adoption path handles both a wiped etcd
+and one that was restored from an old backup.
+
+## What failed
+
+1. A head-end that was cut off from its nodes lost its groups, then took them back: it counted the reports that the new
+   owner relayed as proof that it could reach the nodes. Reachability now uses direct responses only. Found in the simulator.
+2. In a group of three behind a one-way partition, suspicion lapsed briefly: the faulty node's own vote expired before the
+   third node had reported the silence. A peer's last heartbeat now counts for three more intervals. Found in the simulator.
+3. Former holders were released when the rebuild reported completion, but a rebuild also completes when some pieces are
+   unrecoverable. With latent corruption on another node, the old disk had the only copy (3 of 1,000 seeds of the
+   whole-system simulator). They are now kept, and reinstated once, while the slot reports damage.
+4. On a host with a load average near 200, where etcd needed 0.5 to 1.8 s for each request, a takeover took 9.5 s. Death
+   needed four rounds, each a read, a write and then 500 ms, and the takeover followed one more write. It now needs two
+   rounds, which start at fixed intervals, and the takeover is committed beside the heartbeat. The 2 s without a direct
+   response still sets the minimum. About four sequential etcd writes remain, so 5 s needs writes below about 1 s.
+
+## Evidence
+
+`tests/simulation/control_plane` ran 1,000 seeds before fixes 3 and 4, each with 40 steps that start or end a kill, pause or partition, up
+to five at once, and occasional wipes of etcd. Every seed ended with one owner for each group, even shares, one holder
+for each slot and no spare lost. The test suite runs 20 of them.
