@@ -9,6 +9,8 @@ constexpr Duration kChainTime = 400ms;
 // Below the nodes' slack guard, so that a burst of seeks, which may use slack down to the guard, causes no failover.
 constexpr Duration kLastResortSlack = 1100ms;
 constexpr int kSlowTransferFactor = 3;
+// A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
+constexpr Duration kAnnouncementMargin = 300ms;
 
 // Returns since when `slot` owes a unit while no other slot uses the downlink.
 TimePoint GetExclusiveWaitStart(std::span<const SlotActivity> slots, SlotIndex slot) {
@@ -37,8 +39,8 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   // Before the first sample, a slow transfer may as well be due to the downlink.
   if (slots[slot].owed_since == TimePoint::max() || (sample_count_ == 0 && length > 0)) return TimePoint::max();
   const Duration transfer_time = EstimateTransferTime(length);
-  return std::max(deadline - kLastResortSlack - transfer_time,
-                  GetExclusiveWaitStart(slots, slot) + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time));
+  return std::max({deadline - kLastResortSlack - transfer_time, slots[slot].announced_time + kAnnouncementMargin,
+                   GetExclusiveWaitStart(slots, slot) + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time)});
 }
 
 Duration ArrivalMonitor::GetFailoverBudget() const {

@@ -13,6 +13,7 @@ struct SlotActivity {
   TimePoint silent_since;  // Its last message, or the end of the delay that it announced.
   TimePoint last_payload_time;
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
+  TimePoint announced_time;                 // The end of the last non-zero delay that it announced.
 };
 
 // Judges whether a missing unit is the fault of its sender. A node that is working on a unit keeps announcing it, so

@@ -35,7 +35,8 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   }
 
   if (message.has_announced_delay_ms()) {
-    announced_time = now + std::chrono::milliseconds(message.announced_delay_ms());
+    if (message.announced_delay_ms() > 0)
+      announced_time = now + std::chrono::milliseconds(message.announced_delay_ms());
     return;
   }
   if (message.has_subscribed()) {
@@ -133,8 +134,9 @@ SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
   if (!link.channel) return {.last_payload_time = link.last_payload_time};
   const TimePoint receive_time = link.channel->last_receive_time();
-  return {std::max(receive_time, link.announced_time),
-          link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time};
+  return {.silent_since = std::max(receive_time, link.announced_time),
+          .last_payload_time = link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time,
+          .announced_time = link.announced_time};
 }
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
