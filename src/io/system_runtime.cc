@@ -5,13 +5,22 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <list>
+#include <thread>
 
+#include "base/token_bucket.h"
 #include "io/system_disk.h"
 #include "io/system_loop.h"
 #include "io/system_transport.h"
+#include "io/tcp_connection.h"
 
 namespace stripecast {
 namespace {
+
+// Waking up for each message costs more than handling it, so a loop with many connections collects events for up to
+// 4 ms. See journal/cpu-per-viewer.md.
+constexpr size_t kMinBatchingConnectionCount = 500;
+constexpr double kMaxWakeupsPerSecond = 250;
+constexpr double kMaxWakeupBurst = 50;
 
 void RaiseDescriptorLimit() {
   rlimit limit{};
@@ -43,7 +52,14 @@ class SystemRuntimeImpl final : public SystemRuntime {
   }
 
   void Run() override {
-    context_.run();
+    TokenBucket wakeups(kMaxWakeupsPerSecond, kMaxWakeupBurst, loop_.Now());
+    while (context_.run_one() > 0) {
+      context_.poll();
+      if (CountOpenTcpConnections() < kMinBatchingConnectionCount) continue;
+      const TimePoint now = loop_.Now();
+      wakeups.Consume(1, now);
+      std::this_thread::sleep_for(wakeups.GetDelay(0, now));
+    }
     context_.restart();
   }
 

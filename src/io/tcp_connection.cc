@@ -7,10 +7,24 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxUnsentBytes = 128 << 10;
+constexpr int kMaxUnsentBytes = 256 << 10;
+constexpr uint32_t kMaxLocalRoundTripUs = 2000;
 // A connection to a host that has disappeared is closed after about two minutes.
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 7;
+
+thread_local size_t open_connection_count = 0;
+
+// BBR, a common default, suits lossy paths but arms a timer for each packet. A local path needs no pacing beyond that
+// of the egress scheduler.
+void SelectCongestionControl(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_rtt < kMaxLocalRoundTripUs) {
+    constexpr std::string_view kName = "cubic";
+    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  }
+}
 
 template <typename AsioBuffer, typename Span>
 auto ToAsioBuffers(std::span<const Span> spans) {
@@ -27,7 +41,12 @@ Result<size_t> ToResult(size_t byte_count, const boost::system::error_code& erro
 
 class TcpConnection final : public Connection {
  public:
-  explicit TcpConnection(TcpSocket socket) : socket_(std::move(socket)) { socket_.non_blocking(true); }
+  explicit TcpConnection(TcpSocket socket) : socket_(std::move(socket)) {
+    socket_.non_blocking(true);
+    SelectCongestionControl(socket_.native_handle());
+    ++open_connection_count;
+  }
+  ~TcpConnection() override { --open_connection_count; }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
     boost::system::error_code error;
@@ -69,5 +88,7 @@ void SetTcpOptions(int descriptor) {
 std::unique_ptr<Connection> CreateTcpConnection(TcpSocket socket) {
   return std::make_unique<TcpConnection>(std::move(socket));
 }
+
+size_t CountOpenTcpConnections() { return open_connection_count; }
 
 }  // namespace stripecast

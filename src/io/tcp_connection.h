@@ -15,4 +15,7 @@ void SetTcpOptions(int descriptor);
 // Wraps a connected socket.
 std::unique_ptr<Connection> CreateTcpConnection(TcpSocket socket);
 
+// Counts the connections of the calling thread.
+size_t CountOpenTcpConnections();
+
 }  // namespace stripecast

@@ -11,6 +11,8 @@ constexpr Duration kLastResortSlack = 1100ms;
 constexpr int kSlowTransferFactor = 3;
 // A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
 constexpr Duration kAnnouncementMargin = 300ms;
+// Other nodes may have a longer queue than the one that sent the last unit.
+constexpr int kBacklogFactor = 3;
 
 // Returns since when `slot` owes a unit while no other slot uses the downlink.
 TimePoint GetExclusiveWaitStart(std::span<const SlotActivity> slots, SlotIndex slot) {
@@ -43,8 +45,9 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
                    GetExclusiveWaitStart(slots, slot) + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time)});
 }
 
-Duration ArrivalMonitor::GetFailoverBudget() const {
-  return GetSilenceTimeout() + kChainTime + (2 * EstimateTransferTime(0));
+Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
+  return GetSilenceTimeout() + kChainTime + (2 * hop_count * EstimateTransferTime(0)) +
+         (kBacklogFactor * sender_backlog_);
 }
 
 Duration ArrivalMonitor::GetSilenceTimeout() const {

@@ -25,6 +25,7 @@ class ArrivalMonitor {
 
   // `handshake_time` is that of the fastest subscription: two or three round trips.
   void set_handshake_time(Duration handshake_time) { handshake_time_ = handshake_time; }
+  void set_sender_backlog(Duration backlog) { sender_backlog_ = backlog; }
   void RecordTransfer(size_t length, Duration duration);
 
   // Returns the time from which `slot` counts as silent if nothing more arrives.
@@ -37,7 +38,7 @@ class ArrivalMonitor {
                                       TimePoint deadline) const;
 
   // See StreamSession::GetFailoverBudget.
-  [[nodiscard]] Duration GetFailoverBudget() const;
+  [[nodiscard]] Duration GetFailoverBudget(uint32_t hop_count) const;
 
  private:
   struct Sample {
@@ -50,6 +51,7 @@ class ArrivalMonitor {
 
   Duration silence_timeout_;
   Duration handshake_time_{};
+  Duration sender_backlog_{};
   std::array<Sample, 3> samples_;
   size_t sample_count_ = 0;
 };

@@ -41,6 +41,12 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
   ApplyGrant(grant);
 }
 
+Duration StreamSessionImpl::GetFailoverBudget() const {
+  const UnitIndex unit = assembler_.next_unit();
+  const bool is_reconstructed = unit < GetTimeline().unit_count() && state_.planner().PlanUnit(unit).is_reconstructed;
+  return arrival_monitor_.GetFailoverBudget(is_reconstructed ? links_.group_size() - 1 : 1);
+}
+
 void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   BeginScheduleChange();
   state_.Seek(unit, needs_pre_roll, loop_.Now());
@@ -180,6 +186,7 @@ void StreamSessionImpl::HandleSlice(const proto::UnitSlice& slice, const Buffer&
   if (transfer == nullptr) return observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
   if (!transfer->IsComplete()) return;
 
+  arrival_monitor_.set_sender_backlog(std::chrono::milliseconds(slice.backlog_ms()));
   arrival_monitor_.RecordTransfer(transfer->data.size(), now - transfer->start_time);
   if (GetTimeline().GetReleaseTime(slice.unit()) > state_.GetPlayhead(now) + kEarlyArrivalTolerance) {
     assembler_.Discard(slice.unit());

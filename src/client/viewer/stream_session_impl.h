@@ -18,7 +18,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
 
   [[nodiscard]] const Timeline& GetTimeline() const override { return state_.timeline(); }
   [[nodiscard]] const std::string& GetMediaDescription() const override { return media_description_; }
-  [[nodiscard]] Duration GetFailoverBudget() const override { return arrival_monitor_.GetFailoverBudget(); }
+  [[nodiscard]] Duration GetFailoverBudget() const override;
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
   bool ExtendStartup() override;
   void SetPlayback(Duration playhead, PlaybackState state) override;

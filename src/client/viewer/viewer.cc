@@ -143,13 +143,16 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     buffered_units_.pop_front();
     if (unit.is_pre_roll) {
       ContinueBetweenUnits();
-    } else {
-      session_->SetPosition(unit.index, GetTimeline().GetDuration(unit.index) < kShortUnitDuration);
-      ++next_unit_;
-      if (std::exchange(phase_, Phase::kInUnit) == Phase::kBetweenUnits) StartClock();
-      StartUnitEndTimer();
+      return observer_.OnUnitPlaying(unit);
     }
+    session_->SetPosition(unit.index, GetTimeline().GetDuration(unit.index) < kShortUnitDuration);
+    ++next_unit_;
+    const bool is_clock_stopped = std::exchange(phase_, Phase::kInUnit) == Phase::kBetweenUnits;
+    if (is_clock_stopped) playhead_time_ = loop_.Now();
+    StartUnitEndTimer();
     observer_.OnUnitPlaying(unit);
+    // The time that the observer takes to show the first frame does not shorten the unit.
+    if (is_clock_stopped && phase_ == Phase::kInUnit && !is_paused_) StartClock();
   }
 
   EventLoop& loop_;

@@ -60,6 +60,9 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
+  if (push_.priority.work_class == WorkClass::kStartup) {
+    slice.set_backlog_ms(stream_.context.data_path.disk_scheduler().GetScheduledBacklog() / 1ms);
+  }
 
   EgressScheduler& egress = stream_.context.data_path.egress();
   const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);

@@ -51,8 +51,9 @@ void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> sta
 }
 
 void DiskScheduler::StartOperations() {
-  while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount && !egress_.IsSaturated()) {
+  while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount) {
     const WorkQueue::Job* const job = queue_.SelectJob(loop_.Now());
+    if (egress_.IsSaturated(job->priority)) return;
     queue_.Remove(*job);
     queue_.RecordService(*job, job->remaining_bytes, loop_.Now());
     operations_.extract(job->sequence).mapped()->start();

@@ -30,6 +30,9 @@ class DiskScheduler {
   // Runs `on_granted` when a write of `byte_count` bytes, which the caller performs itself, has its turn.
   void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
 
+  [[nodiscard]] Duration GetScheduledBacklog() const {
+    return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
+  }
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] double GetDeviceReadByteCount() const { return device_read_bytes_.Value(); }
 

@@ -63,7 +63,9 @@ void EgressScheduler::Enqueue(Transfer& transfer) {
   if (!std::exchange(is_send_pending_, true)) loop_.Post(lifetime_.Bind([this] { SendBatch(); }));
 }
 
-bool EgressScheduler::IsSaturated() const { return queue_.GetBacklog() >= kSaturatedBacklog; }
+bool EgressScheduler::IsSaturated(const Priority& priority) const {
+  return queue_.GetBacklog(priority) >= kSaturatedBacklog;
+}
 
 void EgressScheduler::SendBatch() {
   SendSlices();

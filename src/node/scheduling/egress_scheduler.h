@@ -50,8 +50,8 @@ class EgressScheduler {
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
 
-  // Returns whether enough data is ready to keep the link busy until a disk read completes.
-  [[nodiscard]] bool IsSaturated() const;
+  // Returns whether the data that is ready and goes before `priority` keeps the link busy until a disk read completes.
+  [[nodiscard]] bool IsSaturated(const Priority& priority) const;
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
 

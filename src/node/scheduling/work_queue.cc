@@ -1,5 +1,6 @@
 #include "node/scheduling/work_queue.h"
 
+#include <span>
 #include <utility>
 
 #include "protocol/capacity.h"
@@ -36,10 +37,11 @@ WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   return rebuild != nullptr ? rebuild : GetFirstJob(WorkClass::kIdle);
 }
 
-Duration WorkQueue::GetBacklog() const {
+Duration WorkQueue::GetBacklog(const Priority& priority) const {
   size_t byte_count = 0;
-  for (const JobMap& jobs : jobs_) {
-    for (const auto& [key, job] : jobs) byte_count += job->remaining_bytes;
+  for (const auto& [key, job] : jobs_[std::to_underlying(priority.work_class)]) {
+    if (job->priority.deadline > priority.deadline) break;
+    byte_count += job->remaining_bytes;
   }
   return FromSeconds(static_cast<double>(byte_count) / bytes_per_second_);
 }

@@ -44,7 +44,8 @@ class WorkQueue {
 
   // Returns the job to serve next, or nullptr if there is none.
   [[nodiscard]] Job* SelectJob(TimePoint now) const;
-  [[nodiscard]] Duration GetBacklog() const;
+  // Returns the time that the jobs with the class of `priority` and no later deadline need.
+  [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
  private:
