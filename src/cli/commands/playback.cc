@@ -4,13 +4,13 @@
 
 namespace stripecast {
 
-Playback::Playback(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant, const std::string& output_path,
+Playback::Playback(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant, const std::string& output_path,
                    EventHandler on_event, Completion<> done)
     : loop_(runtime.loop),
       output_(std::make_shared<OutputStream>(output_path)),
       on_event_(std::move(on_event)),
       done_(std::move(done)),
-      viewer_(Viewer::Start(runtime, std::move(grant), std::move(renew_grant), {}, *this)) {
+      viewer_(Viewer::Start(runtime, grant, std::move(renew_grant), {}, *this)) {
   next_batch_.emplace_back();  // An empty write opens the output.
   QueueBatch();
 }

@@ -19,7 +19,7 @@ class Playback final : private ViewerObserver {
   using EventHandler = std::function<void(const Json& event)>;
 
   // `done` runs when the stream has ended and all that was played is written, or when a write has failed.
-  Playback(Runtime runtime, StreamGrant grant, GrantRenewer renew_grant, const std::string& output_path,
+  Playback(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant, const std::string& output_path,
            EventHandler on_event, Completion<> done);
   ~Playback() override;
 
