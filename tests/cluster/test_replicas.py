@@ -96,8 +96,8 @@ def test_rebalance_and_drain_stall_no_viewer(start_cluster: StartCluster, make_f
     cluster.run("groups", "drain", 0, "--wait")
     for playback in playbacks:
         playback.assert_ends_without_stall()
+    assert count_replicas_by_group(cluster) == [0, 6]
     cluster.run("groups", "remove", 0)
-    assert count_replicas_by_group(cluster) == [6]
     cluster.kill_node(1, 0)
     assert all(cluster.export_title(name) == make_film().read_bytes() for name in names)
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "headend/catalog/placement.h"
+#include "headend/catalog/refresh.pb.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 
@@ -10,6 +11,8 @@ namespace stripecast {
 namespace {
 
 using Draft = CatalogStore::Draft;
+
+constexpr Duration kRefreshTimeout = 1s;
 
 enum class IngestId : uint64_t {};
 
@@ -54,6 +57,10 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, MarkerSender& marker_s
   AddRoute("POST", "/ingests/{ingest_id}/publish", Role::kIngest, std::bind_front(&IngestRoutes::HandlePublish, this));
   AddRoute("DELETE", "/ingests/{ingest_id}", Role::kIngest, HandleAbort);
   AddRoute("DELETE", "", Role::kAdmin, HandleDelete);
+  context.headend.rpc_server.AddMethod<proto::RefreshCatalogRequest>(
+      Role::kServer, [this](const auto& /*request*/, const RpcResponder& responder) {
+        context_.store.Refresh([responder](const Result<>&) { responder.Reply(proto::Empty()); });
+      });
 }
 
 void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler) {
@@ -70,9 +77,23 @@ void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix
     };
     context_.store.UpdateTitle(name, edit, [this, name, call, response](const Result<>& result) {
       if (!result) return call.Fail(ForwardError(result));
-      marker_sender_.SendTitleMarkers(name, [call, response] { call.Reply(std::move(*response)); });
+      AnnounceChange(name, [call, response](const Result<>&) { call.Reply(std::move(*response)); });
     });
   });
+}
+
+void IngestRoutes::AnnounceChange(const std::string& name, Completion<> done) {
+  const proto::TitleRecord* title = context_.store.FindByName(name);
+  if (title == nullptr) return done({});
+  const bool has_old_version = title->last_version() > 0 && title->current_version() != 1;
+  const auto headends = has_old_version ? context_.cluster.GetLiveHeadends() : std::vector<proto::HeadendRecord>();
+  const auto on_reply = JoinCompletions(headends.size() + 1, std::move(done));
+  for (const proto::HeadendRecord& headend : headends) {
+    context_.headend.rpc_client.Call<proto::Empty>(headend.rpc_address(), proto::RefreshCatalogRequest(),
+                                                   kRefreshTimeout,
+                                                   [on_reply](const Result<proto::Empty>&) { on_reply({}); });
+  }
+  marker_sender_.SendTitleMarkers(*title, on_reply);
 }
 
 Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {

@@ -15,6 +15,9 @@ class IngestRoutes {
 
   // Adds a route under /v1/titles/{name} whose handler runs as a catalog edit.
   void AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler);
+  // Makes one attempt to tell the nodes of a committed change, and the other head-ends if they may admit to an old
+  // version.
+  void AnnounceChange(const std::string& name, Completion<> done);
   Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
   [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::BeginIngestRequest& request) const;

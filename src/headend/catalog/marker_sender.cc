@@ -49,17 +49,15 @@ void MarkerSender::SendPendingMarkers() {
   for (const auto& [node_id, call] : requests) SendRequest(call.first, call.second);
 }
 
-void MarkerSender::SendTitleMarkers(const std::string& name, Callback<> on_done) {
+void MarkerSender::SendTitleMarkers(const proto::TitleRecord& title, Completion<> done) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
-  const proto::TitleRecord* title = context_.store.FindByName(name);
-  if (title == nullptr) return on_done();
-  for (const auto& replica : title->replicas()) {
+  for (const auto& replica : title.replicas()) {
     if (replica.pending_marker_revision() != 0 && context_.cluster.FindGroup(replica.info().group()) != nullptr) {
-      *requests[replica.info().group()].add_markers() = MakeMarker(*title, replica);
+      *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
     }
   }
-  if (requests.empty()) return on_done();
-  const auto on_sent = JoinCompletions(requests.size(), [on_done = std::move(on_done)](auto&&) mutable { on_done(); });
+  if (requests.empty()) return done({});
+  const auto on_sent = JoinCompletions(requests.size(), std::move(done));
   for (auto& [group, request] : requests) {
     context_.CallAllSlots(context_.cluster.FindGroup(group)->config, std::move(request), kAttemptTimeout, on_sent);
   }

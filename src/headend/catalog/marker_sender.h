@@ -18,7 +18,7 @@ class MarkerSender {
 
   // Makes one attempt to send the pending markers of one title, in any group. A change that is acknowledged after it
   // survives the loss of etcd.
-  void SendTitleMarkers(const std::string& name, Callback<> on_done);
+  void SendTitleMarkers(const proto::TitleRecord& title, Completion<> done);
 
  private:
   struct Delivery {
