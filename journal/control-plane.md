@@ -41,3 +41,14 @@ and one that was restored from an old backup.
 `tests/simulation/control_plane` ran 1,000 seeds before fixes 3 and 4, each with 40 steps that start or end a kill, pause or partition, up
 to five at once, and occasional wipes of etcd. Every seed ended with one owner for each group, even shares, one holder
 for each slot and no spare lost. The test suite runs 20 of them.
+
+Real processes on one shared 32-core host with a load average above 120; five head-ends, no viewers, one 10 s sample for
+each row. CPU is the share of one core, for the whole process.
+
+| Nodes | `cluster up` | Node | Head-end | etcd | From a head-end's death until all groups admit |
+|---|---|---|---|---|---|
+| 8 | 2.0 s | 0.53%, 15 MiB | 0.7%, 15 MiB | 12% | not measured |
+| 48 | 3.0 s | 0.56%, 15 MiB | 1.4%, 15 MiB | 13% | 2.8 s |
+| 240 | 5.9 s | 0.57%, 15 MiB | 3.8%, 17 MiB | 15% | 2.5 s |
+
+With three head-ends, a viewer was admitted 2.3 s after the owner was killed and 4.1 s after it was paused (one run each).
