@@ -7,6 +7,8 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kBatchDelay = 1ms;
+// A write that fences no ticket goes to one node more than a quorum, and to the rest only after this delay.
+constexpr Duration kHedgeDelay = 30ms;
 constexpr Duration kNodeTimeout = 2s;
 // A viewer's periodic report is on one node fewer than a quorum if it has not yet noticed a fault. A read that has its
 // quorum therefore waits this long for the remaining nodes.
@@ -43,16 +45,24 @@ class QuorumCounter {
   Completion<> done_;
 };
 
+auto CountWriteAnswer(std::shared_ptr<QuorumCounter> counter) {
+  return [counter = std::move(counter)](const Result<proto::Empty>& answer) {
+    counter->RecordAnswer(answer);
+    if (counter->HasQuorum()) counter->Complete({});
+  };
+}
+
+bool FencesTickets(const proto::StreamRecord& record) {
+  return record.viewer_epoch() > 1 || record.released_epoch() != 0 || record.is_revoked();
+}
+
 }  // namespace
 
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
                      Duration timeout, Completion<> done) {
   const auto counter = std::make_shared<QuorumCounter>(config, GetWriteQuorum(config.slots_size()), std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
-    client.Call<proto::Empty>(slot.internal_address(), request, timeout, [counter](const Result<proto::Empty>& answer) {
-      counter->RecordAnswer(answer);
-      if (counter->HasQuorum()) counter->Complete({});
-    });
+    client.Call<proto::Empty>(slot.internal_address(), request, timeout, CountWriteAnswer(counter));
   }
 }
 
@@ -91,12 +101,37 @@ void PositionQuorum::FlushWrites() {
   if (writes_.records().empty()) return;
   *writes_.mutable_fence() = fence_;
   writes_.set_needs_sync(!write_completions_.empty());
-  CallWriteQuorum(context_.rpc_client, context_.cluster.FindGroup(fence_.group())->config, writes_, kNodeTimeout,
-                  lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {
-                    for (auto& [record, done] : completions) {
-                      done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
-                    }
-                  }));
+  const GroupView& view = *context_.cluster.FindGroup(fence_.group());
+  const uint32_t group_size = view.config.slots_size();
+  const auto counter = std::make_shared<QuorumCounter>(
+      view.config, GetWriteQuorum(group_size),
+      lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {
+        for (auto& [record, done] : completions) {
+          done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
+        }
+      }));
+
+  std::deque<std::string> addresses;  // Healthy nodes come first, from a random slot on.
+  const uint32_t first_slot = context_.loop.GenerateRandom() % group_size;
+  for (uint32_t offset = 0; offset < group_size; ++offset) {
+    const SlotIndex slot = (first_slot + offset) % group_size;
+    addresses.insert(HasSlot(view.GetFaultySlots(), slot) ? addresses.end() : addresses.begin(),
+                     view.config.slots(static_cast<int>(slot)).internal_address());
+  }
+  const size_t first_count =
+      std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : GetWriteQuorum(group_size) + 1;
+  auto hedge_timer =
+      context_.loop.CreateTimer(lifetime_.Bind([this, counter, addresses, first_count, request = writes_] {
+        for (size_t index = first_count; index < addresses.size() && !counter->HasQuorum(); ++index) {
+          context_.rpc_client.Call<proto::Empty>(addresses[index], request, kNodeTimeout, CountWriteAnswer(counter));
+        }
+      }));
+  hedge_timer->StartAfter(kHedgeDelay);
+  while (!hedge_timers_.empty() && !hedge_timers_.front()->IsRunning()) hedge_timers_.pop_front();
+  hedge_timers_.push_back(std::move(hedge_timer));
+  for (size_t index = 0; index < first_count; ++index) {
+    context_.rpc_client.Call<proto::Empty>(addresses[index], writes_, kNodeTimeout, CountWriteAnswer(counter));
+  }
   writes_.Clear();
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "headend/streams/stream_context.h"
 
 namespace stripecast {
 
-// The owner's access to the stream records on the nodes of one group. Requests go to every node, in batches. A read
+// The owner's access to the stream records on the nodes of one group. Requests are sent in batches. A read
 // sees every write that was requested before it. Destruction drops the pending completions. Not thread-safe.
 class PositionQuorum {
  public:
@@ -33,6 +34,7 @@ class PositionQuorum {
   StreamContext context_;
   proto::OwnerFence fence_;
   std::unique_ptr<Timer> flush_timer_;
+  std::deque<std::unique_ptr<Timer>> hedge_timers_;
   proto::WriteStreams writes_;
   std::vector<std::pair<proto::StreamRecord, RecordCompletion>> write_completions_;
   std::vector<std::pair<StreamId, RecordCompletion>> reads_;
