@@ -57,3 +57,22 @@ so each replica has a histogram of phases. A seek does not update a stream's pha
 - A stream is repriced when its viewer reports a higher mirror level, not when the catalog has it: until then it would
   still be reconstructed at the old cost.
 - `look_ahead` is only copied to the ticket. Its saving is not priced, so it adds no capacity.
+
+## Admission rate
+
+The target is 250,000 streams held and 10,000 admissions a second with p99 under 50 ms. **It has not been shown.**
+`python3 -m tools.bench.admission /dev/shm` runs it with five real head-ends and 1,000 stand-in nodes. Both recorded runs
+ended in timeouts, on a 32-core host whose other work held the load average at 130 to 190.
+
+One head-end's share (`--groups 25 --headends 1 --titles 400 --streams 50000 --resumes 480`), which has no forwarding
+between head-ends, held all 50,000 streams in 33 MiB. One run each, with logs on tmpfs:
+
+| Nodes written | Rate | Host load | Head-end cores | p50 | p99 | Last of 480 resumes |
+|---|---|---|---|---|---|---|
+| All eight | 1,000/s | 98 | 0.57 | 16 ms | 134 ms | 178 ms |
+| Four, the rest after 30 ms | 1,000/s | 59 | 0.56 | 6 ms | 22 ms | 153 ms |
+| The same, partly under `perf` | 2,000/s | 61 | 0.65 | 26 ms | 260 ms | 99 ms |
+
+Wrong guess: that calls to nodes dominate the head-end's CPU. Halving them changed nothing measurable, and the host's load
+may explain the lower latency. It stays because it halves the nodes' syncs. The profile is flat: 32% kernel and about 16%
+allocator. The first thing to try is a grant with less JSON, since it lists every field of every slot.
