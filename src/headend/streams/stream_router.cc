@@ -14,6 +14,11 @@ constexpr Duration kReplicaTimeout = 1s;
 // several groups with about equal loads.
 constexpr double kLoadJitter = 0.05;
 
+bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
+  return title != nullptr && title->current_version() != 0 && title->current_version() == ticket.title_version();
+}
+
 }  // namespace
 
 uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
@@ -49,10 +54,17 @@ double StreamRouter::GetLoadScore(GroupIndex group) const {
 void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
-  if (title == nullptr || title->current_version() == 0 || title->current_version() != ticket.title_version()) {
-    if (const auto complete = context_.catalog.CheckComplete(); !complete) return done(ForwardError(complete));
-    return done(
-        MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced", FormatId(TitleId{ticket.title_id()})));
+  if (!IsCurrentVersion(context_.catalog, ticket)) {
+    // The head-end that took the request may have a later catalog.
+    return context_.catalog.Refresh(
+        lifetime_.Bind([this, record, done = std::move(done)](const Result<>& refreshed) mutable {
+          if (IsCurrentVersion(context_.catalog, record.ticket()))
+            return ReserveStream(std::move(record), std::move(done));
+          const Result<> complete = refreshed ? context_.catalog.CheckComplete() : refreshed;
+          if (!complete) return done(ForwardError(complete));
+          done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
+                         FormatId(TitleId{record.ticket().title_id()})));
+        }));
   }
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());

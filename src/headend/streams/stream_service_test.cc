@@ -173,6 +173,13 @@ TEST_F(StreamServiceTest, ReservationLapsesAfterTheGraceAndRenewalIsRepeatable) 
   EXPECT_EQ(CountReservations(), 1);
 }
 
+TEST_F(StreamServiceTest, OwnerRefreshesItsCatalogBeforeItReportsAMissingTitle) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  catalog.title.clear_current_version();
+  EXPECT_TRUE(RenewTicket(admission));
+}
+
 TEST_F(StreamServiceTest, PauseKeepsTheReservationForThirtyMinutes) {
   const Admission admission = AdmitStream().value();
   ASSERT_TRUE(AttachViewer(admission));

@@ -54,7 +54,10 @@ struct TestCatalog : CatalogView {
   }
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId) const override { return &title; }
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId) const override { return &title; }
-  void Refresh(Completion<> done) override { done({}); }
+  void Refresh(Completion<> done) override {
+    title.set_current_version(title.versions_size());
+    done({});
+  }
   void AddObserver(Callback<const proto::TitleRecord&>) override {}
 
   proto::TitleRecord title;
