@@ -12,6 +12,8 @@ constexpr double kScheduledDebtSeconds = 16;
 constexpr double kMaxChargeSeconds = 3;
 constexpr Duration kCleanupInterval = 30s;
 
+double GetCharge(Duration unit_duration) { return std::min(ToSeconds(unit_duration), kMaxChargeSeconds); }
+
 }  // namespace
 
 Duration StreamRateLimiter::TryAcquire(const Request& request, TimePoint now) {
@@ -22,8 +24,14 @@ Duration StreamRateLimiter::TryAcquire(const Request& request, TimePoint now) {
   const double rate = kMaxUnitsPerStripe / (request.group_size - 1);
   TokenBucket& bucket = buckets_.try_emplace(request.stream, rate, kBurstSeconds, now).first->second;
   const Duration delay = bucket.GetDelay(request.is_startup ? 0 : -kScheduledDebtSeconds, now);
-  if (delay == Duration::zero()) bucket.Consume(std::min(ToSeconds(request.unit_duration), kMaxChargeSeconds), now);
+  if (delay == Duration::zero()) bucket.Consume(GetCharge(request.unit_duration), now);
   return delay;
+}
+
+void StreamRateLimiter::Refund(StreamId stream, Duration unit_duration, TimePoint now) {
+  if (const auto entry = buckets_.find(stream); entry != buckets_.end()) {
+    entry->second.Consume(-GetCharge(unit_duration), now);
+  }
 }
 
 }  // namespace stripecast

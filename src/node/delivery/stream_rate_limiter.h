@@ -21,6 +21,8 @@ class StreamRateLimiter {
 
   // Charges the unit and returns zero, or returns the time after which to ask again.
   Duration TryAcquire(const Request& request, TimePoint now);
+  // Reverses the charge for a unit that could not be sent, so that retries during an outage leave no debt.
+  void Refund(StreamId stream, Duration unit_duration, TimePoint now);
 
  private:
   std::map<StreamId, TokenBucket> buckets_;  // In seconds of media.

@@ -47,6 +47,9 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
         message.mutable_unit_failure()->set_unit(push_.unit);
         EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
         stream_.channel.Send(message);
+        stream_.context.rate_limiter.Refund(StreamId{stream_.ticket.stream_id()},
+                                            stream_.replica->manifest.timeline.GetDuration(push_.unit),
+                                            stream_.context.node.runtime.loop.Now());
         Finish();
       }));
 }
