@@ -9,6 +9,9 @@ constexpr Duration kChainTime = 400ms;
 // Below the nodes' slack guard, so that a burst of seeks, which may use slack down to the guard, causes no failover.
 constexpr Duration kLastResortSlack = 1100ms;
 constexpr int kSlowTransferFactor = 3;
+// Other slots' units explain a delay of at most this time plus this many transfers.
+constexpr Duration kMinCompetingTime = 1s;
+constexpr int kMaxCompetingTransferCount = 8;
 // A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
 constexpr Duration kAnnouncementMargin = 300ms;
 // Other nodes may have a longer queue than the one that sent the last unit.
@@ -41,8 +44,13 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   // Before the first sample, a slow transfer may as well be due to the downlink.
   if (slots[slot].owed_since == TimePoint::max() || (sample_count_ == 0 && length > 0)) return TimePoint::max();
   const Duration transfer_time = EstimateTransferTime(length);
+  TimePoint wait_start = GetExclusiveWaitStart(slots, slot);
+  if (sample_count_ > 0) {
+    wait_start = std::min(wait_start, slots[slot].owed_since + kMinCompetingTime +
+                                          (kMaxCompetingTransferCount * EstimateTransferTime(0)));
+  }
   return std::max({deadline - kLastResortSlack - transfer_time, slots[slot].announced_time + kAnnouncementMargin,
-                   GetExclusiveWaitStart(slots, slot) + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time)});
+                   wait_start + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time)});
 }
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {

@@ -18,6 +18,8 @@ constexpr Duration kResendInterval = 250ms;
 constexpr Duration kEarlyArrivalTolerance = 20ms;
 // If several slots stay faulty for this long, a head-end may know other addresses or another replica.
 constexpr Duration kRenewalDelay = 5s;
+// A node that sends another slot's unit this long after a change of the schedule does not hear the viewer.
+constexpr Duration kMaxScheduleDelay = 4s;
 
 }  // namespace
 
@@ -108,7 +110,7 @@ Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& 
 
 void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& message, const Buffer& payload) {
   if (message.has_slice()) {
-    HandleSlice(message.slice(), payload);
+    HandleSlice(slot, message.slice(), payload);
   } else if (message.has_subscribed()) {
     HandleSubscribed(message.subscribed());
   } else if (message.has_rejection()) {
@@ -179,11 +181,19 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   }
 }
 
-void StreamSessionImpl::HandleSlice(const proto::UnitSlice& slice, const Buffer& payload) {
+void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload) {
   if (slice.generation() != state_.schedule().generation()) return;
   const TimePoint now = loop_.Now();
   const UnitAssembler::Transfer* const transfer = assembler_.FinishSlice(slice, payload, now);
-  if (transfer == nullptr) return observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
+  if (transfer == nullptr) {
+    if (now - schedule_change_time_ > kMaxScheduleDelay && slice.unit() < GetTimeline().unit_count() &&
+        state_.planner().PlanUnit(slice.unit()).sender != slot) {
+      AvoidSlot(slot, "follows an old schedule");
+      UpdateExclusion(/*has_reconstruction_failed=*/false);
+    }
+    if (!is_closed_) observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
+    return;
+  }
   if (!transfer->IsComplete()) return;
 
   arrival_monitor_.set_sender_backlog(std::chrono::milliseconds(slice.backlog_ms()));
@@ -329,6 +339,7 @@ void StreamSessionImpl::RequestResends() {
 }
 
 void StreamSessionImpl::BeginScheduleChange() {
+  schedule_change_time_ = loop_.Now();
   const std::vector<SlotActivity> activities = GetSlotActivities();
   for (SlotIndex slot = 0; slot < activities.size(); ++slot) {
     notification_times_[slot] = std::min(activities[slot].owed_since, loop_.Now());

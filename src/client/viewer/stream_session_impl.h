@@ -34,7 +34,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void ApplyGrant(const Result<StreamGrant>& grant);
   void HandleSubscribed(const proto::Subscribed& subscribed);
   void HandleRejection(const Error& error);
-  void HandleSlice(const proto::UnitSlice& slice, const Buffer& payload);
+  void HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload);
   void HandleDiscard(UnitIndex unit, const UnitAssembler::Transfer& transfer, bool is_corrupt);
   void HandleUnitFailure(SlotIndex slot, UnitIndex unit, const std::string& reason);
   void Fail(Error error);
@@ -74,6 +74,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   std::map<UnitIndex, SlotIndex> resend_units_;  // With the slot that considers each one sent.
   TimePoint resend_time_;                        // The earliest time for the next resend request.
   TimePoint renewal_time_ = TimePoint::max();
+  TimePoint schedule_change_time_;
 
   SlotMask report_recipients_ = 0;
   SlotIndex last_report_slot_;
