@@ -7,6 +7,12 @@
 #include "metadata/group_fence.h"
 
 namespace stripecast {
+namespace {
+
+// After a loss of etcd, nothing says how many groups there are. Their nodes register within this time of each other.
+constexpr Duration kRegistrationWindow = 8s;
+
+}  // namespace
 
 std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done) {
   struct State {
@@ -29,7 +35,7 @@ Result<> CatalogContext::CheckComplete() const {
       return MakeError(ErrorCode::kUnavailable, "the catalog is reading the markers of group {}", index);
     }
   }
-  return store.CheckComplete();
+  return store.CheckRestoreAge(kRegistrationWindow);
 }
 
 const GroupView* CatalogContext::FindOwnedGroup(const proto::ReplicaRecord& replica) const {

@@ -15,8 +15,8 @@ constexpr uint32_t kPageSize = 2000;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kMaxWriteDelay = 50ms;
-// After a loss of etcd, nothing says how many groups there are. Their nodes register within this time of each other.
-constexpr Duration kRegistrationWindow = 8s;
+// kNotFound ends a stream for good, so it waits for groups that a fault delays, and allows for clock skew.
+constexpr Duration kMaxRestoreDelay = 5min;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
 
@@ -60,10 +60,12 @@ void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
       std::move(done));
 }
 
-Result<> CatalogStore::CheckComplete() const {
+Result<> CatalogStore::CheckComplete() const { return CheckRestoreAge(kMaxRestoreDelay); }
+
+Result<> CatalogStore::CheckRestoreAge(Duration min_age) const {
   if (state_.restored_group_ids().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
   const WallTime restore_time = std::max(wipe_time_, WallTime(Duration(state_.restore_time_unix_us())));
-  if (std::chrono::abs(loop_.GetWallTime() - restore_time) >= kRegistrationWindow) return {};
+  if (std::chrono::abs(loop_.GetWallTime() - restore_time) >= min_age) return {};
   return MakeError(ErrorCode::kUnavailable, "the catalog is being restored from the nodes");
 }
 

@@ -51,6 +51,8 @@ class CatalogStore final : public CatalogView {
     return index_.FindByReplica(id);
   }
   [[nodiscard]] Result<> CheckComplete() const override;
+  // Fails with kUnavailable within `min_age` of a wipe of etcd or a restore from the nodes.
+  [[nodiscard]] Result<> CheckRestoreAge(Duration min_age) const;
   void Refresh(Completion<> done) override;
   void AddObserver(Callback<const proto::TitleRecord&> observer) override { observers_.push_back(std::move(observer)); }
 
