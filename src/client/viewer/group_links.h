@@ -42,6 +42,7 @@ class GroupLinks {
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   // Closes all connections for good.
   void Close();
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // Does nothing if the slot has no connection.
   void Send(SlotIndex slot, const proto::ViewerMessage& message);

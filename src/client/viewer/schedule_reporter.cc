@@ -1,0 +1,67 @@
+#include "client/viewer/schedule_reporter.h"
+
+#include <bit>
+
+#include "protocol/quorum.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kKeepaliveInterval = 10s;
+
+}  // namespace
+
+ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, const UnitAssembler& assembler,
+                                   GroupLinks& links, Callback<> on_sent)
+    : loop_(loop),
+      state_(state),
+      assembler_(assembler),
+      links_(links),
+      on_sent_(std::move(on_sent)),
+      last_quorum_slot_(loop.GenerateRandom() % kMaxGroupSize) {
+  report_times_.fill(loop.Now());
+}
+
+void ScheduleReporter::QueueForQuorum() {
+  const uint32_t group_size = links_.group_size();
+  SlotMask recipients = 0;
+  for (uint32_t i = 0; i < group_size; ++i) {
+    last_quorum_slot_ = (last_quorum_slot_ + 1) % group_size;
+    recipients |= GetSlotBit(last_quorum_slot_) & ~links_.GetFaultySlots();
+    if (std::cmp_greater(std::popcount(recipients), GetWriteQuorum(group_size))) break;
+  }
+  QueueReport(recipients);
+}
+
+void ScheduleReporter::QueueReport(SlotMask recipients) {
+  if (recipients_ == 0) loop_.Post(lifetime_.Bind([this] { Flush(); }));
+  recipients_ |= recipients;
+}
+
+void ScheduleReporter::Flush() {
+  if (recipients_ == 0) return;
+  const proto::ViewerMessage message = MakeReport();
+  for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
+    if (!HasSlot(recipients_, slot)) continue;
+    links_.Send(slot, message);
+    report_times_[slot] = loop_.Now();
+  }
+  recipients_ = 0;
+  if (links_.is_suspended()) links_.SetSuspended(message.schedule().state() == proto::Schedule::PAUSED);
+  on_sent_();
+}
+
+proto::ViewerMessage ScheduleReporter::MakeReport() const {
+  proto::ViewerMessage message = state_.MakeMessage(loop_.Now());
+  message.mutable_schedule()->set_next_unit(assembler_.next_unit());
+  for (const auto& [unit, transfer] : assembler_.transfers()) {
+    if (transfer.IsComplete()) message.mutable_schedule()->add_received_units(unit);
+  }
+  return message;
+}
+
+TimePoint ScheduleReporter::GetKeepaliveTime() const {
+  return std::ranges::min(std::span(report_times_).first(links_.group_size())) + kKeepaliveInterval;
+}
+
+}  // namespace stripecast

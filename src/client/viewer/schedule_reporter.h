@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+
+#include "client/viewer/group_links.h"
+#include "client/viewer/stream_state.h"
+#include "client/viewer/unit_assembler.h"
+
+namespace stripecast {
+
+// Sends a stream's schedule and position to its nodes. Reports that are queued within one callback become one message.
+// Not thread-safe.
+class ScheduleReporter {
+ public:
+  // The referents must outlive the reporter. `on_sent` runs after each report.
+  ScheduleReporter(EventLoop& loop, const StreamState& state, const UnitAssembler& assembler, GroupLinks& links,
+                   Callback<> on_sent);
+
+  void QueueForAll() { QueueReport(~SlotMask{0}); }
+  // Selects healthy nodes in rotation: a write quorum, and one more in case one of them has failed unnoticed.
+  void QueueForQuorum();
+  // Sends the queued report, if any, now.
+  void Flush();
+
+  [[nodiscard]] proto::ViewerMessage MakeReport() const;
+  // Returns when some node will next need a report in order to keep its connection.
+  [[nodiscard]] TimePoint GetKeepaliveTime() const;
+
+ private:
+  void QueueReport(SlotMask recipients);
+
+  EventLoop& loop_;
+  const StreamState& state_;
+  const UnitAssembler& assembler_;
+  GroupLinks& links_;
+  Callback<> on_sent_;
+  SlotMask recipients_ = 0;
+  SlotIndex last_quorum_slot_;
+  std::array<TimePoint, kMaxGroupSize> report_times_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast
