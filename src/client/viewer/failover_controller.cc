@@ -64,10 +64,10 @@ void FailoverController::StartTimer() {
   const std::vector<SlotActivity> activities = GetSlotActivities();
   TimePoint expiry_time =
       std::min({GetLateTime(activities), failover_policy_.GetNextUpdateTime(), renewal_time_,
+                session_.reporter.GetKeepaliveTime(),
                 resend_units_.empty() ? TimePoint::max() : std::max(resend_time_, session_.loop.Now())});
   for (SlotIndex slot = 0; slot < activities.size(); ++slot) {
-    expiry_time = std::min({expiry_time, session_.arrival_monitor.GetSilenceTime(activities, slot),
-                            report_times_[slot] + kKeepaliveInterval});
+    expiry_time = std::min(expiry_time, session_.arrival_monitor.GetSilenceTime(activities, slot));
   }
   timer_.StartAt(expiry_time);
 }
@@ -89,7 +89,7 @@ void FailoverController::HandleUnexpectedSlice(SlotIndex slot, UnitIndex unit) {
   UpdateExclusion(/*has_reconstruction_failed=*/false);
 }
 
-void FailoverController::AvoidSlot(SlotIndex slot, const std::string& reason) {
+void FailoverController::AvoidSlot(SlotIndex slot, const std::string& reason) const {
   if (session_.links.GetFaultySlots() == 0) session_.links.Disconnect(slot, reason);
 }
 
@@ -125,7 +125,6 @@ void FailoverController::OnTimerExpired() {
   const std::vector<SlotActivity> activities = GetSlotActivities();
   for (SlotIndex slot = 0; slot < activities.size(); ++slot) {
     if (now >= session_.arrival_monitor.GetSilenceTime(activities, slot)) session_.links.Disconnect(slot, "silent");
-    if (now >= report_times_[slot] + kKeepaliveInterval) session_.reporter.QueueForAll();
   }
   if (now >= GetLateTime(activities)) {
     const UnitPlan plan = session_.state.planner().PlanUnit(session_.assembler.next_unit());
@@ -133,6 +132,7 @@ void FailoverController::OnTimerExpired() {
     if (!plan.is_reconstructed) AvoidSlot(plan.sender, "too slow");
     UpdateExclusion(/*has_reconstruction_failed=*/plan.is_reconstructed);
   }
+  if (now >= session_.reporter.GetKeepaliveTime()) session_.reporter.QueueForAll();
   if (now >= resend_time_ && !resend_units_.empty()) RequestResends();
   if (now >= renewal_time_) {
     renewal_time_ = TimePoint::max();

@@ -5,9 +5,7 @@
 namespace stripecast {
 
 // Composes the parts of a stream, and passes the caller's commands and the nodes' messages to them.
-classes of a stream(StreamState, UnitAssembler, ArrivalMonitor,
-                    FailoverPolicy) to its group.class StreamSessionImpl final : public StreamSession,
-    private GroupLinks::Observer {
+class StreamSessionImpl final : public StreamSession, private GroupLinks::Observer {
  public:
   StreamSessionImpl(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant, SessionOptions options,
                     StreamObserver& observer);
