@@ -86,7 +86,7 @@ def find_violations(seed_count: int, job_count: int) -> dict[int, str]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--count", type=int, default=100, help="seeds for each mutation")
+    parser.add_argument("--count", type=int, default=300, help="seeds for each mutation")
     parser.add_argument("--jobs", type=int, default=int(subprocess.check_output(ROOT / "scripts/count-jobs")))
     arguments = parser.parse_args()
 
