@@ -15,8 +15,9 @@ constexpr uint32_t kPageSize = 2000;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kMaxWriteDelay = 50ms;
-// kNotFound ends a stream for good, so it waits for groups that a fault delays, and allows for clock skew.
-constexpr Duration kMaxRestoreDelay = 5min;
+// kNotFound ends a stream for good, so it waits for groups that a fault delays.
+constexpr Duration kMaxRestoreDelay = 90s;
+constexpr Duration kMaxClockSkew = 5min;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
 
@@ -64,9 +65,15 @@ Result<> CatalogStore::CheckComplete() const { return CheckRestoreAge(kMaxRestor
 
 Result<> CatalogStore::CheckRestoreAge(Duration min_age) const {
   if (state_.restored_group_ids().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
-  const WallTime restore_time = std::max(wipe_time_, WallTime(Duration(state_.restore_time_unix_us())));
-  if (std::chrono::abs(loop_.GetWallTime() - restore_time) >= min_age) return {};
+  if (!HasUnobservedRestore() && std::chrono::abs(loop_.GetWallTime() - restore_observation_time_) >= min_age)
+    return {};
   return MakeError(ErrorCode::kUnavailable, "the catalog is being restored from the nodes");
+}
+
+// The age of a restore counts from when this head-end observes it, since another one's clock dated it.
+bool CatalogStore::HasUnobservedRestore() const {
+  const WallTime restore_time{Duration(state_.restore_time_unix_us())};
+  return restore_time != observed_restore_time_ && std::chrono::abs(loop_.GetWallTime() - restore_time) < kMaxClockSkew;
 }
 
 void CatalogStore::Refresh(Completion<> done) {
@@ -86,6 +93,8 @@ void CatalogStore::ScheduleNextOperation(Duration write_delay) {
 }
 
 void CatalogStore::RunNextOperation() {
+  if (HasUnobservedRestore()) restore_observation_time_ = loop_.GetWallTime();
+  observed_restore_time_ = WallTime(Duration(state_.restore_time_unix_us()));
   is_busy_ = true;
   // A transaction that succeeds also proves that the copy is current.
   active_refreshes_ = std::exchange(queued_refreshes_, {});
@@ -123,7 +132,7 @@ void CatalogStore::ApplyPage(const RangeResult& page) {
   if (!page.has_more && !state_value_.empty() &&
       (state.catalog_id() != state_.catalog_id() || state.sequence() < state_.sequence())) {
     spdlog::warn("the catalog in etcd was wiped or restored from a backup; reloading it");
-    if (state.catalog_id() != state_.catalog_id()) wipe_time_ = loop_.GetWallTime();
+    if (state.catalog_id() != state_.catalog_id()) restore_observation_time_ = loop_.GetWallTime();
     index_ = {};
     state_.Clear();
     state_value_.clear();

@@ -73,6 +73,7 @@ class CatalogStore final : public CatalogView {
 
   void QueueUpdate(std::function<Result<>()> add_to_batch, Completion<> done);
   void ScheduleNextOperation(Duration write_delay = {});
+  [[nodiscard]] bool HasUnobservedRestore() const;
   void RunNextOperation();
   void ReadPage(uint64_t first_sequence);
   void ApplyPage(const RangeResult& page);
@@ -88,7 +89,8 @@ class CatalogStore final : public CatalogView {
   // The stored form of `state_`; empty if the key does not exist.
   std::string state_value_;
   bool is_loaded_ = false;
-  WallTime wipe_time_;
+  WallTime observed_restore_time_;
+  WallTime restore_observation_time_;
   bool needs_read_ = true;
   // One read or transaction runs at a time.
   bool is_busy_ = false;
