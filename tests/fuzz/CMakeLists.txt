@@ -1,16 +1,18 @@
-# Built only by the `fuzz` preset, since libFuzzer needs Clang.
-if(NOT CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
-  return()
-endif()
-
 add_custom_target(fuzzers)
+include_directories(${PROJECT_SOURCE_DIR})
+add_library(fuzzer_entry OBJECT fuzzer.cc)
+target_link_libraries(fuzzer_entry PRIVATE stripecast_base)
 
+# Every preset compiles the targets. Only the `fuzz` preset links them, since libFuzzer needs Clang.
 function(stripecast_add_fuzzer name)
-  add_executable(${name}_fuzzer ${name}_fuzzer.cc fuzzer.cc)
-  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
-  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  add_dependencies(fuzzers ${name}_fuzzer)
+  add_library(${name}_fuzz_target OBJECT ${name}_fuzzer.cc)
+  target_link_libraries(${name}_fuzz_target PUBLIC ${ARGN})
+  if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+    add_executable(${name}_fuzzer)
+    target_link_libraries(${name}_fuzzer PRIVATE ${name}_fuzz_target fuzzer_entry)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name}_fuzzer)
+  endif()
 endfunction()
 
 stripecast_add_fuzzer(credentials stripecast_protocol)
