@@ -25,7 +25,7 @@ minute.
 |---|---|---|
 | 32% | A retried resume ran twice, and the second run fenced the only viewer | Requests carry an id and a sequence number |
 | 2% | A head-end crashed on an ingest request for a title without a record | Null check |
-| 2%, then 0.2% | After a loss of etcd, saved titles and streams "did not exist" | `kUnavailable` during a restore. A first window of 8 s failed under clock skew and faults; it is 5 min for streams |
+| 2%, then 0.2% | After a loss of etcd, saved titles and streams "did not exist" | `kUnavailable` during a restore. A window of 8 s failed under clock skew and faults, and one of 5 min kept viewers of deleted titles retrying. It is 90 s for streams, on the local clock |
 | 0.7% | Retries of an unrecoverable unit used up the stream's rate limit, so it waited 30 s after the outage | Failed units are refunded |
 | 0.3% | **Data loss.** With latent corruption on one node, a 10 s outage of another led to an incomplete rebuild, and the old disk with the only good copy was released | The former holder is kept and reinstated |
 | 0.1% | A hop that failed on a half-open connection told no one. The chain hung for 60 s, and later requests joined it | Always notify the last hop |
@@ -39,7 +39,8 @@ still failed at the same time, and I reverted that. For the hung chain I suspect
 scheduler; logging showed that the request had joined a chain from 11 s earlier. The rate limiter's debt was hidden until
 the false "too slow" exclusions were fixed, because they had moved the stream to a node without debt.
 
-Three failures were the checker's own: it expected progress from a closed viewer, treated a node that cannot initialize a
+Four failures were the checker's own: it took a group for repaired although a deleted title that was still playing could
+not be verified, expected progress from a closed viewer, treated a node that cannot initialize a
 full disk as a bug, and counted every discarded byte as a duplicate. It now counts only units that had already arrived. So
 one case is not checked: a node that is cut off when a viewer pauses keeps pushing, and when the partition ends the viewer
 receives and drops units beyond its buffer.

@@ -97,6 +97,7 @@ DiskSpace SimulatedFileSystem::GetSpace() const {
 void SimulatedFileSystem::CorruptByte(const std::string& path, uint64_t offset) {
   Inode& inode = *names_.at(path);
   inode.data.at(offset) ^= 1;
+  was_corrupted_ = true;
   if (offset < inode.synced_data.size()) inode.synced_data[offset] ^= 1;
 }
 

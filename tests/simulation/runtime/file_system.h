@@ -30,6 +30,7 @@ class SimulatedFileSystem {
   void SetCapacity(uint64_t byte_count) { capacity_ = byte_count; }
   // Silently inverts one bit, also in the synced data.
   void CorruptByte(const std::string& path, uint64_t offset);
+  [[nodiscard]] bool was_corrupted() const { return was_corrupted_; }
   // Keeps a random subset of the unsynced sectors, and a random prefix of each directory's unsynced changes.
   void LoseUnsyncedData(Random& random);
   // Returns an independent copy in which everything is synced.
@@ -53,6 +54,7 @@ class SimulatedFileSystem {
   NameMap synced_names_ = names_;
   std::map<std::string, std::vector<NameMap>> unsynced_changes_;  // By directory.
   uint64_t capacity_ = kDefaultCapacity;
+  bool was_corrupted_ = false;
 };
 
 }  // namespace stripecast
