@@ -48,7 +48,7 @@ REMUXED_SAMPLES = {
     "late-video.mkv": f"{H264} {AAC} -vf trim=duration=3,setpts=PTS+4/TB",
     "audio-tail.mp4": f"{H264} {AAC} -vf trim=duration=2",
     "edit-list.mp4": f"{H264} {AAC} -output_ts_offset -1.4",
-    "rotated.mp4": f"{H264} {AAC} -metadata:s:v rotate=90",
+    "rotated.mp4": f"{H264} {AAC}",
     "one-frame.mp4": f"{H264} -an -frames:v 1",
     "hevc.mp4": f"{HEVC} -tag:v hev1 {AAC}",
     "av1-opus.webm": "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 50 -c:a libopus",
@@ -65,6 +65,8 @@ REMUXED_SAMPLES = {
     "broadcast.mxf": "-c:v mpeg2video -bf 2 -c:a pcm_s16le",
 }
 SAMPLES = UNCHANGED_SAMPLES | REMUXED_SAMPLES
+# Arguments that ffmpeg applies only when it copies the encoded streams.
+COPY_ARGUMENTS = {"rotated.mp4": "-metadata:s:v rotate=90"}
 
 
 def encode_media(path: Path, arguments: str, duration_s: float = 7) -> Path:
@@ -79,4 +81,7 @@ def encode_media(path: Path, arguments: str, duration_s: float = 7) -> Path:
 
 
 def generate_sample(directory: Path, name: str) -> Path:
-    return encode_media(directory / name, SAMPLES[name])
+    if name not in COPY_ARGUMENTS:
+        return encode_media(directory / name, SAMPLES[name])
+    source = encode_media(directory / f"source-{name}", SAMPLES[name])
+    return encode_media(directory / name, f"-i {source.name} -map 2 -c copy {COPY_ARGUMENTS[name]}")

@@ -10,7 +10,15 @@ import pytest
 from tests.cluster import compare_playback
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_samples import AAC, H264, SAMPLES, UNCHANGED_SAMPLES, encode_media, generate_sample
+from tests.cluster.media_samples import (
+    AAC,
+    H264,
+    SAMPLES,
+    UNCHANGED_SAMPLES,
+    WITH_SUBTITLES,
+    encode_media,
+    generate_sample,
+)
 
 # Samples share a cluster, and play at the same time because the gateway paces each in real time.
 BATCH_COUNT = 5
@@ -60,6 +68,16 @@ def test_timestamp_discontinuities_become_one_timeline(cluster: LocalCluster, tm
     assert float(played.audio_tracks[0].frames[-1].end_time) == pytest.approx(12, abs=0.15)
 
 
+def test_fragmented_file_with_a_url_like_name_keeps_its_subtitles(
+    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    arguments = f"{WITH_SUBTITLES} {H264} -bf 0 -an -c:s mov_text -movflags frag_keyframe+empty_moov"
+    monkeypatch.chdir(tmp_path)
+    cluster.run("ingest", encode_media(tmp_path / "concat:a|b.mp4", arguments).name, "--title", "film")
+    cues = HlsClient(cluster, issue_url(cluster, "film")).fetch_body("subtitles/0/cues.vtt").decode()
+    assert "00:00:01.000 --> 00:00:02.500\nFish" in cues and "00:00:03.500 --> 00:00:05.000\nДруги" in cues
+
+
 def test_truncated_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
     names = "b-frames.mp4 moov-last.mp4 fragmented.mp4 late-start.ts live.mkv vp9-flac.mkv mpeg4-mp3.avi flash.flv"
     for path in (generate_sample(tmp_path, name) for name in names.split()):
@@ -84,6 +102,7 @@ def test_unusable_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> No
     (tmp_path / "nothing.mp4").touch()
     assert_refused(cluster, tmp_path / "nothing.mp4", "empty")
     assert_refused(cluster, encode_media(tmp_path / "audio.m4a", "-vn"), "no video stream")
+    assert_refused(cluster, encode_media(tmp_path / "wma.mkv", f"{H264} -c:a wmav2"), "no sound")
     encryption = f"-encryption_scheme cenc-aes-ctr -encryption_key {'1' * 32} -encryption_kid {'2' * 32}"
     assert_refused(cluster, encode_media(tmp_path / "cenc.mp4", f"{H264} {encryption}"), "it is not fragmented")
     assert cluster.run_json("titles") == []

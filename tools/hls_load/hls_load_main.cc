@@ -14,6 +14,7 @@ namespace {
 Json RunPlan(const Json& plan) {
   const auto system = SystemRuntime::Create({}).value();
   const Duration duration = FromSeconds(plan.at("duration_s"));
+  const TimePoint start_time = system->GetRuntime().loop.Now();
   LoadTally tally;
   std::deque<HlsViewer> viewers;
   for (const Json& viewer : plan.at("viewers")) {
@@ -31,7 +32,7 @@ Json RunPlan(const Json& plan) {
           {"failed_request_count", tally.failed_request_count},
           {"mismatched_segment_count", tally.mismatched_segment_count},
           {"byte_count", tally.byte_count},
-          {"min_slack_s", ToSeconds(tally.min_slack)},
+          {"min_slack_and_time_s", {ToSeconds(tally.min_slack.first), ToSeconds(tally.min_slack.second - start_time)}},
           {"max_start_wait_s", ToSeconds(tally.max_start_wait)}};
 }
 

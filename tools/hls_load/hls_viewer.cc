@@ -83,7 +83,7 @@ void HlsViewer::BufferSegment() {
     ++tally_.started_viewer_count;
     tally_.max_start_wait = std::max(tally_.max_start_wait, now - start_time_);
   } else if (next_segment_ >= first_segment_ + 2) {
-    tally_.min_slack = std::min(tally_.min_slack, *underrun_time_ - now);
+    tally_.min_slack = std::min(tally_.min_slack, {*underrun_time_ - now, now});
   }
   CheckBuffer();
   ++next_segment_;

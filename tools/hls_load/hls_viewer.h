@@ -16,7 +16,8 @@ struct LoadTally {
   uint64_t failed_request_count = 0;
   uint64_t mismatched_segment_count = 0;  // Segments that differ from an earlier download of the same one.
   uint64_t byte_count = 0;
-  Duration min_slack = Duration::max();  // Of all segments after a viewer's first two.
+  std::pair<Duration, TimePoint> min_slack{Duration::max(),
+                                           {}};  // With its time; excludes a viewer's first two segments.
   Duration max_start_wait{};
   std::map<std::string, Checksum> segment_checksums;
 };

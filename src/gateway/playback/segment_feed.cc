@@ -100,7 +100,9 @@ void SegmentFeed::CompleteRequests() {
 
 void SegmentFeed::UpdateClock() {
   TimePoint next_update_time = requests_.empty() ? TimePoint::max() : requests_.front().expiry_time;
-  if (next_received_unit_ > seek_unit_) {  // Until then, the nodes give the seek its own priority.
+  // The clock starts when the player asks for a second unit. After a takeover that is not at once, and fetching a whole
+  // buffer for every playback of a dead gateway would delay the units that are needed.
+  if (next_received_unit_ > seek_unit_ && requested_end_unit_ > seek_unit_ + 1) {
     const Timeline& timeline = rendition_.timeline;
     Duration target = player_time_;
     for (const Request& request : requests_)

@@ -1,5 +1,7 @@
 #include "media/input/header_muxer.h"
 
+#include <algorithm>
+
 #include "media/mp4/movie.h"
 
 extern "C" {
@@ -77,11 +79,17 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
   return header;
 }
 
+// The QuickTime muxer also accepts any WAVE codec, but the result is not always decodable, as for WMA.
+bool HasQuickTimeEntry(const HeaderTrack& track) {
+  const AVCodecTag* const tags[] = {avformat_get_mov_video_tags(), avformat_get_mov_audio_tags(), nullptr};
+  return av_codec_get_tag(tags, track.stream->codecpar->codec_id) != 0;
+}
+
 }  // namespace
 
 std::optional<std::string> MuxMovieHeader(std::span<const HeaderTrack> tracks) {
   std::optional<std::string> header = MuxHeaderInFormat("mp4", tracks);
-  return header ? header : MuxHeaderInFormat("mov", tracks);
+  return header || !std::ranges::all_of(tracks, HasQuickTimeEntry) ? header : MuxHeaderInFormat("mov", tracks);
 }
 
 }  // namespace stripecast

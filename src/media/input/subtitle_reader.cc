@@ -55,16 +55,20 @@ SubtitleReader::SubtitleReader(const Demuxer& demuxer) {
 
 void SubtitleReader::AddPacket(AVPacket& packet) {
   const auto track = tracks_.find(packet.stream_index);
-  if (track == tracks_.end() || packet.pts == AV_NOPTS_VALUE || packet.duration <= 0) return;
+  if (track == tracks_.end() || packet.pts == AV_NOPTS_VALUE) return;
   AVCodecContext* decoder = track->second.decoder.get();
+  const int64_t start_us = av_rescale_q(packet.pts, decoder->pkt_timebase, {1, AV_TIME_BASE});
+  // The packets of a fragmented MP4 have no duration, so their cues end with the next packet.
+  auto& cues = *track->second.subtitles.mutable_cues();
+  if (!cues.empty() && cues.rbegin()->end_us() <= cues.rbegin()->start_us()) cues.rbegin()->set_end_us(start_us);
   AVSubtitle subtitle{};
   int has_subtitle = 0;
   if (avcodec_decode_subtitle2(decoder, &subtitle, &has_subtitle, &packet) < 0) return;
   for (const AVSubtitleRect* region : std::span(subtitle.rects, subtitle.num_rects)) {
     std::string text = region->ass == nullptr ? "" : ConvertAssToCueText(region->ass);
     if (text.empty()) continue;
-    proto::SubtitleCue& cue = *track->second.subtitles.add_cues();
-    cue.set_start_us(av_rescale_q(packet.pts, decoder->pkt_timebase, {1, AV_TIME_BASE}));
+    proto::SubtitleCue& cue = *cues.Add();
+    cue.set_start_us(start_us);
     cue.set_end_us(av_rescale_q(av_sat_add64(packet.pts, packet.duration), decoder->pkt_timebase, {1, AV_TIME_BASE}));
     cue.set_text(std::move(text));
   }

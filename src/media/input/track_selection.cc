@@ -87,6 +87,8 @@ Result<TrackSelection> SelectTracksAndBuildHeader(Demuxer& demuxer) {
   Result<std::vector<HeaderTrack>> tracks = ReadFirstPackets(demuxer, *streams);
   if (!tracks) return ForwardError(tracks);
   if (!tracks->front().first_packet) return MakeError(ErrorCode::kInvalidArgument, "the video stream has no frames");
+  const bool has_audio_packet = std::any_of(tracks->begin() + 1, tracks->end(),
+                                            [](const HeaderTrack& track) { return track.first_packet != nullptr; });
   const auto is_unusable = [](const HeaderTrack& track) { return !track.first_packet || !MuxMovieHeader({&track, 1}); };
   tracks->erase(std::remove_if(tracks->begin() + 1, tracks->end(), is_unusable), tracks->end());
   const std::optional<std::string> header = MuxMovieHeader(*tracks);
@@ -94,6 +96,13 @@ Result<TrackSelection> SelectTracksAndBuildHeader(Demuxer& demuxer) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} is corrupt or cannot be stored in MP4; encode it again, as H.264 for example",
                      DescribeStream(*streams->front()));
+  }
+
+  if (tracks->size() == 1 && has_audio_packet && !demuxer.HasFormat("mpegts")) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "{} cannot be stored in MP4, and the title would have no sound; encode it again, as AAC for example",
+        DescribeStream(*streams->back()));
   }
 
   streams->clear();
