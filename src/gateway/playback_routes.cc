@@ -30,7 +30,11 @@ void SendTrackFile(const PlayerCall& call, Playback& playback) {
     if (track >= rendition->tracks.size()) return SendNotFound(call);
     const std::string& file_name = call.GetParameter("file");
     const char* media_type = track == kVideoTrack ? "video/mp4" : "audio/mp4";
-    if (file_name == "playlist.m3u8") return call.ReplyText(kPlaylistType, WriteMediaPlaylist(*rendition, track));
+    if (file_name == "playlist.m3u8") {
+      return playback.LoadPresentation(call.ContinueWith([call, rendition, track](const Presentation& presentation) {
+        call.ReplyText(kPlaylistType, WriteMediaPlaylist(presentation, *rendition, track));
+      }));
+    }
     if (file_name == "init.mp4") return call.ReplyText(media_type, rendition->media->WriteTrackInitSegment(track));
     const std::vector<Segment>& segments = rendition->tracks[track].segments;
     const uint32_t segment = ParseIndex(file_name, ".m4s");

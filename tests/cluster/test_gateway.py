@@ -107,7 +107,7 @@ def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalClus
     title = '../"<b>Филм</b>" & ?#%'
     cluster.run("ingest", encode_media(tmp_path / "film.mkv", arguments), "--title", title)
     client = HlsClient(cluster, issue_url(cluster, title))
-    assert 'NAME="\'<Режија>\' #EXT&",LANGUAGE="eng",DEFAULT=YES' in client.master_playlist
+    assert 'NAME="\'<Режија>\' #EXT&",LANGUAGE="en",DEFAULT=YES' in client.master_playlist
     assert 'CODECS="avc1.64000c,ac-3,mp4a.40.2",RESOLUTION=320x180,FRAME-RATE=25.000' in client.master_playlist
     assert 'CODECS="avc1.64000c,mp4a.40.2"' in client.master_playlist
     assert client.fetch_durations("0/0") == pytest.approx([2, 2, 2, 1], abs=0.03)
@@ -116,6 +116,13 @@ def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalClus
     assert manifest.headers["access-control-allow-origin"] == "*"
     labels = [label.text for label in ElementTree.fromstring(manifest.body).findall(".//{*}Label")]
     assert labels == ["'<Режија>' #EXT&", "fra", "srp"]
+
+
+def test_playlists_state_the_longest_segment_of_any_rendition(cluster: LocalCluster, tmp_path: Path) -> None:
+    encodes = [encode_media(tmp_path / f"{size}.mp4", f"{H264} -an -g {size}") for size in (50, 125)]
+    client = HlsClient(cluster, ingest_film(cluster, *encodes))
+    assert b"#EXT-X-TARGETDURATION:5\n" in client.fetch_body("0/0/playlist.m3u8")
+    assert b'minBufferTime="PT5.000S"' in client.fetch_body("manifest.mpd")
 
 
 def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -75,7 +75,7 @@ def test_fragmented_file_with_a_url_like_name_keeps_its_subtitles(
     monkeypatch.chdir(tmp_path)
     cluster.run("ingest", encode_media(tmp_path / "concat:a|b.mp4", arguments).name, "--title", "film")
     cues = HlsClient(cluster, issue_url(cluster, "film")).fetch_body("subtitles/0/cues.vtt").decode()
-    assert "00:00:01.000 --> 00:00:02.500\nFish" in cues and "00:00:03.500 --> 00:00:05.000\nДруги" in cues
+    assert "Fish &amp; <i>chips</u></i>" in cues and "00:00:03.500 --> 00:00:05.000\nДруги" in cues
 
 
 def test_truncated_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:

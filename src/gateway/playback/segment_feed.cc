@@ -66,6 +66,7 @@ bool SegmentFeed::IsSequential(TrackIndex track, const Segment& segment) const {
 }
 
 void SegmentFeed::SeekToSegment(const Segment& segment) {
+  may_be_takeover_ = !clock_ && segment.first_unit > 0;
   seek_unit_ = next_received_unit_ = segment.first_unit;
   requested_end_unit_ = segment.last_unit + 1;
   player_time_ = {};
@@ -100,9 +101,9 @@ void SegmentFeed::CompleteRequests() {
 
 void SegmentFeed::UpdateClock() {
   TimePoint next_update_time = requests_.empty() ? TimePoint::max() : requests_.front().expiry_time;
-  // The clock starts when the player asks for a second unit. After a takeover that is not at once, and fetching a whole
-  // buffer for every playback of a dead gateway would delay the units that are needed.
-  if (next_received_unit_ > seek_unit_ && requested_end_unit_ > seek_unit_ + 1) {
+  // A takeover fetches ahead only when the player asks for its next segment. Filling the buffers of all playbacks of a
+  // dead gateway at once would delay the units that are needed first.
+  if (next_received_unit_ > seek_unit_ && (!may_be_takeover_ || requested_end_unit_ > seek_unit_ + 1)) {
     const Timeline& timeline = rendition_.timeline;
     Duration target = player_time_;
     for (const Request& request : requests_)

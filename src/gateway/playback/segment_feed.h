@@ -47,6 +47,7 @@ class SegmentFeed {
 
   // Since the last seek.
   std::optional<PlaybackClock> clock_;
+  bool may_be_takeover_ = false;
   UnitIndex seek_unit_ = 0;
   UnitIndex next_received_unit_ = 0;
   UnitIndex requested_end_unit_ = 0;

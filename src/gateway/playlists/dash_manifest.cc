@@ -108,12 +108,12 @@ std::string WriteDashManifest(const Presentation& presentation, std::string_view
   for (const TrackChoice& choice : ListSubtitleChoices(presentation)) sets += FormatSubtitleSet(choice);
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
 <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013" type="static"
-     profiles="urn:mpeg:dash:profile:isoff-live:2011" minBufferTime="PT2S" mediaPresentationDuration="PT{:.6f}S">
+     profiles="urn:mpeg:dash:profile:full:2011" minBufferTime="PT{:.3f}S" mediaPresentationDuration="PT{:.6f}S">
 {}<Period id="0" start="PT0S">
 {}</Period>
 </MPD>
 )",
-                     ToSeconds(presentation.GetDuration()),
+                     ToSeconds(presentation.GetMaxSegmentDuration()), ToSeconds(presentation.GetDuration()),
                      base_url.empty() ? "" : fmt::format("<BaseURL>{}</BaseURL>\n", base_url), sets);
 }
 

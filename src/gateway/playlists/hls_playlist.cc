@@ -85,14 +85,14 @@ std::string WriteMasterPlaylist(const Presentation& presentation, std::string_vi
   return text;
 }
 
-std::string WriteMediaPlaylist(const Rendition& rendition, TrackIndex track) {
+std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition& rendition, TrackIndex track) {
   std::string body = FormatKeyTags(*rendition.media, track) + "#EXT-X-MAP:URI=\"init.mp4\"\n";
   const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
   for (size_t index = 0; const Segment& segment : rendition.tracks[track].segments) {
     const Duration duration = ConvertTicksToDuration(segment.end_ticks - segment.start_ticks, timescale);
     body += fmt::format("#EXTINF:{:.6f},\n{}.m4s\n", ToSeconds(duration), index++);
   }
-  return FormatVodPlaylist(rendition.tracks[track].max_duration, body);
+  return FormatVodPlaylist(presentation.GetMaxSegmentDuration(), body);
 }
 
 std::string WriteSubtitlePlaylist(const Presentation& presentation) {

@@ -88,6 +88,14 @@ const proto::MediaDescription& Presentation::GetSubtitleSource() const {
   return (*std::ranges::max_element(renditions, {}, count_subtitles))->media->description();
 }
 
+Duration Presentation::GetMaxSegmentDuration() const {
+  Duration duration{};
+  for (const auto& rendition : renditions) {
+    for (const SegmentList& track : rendition->tracks) duration = std::max(duration, track.max_duration);
+  }
+  return duration;
+}
+
 Duration Presentation::GetDuration() const {
   return std::ranges::max_element(GetAudioRendition().tracks, {}, &SegmentList::end_time)->end_time;
 }

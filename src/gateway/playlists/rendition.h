@@ -51,6 +51,7 @@ struct Presentation {
   // Returns the description that has the most subtitle tracks.
   [[nodiscard]] const proto::MediaDescription& GetSubtitleSource() const;
   [[nodiscard]] Duration GetDuration() const;
+  [[nodiscard]] Duration GetMaxSegmentDuration() const;
 
   std::vector<std::shared_ptr<const Rendition>> renditions;
   RenditionIndex audio_rendition = 0;

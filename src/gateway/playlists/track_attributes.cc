@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <unicode/locid.h>
 
 #include <algorithm>
 #include <numeric>
@@ -11,13 +12,19 @@
 namespace stripecast {
 namespace {
 
+// Containers have ISO 639-2 codes such as "ger"; playlists need RFC 5646 tags such as "de".
+std::string ConvertToLanguageTag(const std::string& language) {
+  UErrorCode status = U_ZERO_ERROR;
+  return language.empty() ? "" : icu::Locale::createCanonical(language.c_str()).toLanguageTag<std::string>(status);
+}
+
 void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
   auto name = Json::parse(SerializeJson(label.name())).get<std::string>();  // Replaces invalid UTF-8.
   std::ranges::replace_if(name, absl::ascii_iscntrl, ' ');
   std::ranges::replace(name, '"', '\'');  // HLS has no escape for it.
   if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
   while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
-  choices.push_back({index, name, label.language()});
+  choices.push_back({index, name, ConvertToLanguageTag(label.language())});
 }
 
 std::string FormatCueTime(int64_t time_us) {

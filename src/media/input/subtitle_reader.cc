@@ -11,6 +11,7 @@ namespace {
 std::string ConvertOverrides(absl::string_view overrides) {
   std::string tags;
   for (const absl::string_view code : absl::StrSplit(overrides, '\\')) {
+    if (code == "r") tags += "</u></i></b>";  // A style reset. WebVTT ignores an end tag that closes nothing.
     if (code.size() != 2 || !std::string_view("ibu").contains(code[0])) continue;
     tags += fmt::format("<{}{}>", code[1] == '0' ? "/" : "", code[0]);
   }
