@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -69,3 +70,15 @@ def test_runner_cleans_up_after_termination_and_after_a_killed_run(tmp_path: Pat
             runner.send_signal(signal_number)
         wait_until(lambda: not list_process_ids(), "the run's processes have ended")
         assert len(list(tmp_path.glob("stripecast-scenario-*"))) == workspace_count
+
+
+def test_benchmark_viewers_play_from_nginx_through_a_kill(tmp_path: Path) -> None:
+    scenario = json.loads((REPOSITORY / "scenarios/benchmark.json").read_text())
+    scenario |= {"duration_s": 12, "measure_from_s": 2, "expect": {"min": {"viewers_mean": 9}}}
+    scenario["library"]["titles"] = 1
+    scenario["viewers"] |= {"count": 10, "ramp_s": 1, "seeks_per_minute": 5}
+    scenario["events"][0]["at_s"] = 4
+    (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+    flags = [f"--report={tmp_path}/report.json", f"--programs={PROGRAM_DIRECTORY}", f"--data-directory={tmp_path}"]
+    command = [sys.executable, "-m", "tools.benchmark.peer_trial", "nginx", f"{tmp_path}/scenario.json", *flags]
+    assert subprocess.run(command, cwd=REPOSITORY).returncode == 0

@@ -65,7 +65,7 @@ class CapacitySearch:
                     self._reports[count, seed] = await self._run_trial(count, seed)
             return bool(self._reports[count, seed]["passed"])
 
-        return all(await asyncio.gather(*map(passes_trial, seeds)))
+        return await passes_trial(seeds[0]) and all(await asyncio.gather(*map(passes_trial, seeds[1:])))
 
     async def _run_trial(self, count: int, seed: int) -> Report:
         """Reuses the report of an earlier invocation if the output directory has it."""

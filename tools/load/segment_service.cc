@@ -60,10 +60,10 @@ class SegmentViewer final : public Viewer {
     unordered_units_[unit] = {unit, data, ComputeChecksum(data.span()), loop_.Now()};
     for (; unordered_units_.contains(next_received_); ++next_received_) {
       observer_.OnUnitReceived(unordered_units_.extract(next_received_).mapped());
-      if (is_waiting_) {
-        unit_end_time_ = loop_.Now();
-        PlayNextUnit();
-      }
+    }
+    if (is_waiting_ && next_received_ > next_played_) {
+      unit_end_time_ = loop_.Now();
+      PlayNextUnit();
     }
   }
 
