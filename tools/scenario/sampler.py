@@ -77,7 +77,7 @@ class Sampler:
             self._observations.max_headend_rss_mib = max(peak_mib, row["max_headend_rss_mib"])
 
     async def sample_disk_use(self) -> None:
-        row = {"second": self._get_time()}
+        row: dict[str, float] = {"second": int(self._get_time())}
         for role in ("node", "etcd"):
             byte_count = await asyncio.to_thread(measure_disk_bytes, self._servers_by_role[role])
             row[f"total_{role}_disk_mib"] = round(byte_count / 2**20, 1)
