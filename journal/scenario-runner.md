@@ -55,3 +55,16 @@ hide a late unit by playing late.
 1,500 viewers at 4 Mbit/s used 0.735 cores: 8.2 Gbit for each CPU-second. The profile is 29% wakeups and context
 switches, 11% the copy out of the socket, 4.6% CRC, and the rest mostly the kernel's network path, including the
 servers' side of each message that a viewer sends. No function of the load tool reaches 0.6%.
+
+## First soak runs
+
+`scenarios/faults/small_soak_base.json`: two groups at their full admitted load, about 575 viewers.
+
+| Seed, duration | Result |
+|---|---|
+| 1, 600 s | No stall; least slack 0.45 s, in a seek burst 4 s after an empty restart. It failed on the viewer bug above |
+| 2, 1,800 s | Failed. Stalls and early plays in the first 150 s, while the host's load average was near 200. Three stalls later: at 1,297 s a reconstructed unit came 2 s late during a `throttle` to 30%; at 1,328 s and 1,343 s, after an empty restart in one group and a `throttle` in the other. The last was a new viewer's second unit, 35 ms late. No wrong byte, lost title or wrong position |
+
+From 300 s to 1,740 s of the second run, descriptors stayed near 365, the largest node went from 31 to 36 MiB, and the 17
+nodes' disk use from 221 to 343 MiB. Position records stay in the log for an hour, which probably explains both; a longer run
+must confirm it.
