@@ -33,6 +33,7 @@ minute.
 | 0.1% | A viewer over its rate limit excluded one healthy node after another as too slow | An announced delay defers that decision |
 | 0.05% | Each short unit from another node restarted the timer for a slow node | Other units explain only a bounded delay |
 | 0.05% | A node that could not hear a viewer kept reconstructing after the slot had returned | The viewer excludes it |
+| 0.1% | A viewer started on a first unit of 1.1 to 1.6 s, and detected a silent node too late | The failover budget allows for one restart of the silence timeout |
 
 Two wrong guesses. For the slow node I first blamed the viewer's estimate of its downlink and took more samples; the seed
 still failed at the same time, and I reverted that. For the hung chain I suspected the rate limiter and the disk
@@ -44,6 +45,15 @@ not be verified, expected progress from a closed viewer, treated a node that can
 full disk as a bug, and counted every discarded byte as a duplicate. It now counts only units that had already arrived. So
 one case is not checked: a node that is cut off when a viewer pauses keeps pushing, and when the partition ends the viewer
 receives and drops units beyond its buffer.
+
+## Open
+
+The last sweep was stopped after about 2,400 of 10,000 seeds. Four failed: two with the last bug above, and two as follows.
+
+- For a few seconds after a total loss of etcd, a head-end can still answer that a title or stream does not exist. It appears
+  to be one that has just started or has not yet noticed the loss, so that its window has not begun.
+- In an earlier sweep, a viewer that started a one-unit title 16 times in 50 s waited over 8 s for its rate limit. That is
+  the intended penalty, but the liveness check does not allow for it.
 
 ## Mutations
 
