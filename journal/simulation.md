@@ -48,7 +48,7 @@ receives and drops units beyond its buffer.
 
 ## Open
 
-The last sweep was stopped after about 2,400 of 10,000 seeds. Four failed: two with the last bug above, and two as follows.
+The last sweep was stopped after about 2,400 of 10,000 seeds. Four failed: two with the last bug above, and two as in the first item.
 
 - For a few seconds after a total loss of etcd, a head-end can still answer that a title or stream does not exist. It appears
   to be one that has just started or has not yet noticed the loss, so that its window has not begun.

@@ -54,7 +54,9 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
 }
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
-  return GetSilenceTimeout() + kChainTime + (2 * hop_count * EstimateTransferTime(0)) +
+  // However short it is, another slot's transfer restarts the silence timeout.
+  return GetSilenceTimeout() + kChainTime +
+         std::max<Duration>(2 * hop_count * EstimateTransferTime(0), silence_timeout_) +
          (kBacklogFactor * sender_backlog_);
 }
 
