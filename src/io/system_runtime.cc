@@ -19,7 +19,7 @@ namespace {
 // Waking up for each message costs more than handling it, so a loop with many connections collects events for up to
 // 4 ms. See journal/cpu-per-viewer.md.
 constexpr size_t kMinBatchingConnectionCount = 500;
-constexpr double kMaxWakeupsPerSecond = 250;
+constexpr double kMaxWakeupsPerSecond = 277;  // Not in step with the kernel's tick, which samples CPU time.
 constexpr double kMaxWakeupBurst = 50;
 
 void RaiseDescriptorLimit() {

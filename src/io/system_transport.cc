@@ -80,6 +80,8 @@ class OutgoingConnection final : public PendingConnection {
     const tcp::endpoint endpoint = endpoints.front();
     endpoints.erase(endpoints.begin());
     socket_ = TcpSocket(network_.context);
+    error_code open_error;  // async_connect tries again, and reports it.
+    if (!socket_.open(endpoint.protocol(), open_error)) SetTcpOptions(socket_.native_handle());
     socket_.async_connect(endpoint, lifetime().Bind([this, endpoint, endpoints](const error_code& error) {
       if (!error) return HandleConnected(endpoint.address());
       if (!endpoints.empty()) return Connect(endpoints);
@@ -88,7 +90,6 @@ class OutgoingConnection final : public PendingConnection {
   }
 
   void HandleConnected(const boost::asio::ip::address& peer) {
-    SetTcpOptions(socket_.native_handle());
     auto connection = CreateTcpConnection(std::move(socket_));
     if (network_.tls.IsRequired(IsLoopback(peer) || peer.is_unspecified())) {
       connection = StartTls(loop(), network_.tls.CreateClientSession(host_), std::move(connection));

@@ -8,21 +8,24 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxUnsentBytes = 256 << 10;
-constexpr uint32_t kMaxLocalRoundTripUs = 2000;
+constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a saturated link.
 // A connection to a host that has disappeared is closed after about two minutes.
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 7;
 
 thread_local size_t open_connection_count = 0;
 
-// BBR, a common default, suits lossy paths but arms a timer for each packet. A local path needs no pacing beyond that
-// of the egress scheduler.
-void SelectCongestionControl(int descriptor) {
+void SetCongestionControl(int descriptor, std::string_view name) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
+
+// BBR keeps its rate on a long, lossy path, but arms a timer for each packet, which a local path does not need. Sockets
+// start with cubic, because one that has used BBR keeps those timers. See journal/cpu-per-viewer.md.
+void EnableBbrOnRemotePath(int descriptor) {
   tcp_info info{};
   socklen_t length = sizeof info;
-  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_rtt < kMaxLocalRoundTripUs) {
-    constexpr std::string_view kName = "cubic";
-    setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_rtt > kMaxLocalRoundTripUs) {
+    SetCongestionControl(descriptor, "bbr");
   }
 }
 
@@ -43,7 +46,7 @@ class TcpConnection final : public Connection {
  public:
   explicit TcpConnection(TcpSocket socket) : socket_(std::move(socket)) {
     socket_.non_blocking(true);
-    SelectCongestionControl(socket_.native_handle());
+    EnableBbrOnRemotePath(socket_.native_handle());
     ++open_connection_count;
   }
   ~TcpConnection() override { --open_connection_count; }
@@ -78,6 +81,7 @@ void SetTcpOptions(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof value);
   };
+  SetCongestionControl(descriptor, "cubic");
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);

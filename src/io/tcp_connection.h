@@ -9,7 +9,8 @@ namespace stripecast {
 
 using TcpSocket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
 
-// Sets the options that every connection has. Accepted sockets inherit them from the listening socket.
+// Sets the options that every connection has; call before it is established. Accepted sockets inherit them from the
+// listening socket.
 void SetTcpOptions(int descriptor);
 
 // Wraps a connected socket.
