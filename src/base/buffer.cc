@@ -16,6 +16,7 @@ constexpr int kHeapPadding = 32 << 20;
 void RetainFreedMemory() {
   mallopt(M_MMAP_THRESHOLD, kHeapPadding);
   mallopt(M_TOP_PAD, kHeapPadding);
+  mallopt(M_TRIM_THRESHOLD, 8 * kHeapPadding);
 }
 
 }  // namespace

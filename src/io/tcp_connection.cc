@@ -7,7 +7,7 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxUnsentBytes = 256 << 10;
+constexpr int kMaxUnsentBytes = 512 << 10;
 constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a saturated link.
 // A connection to a host that has disappeared is closed after about two minutes.
 constexpr int kKeepAliveIdleSeconds = 60;

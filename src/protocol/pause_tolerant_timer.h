@@ -23,6 +23,8 @@ class PauseTolerantTimer {
     timer_->StartAt(std::max(expiry_time, grace_end_time_));
   }
 
+  [[nodiscard]] TimePoint expiry_time() const { return expiry_time_; }
+
  private:
   static constexpr Duration kLateThreshold = 100ms;
   static constexpr Duration kGracePeriod = 20ms;

@@ -29,6 +29,7 @@ SUBNETS = {
 ROUTER_ADDRESS = "10.0.0.1"
 ROUTER_MAC, HOST_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 NAMESPACE_DIRECTORY = Path("/run/netns")
+SLOW_START_SETTING = "/proc/sys/net/ipv4/tcp_slow_start_after_idle"
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 QUEUE_S, MAX_BURST_BYTES, FRAME_BYTES = 0.02, 1_000_000, 1514
 
@@ -55,16 +56,12 @@ def set_link_rate(hosts: list[Host], link_mbit: float) -> None:
     """Shapes both directions of each host's link; 0 removes the limit."""
     # tc lists all links when it starts, so a call for each of the router's ports would take quadratic time.
     run_command(["tc", "-batch", "-"], "".join(format_qdisc_command(host.name, link_mbit) for host in hosts))
-    run_batch_on_hosts("tc", {host: format_qdisc_command("eth0", link_mbit) for host in hosts})
+    run_on_hosts(["tc", "-batch", "-"], {host: format_qdisc_command("eth0", link_mbit) for host in hosts})
 
 
-def run_batch_on_hosts(program: str, commands: dict[Host, str]) -> None:
+def run_on_hosts(command: Command, inputs: dict[Host, str]) -> None:
     with ThreadPoolExecutor(8) as executor:
-        list(
-            executor.map(
-                run_command, (host.wrap_command([program, "-batch", "-"]) for host in commands), commands.values()
-            )
-        )
+        list(executor.map(run_command, (host.wrap_command(command) for host in inputs), inputs.values()))
 
 
 def format_router_commands(host: Host) -> str:
@@ -104,9 +101,10 @@ class Network:
             self._host_counts[subnet] += 1
             hosts.append(Host(name, str(SUBNETS[subnet][self._host_counts[subnet]]), link_mbit))
         run_command(["ip", "-batch", "-"], "".join(map(format_router_commands, hosts)))
-        run_batch_on_hosts("ip", {host: format_host_commands(host) for host in hosts})
+        run_on_hosts(["ip", "-batch", "-"], {host: format_host_commands(host) for host in hosts})
         if link_mbit:
             set_link_rate(hosts, link_mbit)
+            run_on_hosts(["tee", SLOW_START_SETTING], dict.fromkeys(hosts, "0"))  # As in packaging/sysctl.conf.
         return hosts
 
     @contextmanager

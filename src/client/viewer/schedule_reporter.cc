@@ -24,11 +24,12 @@ ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, co
 
 void ScheduleReporter::QueueForQuorum() {
   const uint32_t group_size = links_.group_size();
+  const uint32_t recipient_count = GetWriteQuorum(group_size) + (links_.GetFaultySlots() == 0 ? 1 : 0);
   SlotMask recipients = 0;
   for (uint32_t i = 0; i < group_size; ++i) {
     last_quorum_slot_ = (last_quorum_slot_ + 1) % group_size;
     recipients |= GetSlotBit(last_quorum_slot_) & ~links_.GetFaultySlots();
-    if (std::cmp_greater(std::popcount(recipients), GetWriteQuorum(group_size))) break;
+    if (std::cmp_equal(std::popcount(recipients), recipient_count)) break;
   }
   QueueReport(recipients);
 }

@@ -61,6 +61,7 @@ void LoadMonitor::TakeSample() {
   const double unit_count = current_.unit_count - first.unit_count;
   const double late_share = (current_.late_count - first.late_count) / std::max(1.0, unit_count);
   const bool is_at_full_speed =
+      data_path_.disk_scheduler().cpu_overload_end_time() > first.time - kLateThreshold ||
       get_rate(&Sample::egress_bytes) > kFullSpeedShare * data_path_.egress().bytes_per_second() ||
       get_rate(&Sample::device_read_bytes) > kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
   membership_.SetLateShare(late_share);

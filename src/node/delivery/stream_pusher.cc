@@ -39,6 +39,7 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
 
 void StreamPusher::OnTimerExpired() {
   const TimePoint now = loop_.Now();
+  stream_.context.data_path.disk_scheduler().RecordTimerDelay(now - timer_.expiry_time());
   if (now >= announcement_time_) {
     Duration delay = kMaxAnnouncedDelay;
     for (auto& [unit, delivery] : deliveries_) {

@@ -4,6 +4,9 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxActiveReadCount = 6;
+constexpr Duration kCpuOverloadTimerDelay = 15ms;
+constexpr Duration kCpuOverloadDuration = 100ms;
+constexpr Duration kDeferralInterval = 20ms;
 
 }  // namespace
 
@@ -14,6 +17,7 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
       egress_(egress),
       bytes_per_second_(disk_mib_s * (1 << 20)),
       queue_(std::min(bytes_per_second_, egress.bytes_per_second()), slack_guard, loop_.Now()),
+      deferral_timer_(loop_.CreateTimer([this] { StartOperations(); })),
       device_read_bytes_(
           GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {
   egress.SetProgressHandler(lifetime_.Bind([this] { StartOperations(); }));
@@ -42,6 +46,10 @@ void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_
           [this, on_granted = std::move(on_granted)]() mutable { loop_.Post(lifetime_.Bind(std::move(on_granted))); });
 }
 
+void DiskScheduler::RecordTimerDelay(Duration delay) {
+  if (delay > kCpuOverloadTimerDelay) cpu_overload_end_time_ = loop_.Now() + kCpuOverloadDuration;
+}
+
 void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
   auto operation = std::make_unique<Operation>(WorkQueue::Job{priority, byte_count}, std::move(start));
   queue_.Insert(*operation);
@@ -52,8 +60,12 @@ void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> sta
 
 void DiskScheduler::StartOperations() {
   while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount) {
-    const WorkQueue::Job* const job = queue_.SelectJob(loop_.Now());
+    const TimePoint now = loop_.Now();
+    const WorkQueue::Job* const job = queue_.SelectJob(now);
     if (egress_.IsSaturated(job->priority)) return;
+    if (now < cpu_overload_end_time_ && queue_.IsDeferrable(*job, now)) {
+      return deferral_timer_->StartAfter(kDeferralInterval);
+    }
     queue_.Remove(*job);
     queue_.RecordService(*job, job->remaining_bytes, loop_.Now());
     operations_.extract(job->sequence).mapped()->start();

@@ -30,6 +30,11 @@ class DiskScheduler {
   // Runs `on_granted` when a write of `byte_count` bytes, which the caller performs itself, has its turn.
   void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
 
+  // Late timers show that the node is short of CPU time. Work that can wait then does, so that the first units of seeks
+  // and starts go first on the processor as they do on the link.
+  void RecordTimerDelay(Duration delay);
+  [[nodiscard]] TimePoint cpu_overload_end_time() const { return cpu_overload_end_time_; }
+
   [[nodiscard]] Duration GetScheduledBacklog() const {
     return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
   }
@@ -51,6 +56,8 @@ class DiskScheduler {
   WorkQueue queue_;
   std::map<uint64_t, std::unique_ptr<Operation>> operations_;  // By sequence.
   int active_read_count_ = 0;
+  TimePoint cpu_overload_end_time_;
+  std::unique_ptr<Timer> deferral_timer_;
   prometheus::Counter& device_read_bytes_;
   Lifetime lifetime_;
 };

@@ -9,6 +9,8 @@ namespace stripecast {
 namespace {
 
 constexpr double kRebuildBurstSeconds = 0.5;
+// A deferred unit keeps this much slack beyond the guard.
+constexpr Duration kDeferralMargin = 1200ms;
 
 }  // namespace
 
@@ -44,6 +46,17 @@ Duration WorkQueue::GetBacklog(const Priority& priority) const {
     byte_count += job->remaining_bytes;
   }
   return FromSeconds(static_cast<double>(byte_count) / bytes_per_second_);
+}
+
+bool WorkQueue::IsDeferrable(const Job& job, TimePoint now) const {
+  switch (job.priority.work_class) {
+    case WorkClass::kScheduled:
+      return HasSlack(now + kDeferralMargin);
+    case WorkClass::kRebuild:
+      return rebuild_bytes_.GetBalance(now) <= 0;
+    default:
+      return job.priority.work_class == WorkClass::kIdle;
+  }
 }
 
 void WorkQueue::RecordService(const Job& job, size_t byte_count, TimePoint now) {

@@ -46,6 +46,8 @@ class WorkQueue {
   [[nodiscard]] Job* SelectJob(TimePoint now) const;
   // Returns the time that the jobs with the class of `priority` and no later deadline need.
   [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
+  // Returns whether `job` can wait without cost to a viewer or to the reserved share of a rebuild.
+  [[nodiscard]] bool IsDeferrable(const Job& job, TimePoint now) const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
  private:

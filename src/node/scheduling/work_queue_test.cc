@@ -39,6 +39,16 @@ TEST_F(WorkQueueTest, StartupGoesFirstOnlyWhileTheWholeBacklogKeepsItsSlack) {
   EXPECT_EQ(queue_.SelectJob(kNow), &first);
 }
 
+TEST_F(WorkQueueTest, OnlyWorkWithAmpleSlackIsDeferrable) {
+  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 500};
+  queue_.Insert(scheduled);
+  EXPECT_TRUE(queue_.IsDeferrable(scheduled, kNow));
+  EXPECT_FALSE(queue_.IsDeferrable(scheduled, kNow + 1s));
+  EXPECT_FALSE(queue_.IsDeferrable({{WorkClass::kStartup, kNow}, 10}, kNow));
+  EXPECT_FALSE(queue_.IsDeferrable({{WorkClass::kRebuild, kNow}, 10}, kNow));
+  EXPECT_TRUE(queue_.IsDeferrable({{WorkClass::kIdle, kNow}, 10}, kNow));
+}
+
 TEST_F(WorkQueueTest, RebuildGetsItsShareOfABusyLink) {
   WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 1h}, 10};
   WorkQueue::Job rebuild{{WorkClass::kRebuild, kNow}, 10};
