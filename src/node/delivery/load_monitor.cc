@@ -11,6 +11,9 @@ constexpr double kMinUnitCount = 8;
 constexpr double kMinOwnLateShare = 0.5;
 constexpr double kMaxPeerLateShare = 0.2;
 constexpr double kFullSpeedShare = 0.7;
+constexpr double kMinReadFailureShare = 0.5;
+// An excluded node has no scheduled reads that could fail. This exceeds the default spare_delay_s.
+constexpr Duration kDiskFaultDuration = 30s;
 
 }  // namespace
 
@@ -64,9 +67,14 @@ void LoadMonitor::TakeSample() {
       data_path_.disk_scheduler().cpu_overload_end_time() > first.time - kLateThreshold ||
       get_rate(&Sample::egress_bytes) > kFullSpeedShare * data_path_.egress().bytes_per_second() ||
       get_rate(&Sample::device_read_bytes) > kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
+  const double read_failure_count = current_.read_failure_count - first.read_failure_count;
+  if (read_failure_count >= std::max(kMinUnitCount, kMinReadFailureShare * unit_count)) {
+    disk_fault_end_time_ = current_.time + kDiskFaultDuration;
+  }
   membership_.SetLateShare(late_share);
-  membership_.SetLagging(unit_count >= kMinUnitCount && late_share > kMinOwnLateShare && !is_at_full_speed &&
-                         membership_.GetPeerLateShare() < kMaxPeerLateShare);
+  membership_.SetLagging(current_.time < disk_fault_end_time_ ||
+                         (unit_count >= kMinUnitCount && late_share > kMinOwnLateShare && !is_at_full_speed &&
+                          membership_.GetPeerLateShare() < kMaxPeerLateShare));
 }
 
 }  // namespace stripecast

@@ -17,6 +17,8 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
   }
   stream.context.data_path.piece_reader().Read({stream.replica, PieceId::ForUnit(push.unit), push.priority}, lifetime_,
                                                [this, mirror_level](Result<ChecksummedBuffer> data) {
+                                                 if (!data && is_outcome_pending_)
+                                                   stream_.context.load_monitor.RecordReadFailure();
                                                  if (!data) return Reconstruct(mirror_level);
                                                  StartTransfer(std::move(data->buffer), {push_.unit, push_.unit + 1});
                                                });
