@@ -171,7 +171,10 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
 
   arrival_monitor_.set_sender_backlog(std::chrono::milliseconds(slice.backlog_ms()));
   arrival_monitor_.RecordTransfer(transfer->data.size(), now - transfer->start_time);
-  if (GetTimeline().GetReleaseTime(slice.unit()) > state_.GetPlayhead(now) + kEarlyArrivalTolerance) {
+  // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
+  const Duration playhead =
+      std::min(state_.GetPlayhead(now), GetTimeline().GetStartTime(std::max(seek_target_, assembler_.next_unit())));
+  if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance) {
     assembler_.Discard(slice.unit());
   }
   while (!links_.is_closed()) {

@@ -79,7 +79,7 @@ void Subscription::TryActivate() {
     const auto attached = context_.positions.AttachViewer(ticket_);
     if (!attached) return HandleActivationError(attached.error());
     is_attached_ = true;
-    owner_.OnAttached(*this);
+    if (const auto claimed = owner_.ClaimStream(*this); !claimed) return Reject(claimed.error());
   }
   is_loading_ = true;
   activation_timer_->StartAfter(kAnnouncementInterval);

@@ -13,8 +13,8 @@ class Subscription final : private Channel::Handler {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // The ticket is valid and was accepted.
-    virtual void OnAttached(Subscription& subscription) = 0;
+    // Called once the ticket is accepted. Fails if a later connection has presented it already.
+    virtual Result<> ClaimStream(Subscription& subscription) = 0;
     // Must destroy the subscription.
     virtual void OnEnded(Subscription& subscription) = 0;
   };

@@ -29,16 +29,18 @@ proto::DeliveryStatus ViewerService::GetStatus() const {
   return status;
 }
 
-void ViewerService::OnAttached(Subscription& subscription) {
-  const StreamId stream{subscription.ticket().stream_id()};
-  Subscription* const previous = std::exchange(attached_subscriptions_[stream], &subscription);
+Result<> ViewerService::ClaimStream(Subscription& subscription) {
+  const Error duplicate_error{ErrorCode::kUnavailable, "a later connection has presented the same ticket"};
+  Subscription*& holder = attached_subscriptions_[StreamId{subscription.ticket().stream_id()}];
   subscription_count_.Set(static_cast<double>(attached_subscriptions_.size()));
-  if (previous == nullptr) return;
-  if (previous->ticket().resume_epoch() < subscription.ticket().resume_epoch()) {
-    previous->Reject({ErrorCode::kPermissionDenied, "the stream was resumed by another viewer"});
-  } else {
-    previous->Reject({ErrorCode::kUnavailable, "another connection has presented the same ticket"});
+  const bool is_resume = holder != nullptr && holder->ticket().resume_epoch() < subscription.ticket().resume_epoch();
+  // On a lossy path, the ticket of an abandoned connection can arrive after that of its successor.
+  if (holder != nullptr && !is_resume && holder->id() > subscription.id()) return std::unexpected(duplicate_error);
+  if (Subscription* const previous = std::exchange(holder, &subscription)) {
+    previous->Reject(is_resume ? Error{ErrorCode::kPermissionDenied, "the stream was resumed by another viewer"}
+                               : duplicate_error);
   }
+  return {};
 }
 
 void ViewerService::OnEnded(Subscription& subscription) {

@@ -21,7 +21,7 @@ class ViewerService final : private Subscription::Owner {
   [[nodiscard]] proto::DeliveryStatus GetStatus() const;
 
  private:
-  void OnAttached(Subscription& subscription) override;
+  Result<> ClaimStream(Subscription& subscription) override;
   void OnEnded(Subscription& subscription) override;
   void OnMembershipChanged();
 
