@@ -88,7 +88,7 @@ double ComputeBudget(const GroupResources& resources) {
 }
 
 double ComputeBusiestLinkLimit(const GroupResources& resources) {
-  return GetLinkGoodput(resources) * std::min(1.0, resources.utilization + kMaxSkewShare);
+  return GetLinkGoodput(resources) * std::min(1.0, GetStreamShare(resources) + kMaxSkewShare);
 }
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length) {
