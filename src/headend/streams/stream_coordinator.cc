@@ -9,6 +9,7 @@ using Operation = proto::StreamOperation;
 
 constexpr size_t kMaxQueuedOperations = 64;
 constexpr uint32_t kMaxHopCount = 16;
+constexpr int kMaxSupersededResumeCount = 8;
 
 bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
   return first.account() == second.account() && first.title_id() == second.title_id() &&
@@ -18,6 +19,22 @@ bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
 std::partial_ordering CompareRequests(const proto::RequestId& first, const proto::RequestId& second) {
   if (first.client_id() == 0 || first.client_id() != second.client_id()) return std::partial_ordering::unordered;
   return first.sequence() <=> second.sequence();
+}
+
+bool IsSuperseded(const proto::RequestId& request, const proto::StreamRecord& record) {
+  const auto covers_request = [&](const auto& superseded) {
+    return std::is_lteq(CompareRequests(request, superseded));
+  };
+  return std::is_lt(CompareRequests(request, record.ticket().resume_request())) ||
+         std::ranges::any_of(record.superseded_resumes(), covers_request);
+}
+
+void SetResumeRequest(const proto::RequestId& request, proto::StreamRecord& record) {
+  const proto::RequestId previous = std::exchange(*record.mutable_ticket()->mutable_resume_request(), request);
+  if (previous.client_id() == 0 || previous.client_id() == request.client_id()) return;
+  auto& superseded = *record.mutable_superseded_resumes();
+  if (superseded.size() >= kMaxSupersededResumeCount) superseded.erase(superseded.begin());
+  *superseded.Add() = previous;
 }
 
 }  // namespace
@@ -98,13 +115,12 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
   if (!checked) return done(ForwardError(checked));
 
-  const std::partial_ordering order = CompareRequests(request.resume_request(), record.ticket().resume_request());
-  if (std::is_lt(order)) {
-    return done(MakeError(ErrorCode::kFailedPrecondition, "this client has resumed stream {} with a higher sequence",
-                          FormatId(id)));
+  if (IsSuperseded(request.resume_request(), record)) {
+    return done(MakeError(ErrorCode::kFailedPrecondition, "a later request has resumed stream {}", FormatId(id)));
   }
+  const std::partial_ordering order = CompareRequests(request.resume_request(), record.ticket().resume_request());
   const bool is_new_resume = operation.kind() == Operation::RESUME && !std::is_eq(order);
-  if (is_new_resume) *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
+  if (is_new_resume) SetResumeRequest(request.resume_request(), record);
 
   const Reservation* reservation = admission_.FindReservation(id);
   if (!is_new_resume && reservation != nullptr && HasReservation(record, group_) &&

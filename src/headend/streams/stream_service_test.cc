@@ -38,12 +38,12 @@ class StreamServiceTest : public testing::Test {
     replica.mutable_info()->set_replica_id(group + 1);
     configs[group].set_group(group);
     configs[group].set_group_id(group + 1);
-    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
+    for (SlotIndex slot = 0; slot < group_size; ++slot) {
       proto::SlotAssignment& assignment = *configs[group].add_slots();
       assignment.set_node_name(fmt::format("node-{}-{}", group, slot));
       assignment.set_internal_address(assignment.node_name() + ":1");
     }
-    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[group][slot].emplace(world, keys, configs[group], slot);
+    for (SlotIndex slot = 0; slot < group_size; ++slot) nodes[group][slot].emplace(world, keys, configs[group], slot);
   }
 
   void SetServingGroup(int group) {
@@ -104,6 +104,7 @@ class StreamServiceTest : public testing::Test {
     return headends[headend]->get_status(group).admitted_viewers();
   }
 
+  SlotIndex group_size = kGroupSize;
   SimulatedWorld world;
   KeyRing keys = KeyRing::Generate();
   TestCatalog catalog;
@@ -151,6 +152,55 @@ TEST_F(StreamServiceTest, RepeatedOrDelayedResumeDoesNotEvictTheViewer) {
     world.RunFor(1s);
     EXPECT_TRUE(AttachViewer(admission));
   }
+}
+
+TEST_F(StreamServiceTest, DelayedResumeDoesNotEvictALaterClientAfterAChangeOfOwner) {
+  const Admission admission = AdmitStream().value();
+  proto::RequestId request_id;
+  request_id.set_client_id(1);
+  const ApiRequest request{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
+                           ConvertMessageToJson(request_id)};
+  const auto send_request = [&](auto done) { client->Call(request, done); };
+  ASSERT_TRUE(world.Await<Json>(send_request));
+  const Admission later_admission = ResumeStream(admission).value();
+  ReportPosition(later_admission, {.media_time = 500s});
+  RestartNodes(kAllSlots);
+  SetOwner(0, 1);
+
+  EXPECT_FALSE(world.Await<Json>(send_request));
+  world.RunFor(1s);
+  EXPECT_TRUE(AttachViewer(later_admission));
+}
+
+class GroupOfThreeTest : public StreamServiceTest {
+ protected:
+  GroupOfThreeTest() { group_size = 3; }
+};
+
+TEST_F(GroupOfThreeTest, StaleDiskAlsoCopiesFromTheSlowerPeer) {
+  for (const Duration outage : {1s, 20s}) {
+    const Admission admission = AdmitStream().value();
+    const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
+    ReportPosition(admission, {.media_time = 500s}, 0b011);
+    nodes[0][1].reset();
+    RestartNodes(0b001, [&](SlotIndex) { return stale_disk; });
+    world.RunFor(outage);
+    nodes[0][1].emplace(world, keys, configs[0], 1);
+    world.RunFor(5s);
+
+    nodes[0][1].reset();
+    EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
+    nodes[0][1].emplace(world, keys, configs[0], 1);
+    world.RunFor(5s);
+  }
+}
+
+TEST_F(GroupOfThreeTest, ResumesAfterAPowerLossWithOneNodeDead) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 500s}, 0b011);
+  nodes[0][1].reset();
+  RestartNodes(0b101);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 
 TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {

@@ -21,6 +21,8 @@ class PositionImporter {
   // `on_done` runs when the records are on disk, and may destroy the importer.
   PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_done);
 
+  [[nodiscard]] uint32_t finished_source_count() const { return finished_source_count_; }
+
  private:
   struct Source {
     uint32_t cursor = 0;

@@ -7,6 +7,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
+constexpr Duration kSecondPeerTimeout = 2s;
 
 Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder) {
   return [responder](const Result<proto::StreamPage>& page) {
@@ -69,7 +70,7 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
   if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   // Until the node has the reader's term, it could still accept a write of the previous owner after this read.
-  if (catch_up_ || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
+  if (!HasCaughtUp() || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
   }
   std::vector<StreamId> ids;
@@ -128,13 +129,20 @@ void PositionReplica::StartCatchUp() {
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); mark.group_id() == assignment_->first) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
     plan.max_age = mark_age + kClockSkewMargin;
-    // A group of three must be able to restart with one node dead.
-    plan.required_source_count = std::min(plan.required_source_count, group_size - 2);
   }
+  catch_up_start_time_ = context_.runtime.loop.Now();
   catch_up_ = std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] {
     catch_up_.reset();
     AdvanceCatchUpMark();
   });
+}
+
+bool PositionReplica::HasCaughtUp() {
+  if (!catch_up_) return true;
+  // A group of three needs both peers, but must be able to restart with one of them dead. The copy from it continues.
+  return store_.log().catch_up_mark().group_id() == assignment_->first &&
+         std::cmp_greater_equal(catch_up_->finished_source_count() + 2, membership_.GetGroupConfig().slots_size()) &&
+         context_.runtime.loop.Now() - catch_up_start_time_ >= kSecondPeerTimeout;
 }
 
 void PositionReplica::AdvanceCatchUpMark() {

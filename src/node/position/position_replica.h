@@ -34,6 +34,7 @@ class PositionReplica {
   void HandleMembershipChange();
   void HandleDataLoss();
   void StartCatchUp();
+  [[nodiscard]] bool HasCaughtUp();
   void AdvanceCatchUpMark();
 
   NodeContext context_;
@@ -43,6 +44,7 @@ class PositionReplica {
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;
+  TimePoint catch_up_start_time_;
   std::unique_ptr<Timer> mark_timer_;
   std::map<uint64_t, PositionImporter> imports_;  // By the source's group id.
   Lifetime lifetime_;
