@@ -65,7 +65,8 @@ std::unexpected<Error> MakeFileError(std::string_view operation, const std::file
   if (cause.value() == ENOENT) code = ErrorCode::kNotFound;
   if (cause.value() == EACCES) code = ErrorCode::kPermissionDenied;
   if (cause.value() == ENOSPC || cause.value() == EDQUOT) code = ErrorCode::kResourceExhausted;
-  if (cause.value() == EIO) code = ErrorCode::kDataLoss;
+  // ext4 and XFS report a failed metadata checksum as EBADMSG, and a corrupt structure as EUCLEAN.
+  if (cause.value() == EIO || cause.value() == EBADMSG || cause.value() == EUCLEAN) code = ErrorCode::kDataLoss;
   return MakeError(code, "cannot {} \"{}\": {}", operation, path.string(), cause.message());
 }
 

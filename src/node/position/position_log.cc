@@ -27,7 +27,11 @@ void PositionLog::RecoverFile(size_t file_index, Completion<> done) {
   }
   disk_.ReadFile(GetLogPath(file_index),
                  lifetime_.Bind([this, file_index, done = std::move(done)](const Result<Buffer>& file) mutable {
-                   if (!file && file.error().code != ErrorCode::kNotFound) return done(ForwardError(file));
+                   if (!file && file.error().code == ErrorCode::kDataLoss) {
+                     spdlog::warn("{}; peers will supply its records", file.error().message);
+                   } else if (!file && file.error().code != ErrorCode::kNotFound) {
+                     return done(ForwardError(file));
+                   }
                    const Result<> replayed = file ? ReplayFile(file_index, file->span()) : Result<>();
                    if (!replayed) return done(replayed);
                    RecoverFile(file_index + 1, std::move(done));

@@ -80,6 +80,16 @@ TEST_F(PositionStoreTest, CommitsWithinHalfASecondWithoutASync) {
   EXPECT_EQ(ReadPosition(MakeId(0)), 5);
 }
 
+TEST_F(PositionStoreTest, OverwritesUnreadableLogFiles) {
+  world.RunFor(5s);
+  for (const char* path : {"positions/log-0", "positions/log-1"}) GetFileSystem().MakeUnreadable(path);
+  CyclePower();
+  WriteRecord(MakeId(0), 5);
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  EXPECT_EQ(ReadPosition(MakeId(0)), 5);
+}
+
 TEST_F(PositionStoreTest, KeepsLoggingOnAFullDisk) {
   world.RunFor(5s);
   GetFileSystem().SetCapacity(GetUsedBytes());

@@ -24,6 +24,10 @@ const proto::RenditionInfo& GetMarkerRendition(const proto::ReplicaMarker& marke
 Task<> MarkerLog::LoadMarkers() {
   const auto bytes = co_await CallAsync<Buffer>(&Disk::ReadFile, disk_, kPath);
   if (!bytes && bytes.error().code == ErrorCode::kNotFound) co_return {};
+  if (!bytes && bytes.error().code == ErrorCode::kDataLoss) {
+    spdlog::warn("{}; peers will supply its markers", bytes.error().message);
+    co_return {};
+  }
   if (!bytes) co_return ForwardError(bytes);
   const auto file = ParseRecordFile(bytes->span(), kFormat);
   if (!file) co_return ForwardError(file);

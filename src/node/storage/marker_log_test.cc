@@ -73,6 +73,16 @@ TEST_F(MarkerLogTest, SyncedMarkersSurvivePowerLossAtAnyTime) {
   EXPECT_FALSE(synced_revisions.empty());
 }
 
+TEST_F(MarkerLogTest, AnUnreadableFileIsReplaced) {
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  file_system_.MakeUnreadable("markers.log");
+  CyclePower();
+  MergeMarker(1, 1);
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_EQ(GetRevision(1), 1);
+}
+
 TEST_F(MarkerLogTest, CompactionBoundsTheFile) {
   for (uint64_t revision = 1; revision <= 10'000; ++revision) {
     MergeMarker(1, revision);

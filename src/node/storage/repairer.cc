@@ -14,8 +14,9 @@ constexpr Duration kMaxRetryDelay = 16s;
 // The flag is set after the attempt that precedes this delay, 7.5 s after the first, so a paused peer does not cause
 // it.
 constexpr Duration kFlaggingRetryDelay = 8s;
-// A damaged piece leaves its stripe without redundancy, like a lost slot.
-constexpr BackgroundClass kPriority = BackgroundClass::kRebuild;
+// A damaged piece leaves its stripe without redundancy, so this many have the priority of a rebuild. Admission reserves
+// nothing for repairs, so more of them use only idle capacity.
+constexpr size_t kMaxUrgentPieceCount = 8;
 
 }  // namespace
 
@@ -72,19 +73,22 @@ Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Per
 Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
   const auto replica = co_await store_.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
+  size_t damaged_count = 0;
+  for (const auto& [damaged_id, damaged] : damaged_pieces_) damaged_count += damaged.size();
+  const auto priority = damaged_count <= kMaxUrgentPieceCount ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
   const std::vector<PieceId> pieces{piece};
-  const PieceSource chain = CreateChainSource(background_io_, *replica, kPriority);
+  const PieceSource chain = CreateChainSource(background_io_, *replica, priority);
   auto buffers = co_await chain(pieces);
   if (!buffers) {
     const auto alternates = co_await store_.LocateAlternates(id);
     for (const proto::ReplicaLocation& location : *alternates) {
-      const PieceSource alternate = CreateRemoteSource(store_.context(), *replica, location, kPriority);
+      const PieceSource alternate = CreateRemoteSource(store_.context(), *replica, location, priority);
       if (!buffers) buffers = co_await alternate(pieces);
     }
   }
   if (!buffers) co_return ForwardError(buffers);
 
-  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, buffers->front().size(), kPriority);
+  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, buffers->front().size(), priority);
   const auto location = store_.LocatePiece(**replica, piece);
   if (!location) co_return ForwardError(location);
   const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);

@@ -32,6 +32,7 @@ void ApplyTornWrite(std::string& file, uint64_t offset, std::string_view data, R
 Result<ByteSpan> SimulatedFileSystem::ReadFile(const std::string& path) const {
   const auto inode = FindInode(path);
   if (!inode) return ForwardError(inode);
+  if (!(*inode)->is_readable) return MakeError(ErrorCode::kDataLoss, "cannot read \"{}\": I/O error", path);
   return AsBytes((*inode)->data);
 }
 
@@ -40,6 +41,7 @@ Result<> SimulatedFileSystem::Write(const std::string& path, uint64_t offset, By
     if (auto created = ChangeNames(GetParent(path), {{path, std::make_shared<Inode>()}}); !created) return created;
   }
   Inode& inode = *names_.at(path);
+  if (offset == 0) inode.is_readable = true;
   const uint64_t max_size = std::max(offset, inode.data.size() + GetSpace().free_bytes);
   const std::string_view written = AsText(data).substr(0, max_size - offset);
   if (!written.empty()) {

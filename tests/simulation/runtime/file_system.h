@@ -31,6 +31,8 @@ class SimulatedFileSystem {
   // Silently inverts one bit, also in the synced data.
   void CorruptByte(const std::string& path, uint64_t offset);
   [[nodiscard]] bool was_corrupted() const { return was_corrupted_; }
+  // Makes reads of the file fail, as on a bad sector, until its start is overwritten.
+  void MakeUnreadable(const std::string& path) { names_.at(path)->is_readable = false; }
   // Keeps a random subset of the unsynced sectors, and a random prefix of each directory's unsynced changes.
   void LoseUnsyncedData(Random& random);
   // Returns an independent copy in which everything is synced.
@@ -42,6 +44,7 @@ class SimulatedFileSystem {
     std::string data;
     std::string synced_data;
     std::vector<std::pair<uint64_t, std::string>> unsynced_writes;
+    bool is_readable = true;
   };
   using NameMap = std::map<std::string, std::shared_ptr<Inode>>;
 
