@@ -19,6 +19,7 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "throttle": (["target", "for_s", "link_mbit"], []),
     "slow_disk": (["target", "for_s", "disk_mib_s"], []),
     "corrupt": (["target", "fraction"], []),
+    "fail_files": (["target"], []),
     "seek_burst": (["fraction", "over_s"], []),
     "flash_crowd": (["count", "over_s"], ["title_rank"]),
     "reconnect": (["fraction"], []),
@@ -181,7 +182,7 @@ def parse_target(section: Section, cluster: ClusterShape) -> str:
     for value, count in ((group, cluster.groups), (slot, cluster.group_size), (index, counts.get(role, 0))):
         if value not in (None, "*") and int(value) >= count:
             raise section.make_error("target", f"an index below {count} instead of {value}")
-    if section.values["action"] == "corrupt" and match.string.startswith(("headend", "metadata")):
+    if section.values["action"] in ("corrupt", "fail_files") and match.string.startswith(("headend", "metadata")):
         raise section.make_error("target", "a server that stores units")
     return match.string
 

@@ -163,6 +163,18 @@ def test_resume_outside_the_last_position_is_reported(events: Events, allowed_un
         assert list_broken_promises(events + make_reconnect(5, unit)) == expected
 
 
+def test_stall_is_excused_only_by_a_double_fault_of_the_own_group_at_that_time() -> None:
+    for double_fault, expected_count in (((0, 5, 30), 0), ((1, 5, 30), 1), ((0, 20, 30), 1), ((0, 0, 1), 1)):
+        report = check_events(make_start(2), Observations(double_faults=[double_fault]))
+        assert report["unexcused_stalled_viewers"] == expected_count
+
+
+def test_stall_that_lasts_until_the_end_is_counted() -> None:
+    assert check_events(make_start(2))["stalled_viewers_at_end"] == 1
+    assert check_events(make_start(0))["stalled_viewers_at_end"] == 1
+    assert check_events([*make_start(2), (20, "close")])["stalled_viewers_at_end"] == 0
+
+
 def test_older_position_is_allowed_only_after_the_own_group_lost_its_quorum() -> None:
     events = make_start(5) + make_reconnect(9, 12)
     assert not list_broken_promises(events, Observations(quorum_losses=[(0, 5, 8)]))

@@ -13,6 +13,8 @@ class Observations:
     # Periods (start, end) in which no head-end was up.
     headend_outages: list[tuple[float, float]] = field(default_factory=list)
     # Periods (group, start, end) in which two or more nodes of a group were faulty.
+    double_faults: list[tuple[int, float, float]] = field(default_factory=list)
+    # Periods (group, start, end) in which too few nodes of a group were reachable for a read quorum.
     quorum_losses: list[tuple[int, float, float]] = field(default_factory=list)
     crashed_servers: list[str] = field(default_factory=list)
     lost_titles: int | None = None

@@ -124,6 +124,10 @@ class PlaybackCheck:
             self._record_wait()
         if self._missed_deadline is not None:
             self._record_slack(self._next_received, self._missed_deadline - self._time)
+        is_first_frame_late = not self.has_first_frame and self._time - self._wait_start > FIRST_FRAME_TIMEOUT_S
+        is_stalled = self._missed_deadline is not None or is_first_frame_late
+        if is_stalled and self._waits is not None and self._time >= self._context.window.end:
+            self._report(self._time, "stalled_viewers_at_end", f"still waits for unit {self._next_played}")
         # The units in progress at the end of the window stand for those in progress at its start.
         if self._time < self._context.window.end:
             unplayed_share = min(1.0, max(0.0, self._next_played - self._playhead / self._unit_s))

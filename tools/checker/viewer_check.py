@@ -156,12 +156,14 @@ class ViewerCheck:
         wait_s = self._context.observations.get_headend_uptime(self._unanswered_since, self._time)
         self._unanswered_since = None
         self._context.tally.record_maximum("max_headend_wait_s", wait_s)
-        if self._is_resuming and wait_s > RESUME_TIMEOUT_S and not self._has_lost_quorum_since(self._time - wait_s):
+        had_quorum = not self._overlaps_period(
+            self._context.observations.quorum_losses, self._time - wait_s, self._time
+        )
+        if self._is_resuming and wait_s > RESUME_TIMEOUT_S and had_quorum:
             self._report(self._time, "refused_admitted_viewers", f"reconnect unanswered for {wait_s:.1f} s")
 
-    def _has_lost_quorum_since(self, time: float) -> bool:
-        losses = self._context.observations.quorum_losses
-        return any(group == self._group and get_overlap(time, self._time, start, end) for group, start, end in losses)
+    def _overlaps_period(self, periods: list[tuple[int, float, float]], start: float, end: float) -> bool:
+        return any(group == self._group and get_overlap(start, end, *period) for group, *period in periods)
 
     def _count_sender_switch(self, column: str) -> None:
         self._context.add_count(self._time, column)
@@ -172,3 +174,6 @@ class ViewerCheck:
     def _report(self, time: float, report_key: str, description: str) -> None:
         self._context.add_count(time, report_key)
         self._context.tally.violations.append(Violation(time, report_key, self._viewer, description))
+        double_faults = self._context.observations.double_faults
+        if report_key == "stalled_viewers" and not self._overlaps_period(double_faults, time - RECONTACT_S, time):
+            self._report(time, "unexcused_stalled_viewers", description)

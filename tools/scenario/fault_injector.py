@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from tools.scenario.cluster import Cluster
-from tools.scenario.disk_faults import corrupt_units, evict_page_cache, replace_disk
+from tools.scenario.disk_faults import corrupt_units, evict_page_cache, fail_layer_files, replace_disk
 from tools.scenario.fault_ledger import Fault, FaultLedger
 from tools.scenario.network import Network, set_link_rate
 from tools.scenario.server import Server, kill_servers
@@ -37,11 +37,13 @@ class FaultInjector:
             self._get_time(),
             servers,
             blocks_requests=event.action in ("kill", "restart", "pause", "partition"),
-            destroys_data=event.action == "corrupt" or event.disk != "keep",
+            destroys_data=event.action in ("corrupt", "fail_files") or event.disk != "keep",
         )
         if event.action == "corrupt":
             for server in servers:
                 await asyncio.to_thread(corrupt_units, server, event.fraction, self._mean_unit_bytes, self._generator)
+        elif event.action == "fail_files":
+            await asyncio.gather(*(asyncio.to_thread(fail_layer_files, server) for server in servers))
         elif event.action in ("kill", "restart"):
             self._kill_faults += faults
             kill_servers(servers)

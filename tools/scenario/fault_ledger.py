@@ -20,6 +20,22 @@ class Fault:
     end_time: float | None = None
 
 
+def list_groups(slots: set[Slot], min_slot_count: int) -> set[int]:
+    return {group for group, count in Counter(group for group, _ in slots).items() if count >= min_slot_count}
+
+
+class PeriodRecorder:
+    """Appends (group, start, end) to `periods` when a group leaves the set that is passed to set_groups."""
+
+    def __init__(self, periods: list[tuple[int, float, float]]) -> None:
+        self._periods = periods
+        self._starts: dict[int, float] = {}
+
+    def set_groups(self, groups: set[int], now: float) -> None:
+        self._periods += [(group, start, now) for group, start in self._starts.items() if group not in groups]
+        self._starts = {group: self._starts.get(group, now) for group in groups}
+
+
 class FaultLedger:
     """A slot is faulty from a fault's start until its holder, the same node or a spare, is active and has no fault."""
 
@@ -28,7 +44,8 @@ class FaultLedger:
         self._observations = observations
         self._faults: list[Fault] = []
         self._repaired_faults: set[Fault] = set()
-        self._quorum_loss_starts: dict[int, float] = {}
+        self._double_faults = PeriodRecorder(observations.double_faults)
+        self._quorum_losses = PeriodRecorder(observations.quorum_losses)
         self.outage_start: float | None = None  # Set while no head-end is up.
         # The groups in which data was destroyed while a second slot was faulty.
         self.groups_beyond_parity: set[int] = set()
@@ -65,7 +82,8 @@ class FaultLedger:
 
     def close_periods(self, now: float) -> None:
         self._end_outage(now)
-        self._end_quorum_losses(set(self._quorum_loss_starts), now)
+        self._double_faults.set_groups(set(), now)
+        self._quorum_losses.set_groups(set(), now)
 
     def _has_control_plane(self) -> bool:
         members = self._cluster.members
@@ -77,19 +95,15 @@ class FaultLedger:
         return [(fault.slot, fault) for fault in self._faults if fault.slot and fault not in self._repaired_faults]
 
     def _update_groups(self, now: float) -> None:
-        def list_groups_with_two(slots: set[Slot]) -> set[int]:
-            return {group for group, count in Counter(group for group, _ in slots).items() if count > 1}
-
         slot_faults = self._list_slot_faults()
+        double_fault_groups = list_groups(self.list_faulty_slots(), 2)
+        self._double_faults.set_groups(double_fault_groups, now)
         damaged_groups = {group for (group, _), fault in slot_faults if fault.destroys_data}
-        self.groups_beyond_parity |= damaged_groups & list_groups_with_two(self.list_faulty_slots())
-        blocked_groups = list_groups_with_two({slot for slot, fault in slot_faults if fault.blocks_requests})
-        self._end_quorum_losses(set(self._quorum_loss_starts) - blocked_groups, now)
-        for group in blocked_groups:
-            self._quorum_loss_starts.setdefault(group, now)
-
-    def _end_quorum_losses(self, groups: set[int], now: float) -> None:
-        self._observations.quorum_losses += [(group, self._quorum_loss_starts.pop(group), now) for group in groups]
+        self.groups_beyond_parity |= damaged_groups & double_fault_groups
+        # A read quorum exists unless a whole write quorum is unreachable; see docs/positions.md.
+        write_quorum = min(3, self._cluster.shape.group_size - 1)
+        blocked_slots = {slot for slot, fault in slot_faults if fault.blocks_requests}
+        self._quorum_losses.set_groups(list_groups(blocked_slots, write_quorum), now)
 
     def _end_outage(self, now: float) -> None:
         if self.outage_start is not None:
