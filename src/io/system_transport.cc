@@ -1,6 +1,7 @@
 #include "io/system_transport.h"
 
 #include <absl/strings/numbers.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
@@ -46,6 +47,11 @@ bool IsLoopback(const boost::asio::ip::address& address) {
     return make_address_v4(boost::asio::ip::v4_mapped, address.to_v6()).is_loopback();
   }
   return address.is_loopback();
+}
+
+bool HasPeerClosed(TcpSocket& socket) {
+  pollfd request = {.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+  return poll(&request, 1, 0) > 0;
 }
 
 // Resolves the host and connects to each of its addresses in turn.
@@ -128,8 +134,11 @@ class TcpListener final : public Listener {
         network_.context.get_executor(), peer_, lifetime_.Bind([this](const error_code& error, TcpSocket socket) {
           if (error) return RetryAccept(error);
           is_failing_ = false;
+          const bool uses_tls = network_.tls.IsRequired(IsLoopback(peer_.address()));
+          // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
+          if (uses_tls && HasPeerClosed(socket)) return AcceptNext();
           auto connection = CreateTcpConnection(std::move(socket));
-          if (network_.tls.IsRequired(IsLoopback(peer_.address()))) {
+          if (uses_tls) {
             connection = StartTls(network_.loop, network_.tls.CreateServerSession(), std::move(connection));
           }
           AcceptNext();
