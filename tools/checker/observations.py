@@ -23,6 +23,7 @@ class Observations:
     # Figures of the measurement window.
     host_cpu_s: float | None = None
     server_cpu_s: float | None = None
+    reconstruction_mean_s: float | None = None
     max_reconstruction_ingress_ratio: float | None = None
     rebuild_mbit: float | None = None
     degraded_groups_at_end: int | None = None

@@ -56,6 +56,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "duplicate_byte_ratio": compute_ratio(tally.sums["duplicate_bytes"], tally.sums["played_bytes"]),
         "max_sender_switches": tally.maximums.get("max_sender_switches", 0),
         "reconstructed_units": tally.sums["reconstructed_units"],
+        "reconstruction_mean_s": observations.reconstruction_mean_s,
         "max_reconstruction_ingress_ratio": observations.max_reconstruction_ingress_ratio,
         "rebuild_mbit": observations.rebuild_mbit,
         "degraded_groups_at_end": observations.degraded_groups_at_end,

@@ -100,6 +100,11 @@ class Sampler:
                 rebuild_rates.append(metrics["stripecast_rebuild_bytes_total"] * 8e-6 / rebuild_s)
         observations.max_reconstruction_ingress_ratio = max(ratios, default=0) or None
         observations.rebuild_mbit = min(rebuild_rates, default=None)
+        chain_s, chain_count = (
+            sum(metrics[name] for metrics in self._metrics_by_process.values())
+            for name in ("stripecast_reconstruction_seconds_total", "stripecast_reconstructions_total")
+        )
+        observations.reconstruction_mean_s = chain_s / chain_count if chain_count else None
 
     def _compute_rates(self, previous: Counters, current: Counters) -> dict[str, float]:
         period_s = current.time - previous.time
