@@ -49,11 +49,16 @@ void CatalogRestorer::RestoreUnknownGroups() {
 }
 
 void CatalogRestorer::RestoreAllGroups(Completion<proto::RestoreReport> done) {
+  // A copy from before etcd was replaced by a backup already matches the markers, so a merge would change nothing.
+  context_.store.Refresh(lifetime_.Bind([this, done = std::move(done)](const Result<>& refreshed) mutable {
+    if (!refreshed) return done(ForwardError(refreshed));
+    MergeAllGroups(std::move(done));
+  }));
+}
+
+void CatalogRestorer::MergeAllGroups(Completion<proto::RestoreReport> done) {
   const auto& groups = context_.cluster.GetGroups();
-  if (groups.empty() || !context_.store.IsLoaded()) {
-    return PostResult(context_.loop, std::move(done),
-                      MakeError(ErrorCode::kUnavailable, "no group has registered yet"));
-  }
+  if (groups.empty()) return done(MakeError(ErrorCode::kUnavailable, "no group has registered yet"));
   const auto outcome = std::make_shared<Outcome>();
   const auto on_restored =
       JoinCompletions(groups.size(), [outcome, done = std::move(done)](const Result<>& result) mutable {

@@ -24,6 +24,7 @@ class CatalogRestorer {
     std::set<std::string> renamed_names;
   };
 
+  void MergeAllGroups(Completion<proto::RestoreReport> done);
   void RestoreGroup(const proto::GroupConfig& group, std::shared_ptr<Outcome> outcome, Completion<> done);
   void ReadMarkers(const std::shared_ptr<Scan>& scan, const std::string& address,
                    const google::protobuf::MessageLite& request);
