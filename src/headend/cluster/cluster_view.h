@@ -58,6 +58,7 @@ class ClusterView {
   // `get_status` is called for each owned group about twice a second; every head-end sees the result in GroupView.
   virtual void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> get_status) = 0;
   // The owner removes a draining group only if every check succeeds. The error tells the operator what remains.
+  // Checks run from the last added to the first, so a service releases the group before the services that it uses.
   virtual void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) = 0;
 
   // Logs an event and lists it in every head-end's status. `type` is a snake_case name such as "spare_assigned".

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "headend/cluster/spare_policy.h"
 
@@ -118,7 +119,7 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
 }
 
 Result<> ViewPublisher::RunRemovalChecks(GroupIndex group) const {
-  for (const auto& check : removal_checks_) {
+  for (const auto& check : std::views::reverse(removal_checks_)) {
     if (auto result = check(group); !result) return result;
   }
   return {};
