@@ -35,6 +35,17 @@ def read_catalog(cluster: LocalCluster) -> list[Any]:
     return [(title, list_replicas(cluster, title["name"])) for title in cluster.run_json("titles")]
 
 
+def wait_for_titles(cluster: LocalCluster, url: str) -> Any:
+    """Returns the first listing of the head-end at `url`. Each one ends its own `unavailable` period after a wipe."""
+
+    def read_page() -> Any:
+        page = cluster.request("GET", f"{url}/v1/titles").json
+        return None if page.get("error", {}).get("code") == "unavailable" else page
+
+    first_page: Any = wait_until(read_page, f"{url} lists the titles", 15)
+    return first_page["titles"]
+
+
 def test_parallel_ingests_are_spread_evenly_and_listed_in_pages(
     start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
@@ -105,6 +116,7 @@ def test_catalog_is_the_same_after_etcd_is_wiped(
     cluster.kill_node(list_replicas(cluster, "deleted")[0]["group"], 0)  # It keeps a stale commit marker.
     cluster.run("delete", "deleted")
     expected_catalog = read_catalog(cluster)
+    expected_titles = cluster.request("GET", "/v1/titles").json["titles"]
 
     cluster.kill_all("metadata")
     if restarts_headends:
@@ -112,6 +124,8 @@ def test_catalog_is_the_same_after_etcd_is_wiped(
     shutil.rmtree(cluster.directory / "data" / "etcd-0")
     cluster.up()
     assert all(Backend(cluster).admit(title=title["name"]).status == 200 for title, _ in expected_catalog)
+    for url in cluster.headend_urls:
+        assert wait_for_titles(cluster, url) == expected_titles
     assert read_catalog(cluster) == expected_catalog
     assert cluster.run_json("catalog", "restore")["renamed_titles"] == []
     assert read_catalog(cluster) == expected_catalog
