@@ -16,8 +16,9 @@ from tools.scenario_file import Scenario, ScenarioError
 VIEWER_STARTUP_S = 0.5
 DESCRIPTORS_PER_SHARD = 15_000
 # The load that keeps a viewer process below about half of a core.
-MBIT_PER_SHARD = 3000
-VIEWERS_PER_SHARD = 1000
+MBIT_PER_SHARD = 1500
+VIEWERS_PER_SHARD = 400
+DOWNLINK_COST_FACTOR = 2  # An emulated downlink reads in small pieces.
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,8 @@ def choose_shard_count(scenario: Scenario) -> int:
     cluster = scenario.cluster
     viewer_count = scenario.viewer_count + sum(event.count for event in scenario.events)
     mbit = min(viewer_count * scenario.mean_bitrate_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
+    if scenario.viewers.downlink_mbit:
+        mbit *= DOWNLINK_COST_FACTOR
     count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), os.cpu_count() or 1)
     return math.ceil(max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD))
 
