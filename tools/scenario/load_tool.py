@@ -33,7 +33,7 @@ def choose_shard_count(scenario: Scenario) -> int:
     cluster = scenario.cluster
     viewer_count = scenario.viewer_count + sum(event.count for event in scenario.events)
     mbit = min(viewer_count * scenario.mean_bitrate_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
-    if scenario.viewers.downlink_mbit:
+    if "downlink_mbit" in scenario.document["viewers"]:
         mbit *= DOWNLINK_COST_FACTOR
     count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), os.cpu_count() or 1)
     return math.ceil(max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD))
