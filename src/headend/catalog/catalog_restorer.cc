@@ -80,8 +80,10 @@ void CatalogRestorer::RestoreReplica(const proto::GroupConfig& group, ReplicaId 
 
 void CatalogRestorer::RestoreGroup(const proto::GroupConfig& group, std::shared_ptr<Outcome> outcome,
                                    Completion<> done) {
-  const auto add_group = [group_id = group.group_id()](proto::CatalogState& state) {
-    if (std::ranges::count(state.restored_group_ids(), group_id) == 0) state.add_restored_group_ids(group_id);
+  const auto add_group = [this, group](proto::CatalogState& state) {
+    if (std::ranges::count(state.restored_group_ids(), group.group_id()) != 0) return;
+    state.add_restored_group_ids(group.group_id());
+    if (group.is_adopted()) state.set_restore_time_unix_us(context_.loop.GetWallTime().time_since_epoch().count());
   };
   auto on_merged = [this, add_group, done = std::move(done)](const Result<>& result) mutable {
     if (!result) return done(result);
@@ -117,7 +119,7 @@ void CatalogRestorer::ReadMarkers(const std::shared_ptr<Scan>& scan, const std::
 void CatalogRestorer::MergeNextTitles(const std::shared_ptr<Scan>& scan) {
   const size_t title_count = std::min(scan->markers.size(), kMaxConcurrentMerges);
   if (title_count == 0) return scan->done({});
-  const auto on_merged = JoinCompletions(title_count + 1, lifetime_.Bind([this, scan](const Result<>& result) {
+  const auto on_merged = JoinCompletions(title_count, lifetime_.Bind([this, scan](const Result<>& result) {
     if (!result) return scan->done(result);
     MergeNextTitles(scan);
   }));
@@ -132,12 +134,6 @@ void CatalogRestorer::MergeNextTitles(const std::shared_ptr<Scan>& scan) {
     scan->markers.erase(scan->markers.begin());
     MergeTitle(std::move(markers), *scan->outcome, on_merged);
   }
-  if (context_.store.IsGroupRestored(scan->group.group_id())) return on_merged({});
-  context_.store.UpdateState(
-      [this](proto::CatalogState& state) {
-        state.set_restore_time_unix_us(context_.loop.GetWallTime().time_since_epoch().count());
-      },
-      on_merged);
 }
 
 void CatalogRestorer::MergeTitle(std::vector<proto::ReplicaMarker> markers, Outcome& outcome, Completion<> done) {

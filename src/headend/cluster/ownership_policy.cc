@@ -117,6 +117,7 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     if (!is_lost || !state.CanReachMajority(*config, now)) continue;
     GroupChange& change = changes.emplace_back(*config, "group_adopted",
                                                fmt::format("restored from version {} on its nodes", config->version()));
+    change.config.set_is_adopted(true);
     change.config.set_version(config->version() + kAdoptionIncrement);
     change.config.mutable_owner()->set_term(config->owner().term() + kAdoptionIncrement);
     change.SetOwner(state.self);

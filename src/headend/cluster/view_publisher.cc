@@ -68,6 +68,11 @@ GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& con
 ViewPublisher::ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& events)
     : loop_(loop), state_(state), events_(events), refresh_timer_(loop.CreateTimer([this] { RefreshView(); })) {}
 
+bool ViewPublisher::IsGroupRemoved(GroupIndex group) const {
+  const proto::GroupConfig* config = state_.records.FindGroup(group);
+  return config != nullptr && config->slots().empty();
+}
+
 void ViewPublisher::ScheduleRefresh() {
   if (!refresh_timer_->IsRunning()) refresh_timer_->StartAfter(kRefreshDelay);
 }

@@ -23,6 +23,7 @@ class ViewPublisher final : public ClusterView {
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups_; }
+  [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override;
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override;
   void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override {
     ownership_observers_.push_back(std::move(observer));

@@ -61,12 +61,15 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 void StreamCoordinator::StartOperation(StreamId id) {
   quorum_.ReadRecord(id, [this, id](Result<proto::StreamRecord> record) {
     if (!record) return PopOperation(id).done(std::move(record));
-    if (record->ticket().resume_epoch() != 0 &&
-        ResolveGroup(context_.cluster, record->ticket().group())->config.group() != group_) {
-      return FollowPointer(*record, PopOperation(id));
-    }
-    ApplyOperation(Operation(queues_.at(id).front().operation), std::move(*record),
-                   [this, id](Result<proto::StreamRecord> result) { PopOperation(id).done(std::move(result)); });
+    const GroupIndex holder = record->ticket().resume_epoch() == 0 ? group_ : record->ticket().group();
+    router_.ConfirmGroup(
+        holder, lifetime_.Bind([this, id, holder, record = std::move(*record)](const Result<>& confirmed) mutable {
+          if (!confirmed) return PopOperation(id).done(ForwardError(confirmed));
+          if (ResolveGroup(context_.cluster, holder)->config.group() != group_)
+            return FollowPointer(record, PopOperation(id));
+          ApplyOperation(Operation(queues_.at(id).front().operation), std::move(record),
+                         [this, id](Result<proto::StreamRecord> result) { PopOperation(id).done(std::move(result)); });
+        }));
   });
 }
 
@@ -103,6 +106,9 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const proto::Ticket& request = operation.record().ticket();
   if (record.ticket().resume_epoch() == 0) {
     if (operation.kind() == Operation::ADMIT_ONCE) return ReserveStream(operation.record(), std::move(done));
+    if (operation.kind() == Operation::RENEW && !IsGroupKnown(context_.cluster, GetHomeGroup(id))) {
+      return done(MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", GetHomeGroup(id)));
+    }
     return done(MakeError(ErrorCode::kNotFound, "stream {} does not exist or has expired", FormatId(id)));
   }
   if (operation.kind() == Operation::LOOK_UP) return done(std::move(record));

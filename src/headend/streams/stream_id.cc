@@ -29,6 +29,10 @@ const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& group
   return higher == groups.end() ? nullptr : &higher->second;
 }
 
+bool IsGroupKnown(const ClusterView& cluster, GroupIndex group) {
+  return cluster.FindGroup(group) != nullptr || cluster.IsGroupRemoved(group);
+}
+
 const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group) {
   const GroupView* view = cluster.FindGroup(group);
   return view != nullptr ? view : FindSuccessorGroup(cluster.GetGroups(), group);

@@ -23,6 +23,9 @@ StreamId DeriveStreamId(GroupIndex home_group, std::string_view key);
 // Returns null if there is no other group.
 const GroupView* FindSuccessorGroup(const std::map<GroupIndex, GroupView>& groups, GroupIndex group);
 
+// Returns true if `group` exists or has a record of its removal.
+bool IsGroupKnown(const ClusterView& cluster, GroupIndex group);
+
 // Returns `group`, or its successor if it was removed.
 const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group);
 

@@ -28,14 +28,35 @@ uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
 StreamRouter::StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally)
     : context_(context), topology_(topology), execute_locally_(std::move(execute_locally)) {}
 
+void StreamRouter::ConfirmCatalog(Completion<> done) {
+  context_.catalog.Refresh(lifetime_.Bind([this, done = std::move(done)](const Result<>& refreshed) mutable {
+    if (!refreshed) return done(refreshed);
+    if (!context_.cluster.IsLoaded()) return done(MakeError(ErrorCode::kUnavailable, "the head-end is starting"));
+    for (const auto& [index, group] : context_.cluster.GetGroups()) {
+      if (context_.catalog.IsGroupRestored(group.config.group_id())) continue;
+      return done(MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet", index));
+    }
+    done(context_.catalog.CheckComplete());
+  }));
+}
+
+void StreamRouter::ConfirmGroup(GroupIndex group, Completion<> done) {
+  if (IsGroupKnown(context_.cluster, group)) return done({});
+  ConfirmCatalog(std::move(done));
+}
+
 void StreamRouter::SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done) {
+  ConfirmGroup(group, [this, group, operation = std::move(operation),
+                       done = std::move(done)](const Result<>& confirmed) mutable {
+    if (!confirmed) return done(ForwardError(confirmed));
+    SendToOwner(group, std::move(operation), std::move(done));
+  });
+}
+
+void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done) {
   const GroupView* view = ResolveGroup(context_.cluster, group);
   if (view == nullptr || view->config.owner().rpc_address().empty()) {
     return done(MakeError(ErrorCode::kUnavailable, "group {} has no known owner", group));
-  }
-  if (view->config.group() != group) {
-    // After a loss of etcd, an unknown group may not have been restored yet.
-    if (const auto complete = context_.catalog.CheckComplete(); !complete) return done(ForwardError(complete));
   }
   operation.set_group(view->config.group());
   if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
@@ -56,15 +77,12 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion do
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (!IsCurrentVersion(context_.catalog, ticket)) {
     // The head-end that took the request may have a later catalog.
-    return context_.catalog.Refresh(
-        lifetime_.Bind([this, record, done = std::move(done)](const Result<>& refreshed) mutable {
-          if (IsCurrentVersion(context_.catalog, record.ticket()))
-            return ReserveStream(std::move(record), std::move(done));
-          const Result<> complete = refreshed ? context_.catalog.CheckComplete() : refreshed;
-          if (!complete) return done(ForwardError(complete));
-          done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
-                         FormatId(TitleId{record.ticket().title_id()})));
-        }));
+    return ConfirmCatalog([this, record, done = std::move(done)](const Result<>& complete) mutable {
+      if (IsCurrentVersion(context_.catalog, record.ticket())) return ReserveStream(std::move(record), std::move(done));
+      if (!complete) return done(ForwardError(complete));
+      done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
+                     FormatId(TitleId{record.ticket().title_id()})));
+    });
   }
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());

@@ -24,7 +24,14 @@ class StreamRouter {
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
   void ReserveStream(proto::StreamRecord record, RecordCompletion done);
 
+  // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
+  // their absence proves nothing. It must precede kNotFound, which ends a stream.
+  void ConfirmCatalog(Completion<> done);
+  // Succeeds if ResolveGroup is right for `group`: at once if it is known, and otherwise as ConfirmCatalog does.
+  void ConfirmGroup(GroupIndex group, Completion<> done);
+
  private:
+  void SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
   // Tries `replicas` from the back. `refusal` is the answer of an earlier one.
   void TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::StreamRecord record, std::optional<Error> refusal,

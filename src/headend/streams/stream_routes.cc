@@ -99,8 +99,7 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
   auto record = MakeInitialRecord(context_.catalog, request);
   if (record) return AdmitStream(call, request, std::move(*record));
   if (record.error().code != ErrorCode::kNotFound) return call.Fail(ForwardError(record));
-  context_.catalog.Refresh(lifetime_.Bind([this, call, request](const Result<>& refreshed) {
-    const Result<> complete = refreshed ? context_.catalog.CheckComplete() : refreshed;
+  router_.ConfirmCatalog(lifetime_.Bind([this, call, request](const Result<>& complete) {
     auto current_record = complete ? MakeInitialRecord(context_.catalog, request) : ForwardError(complete);
     if (!current_record) return call.Fail(ForwardError(current_record));
     AdmitStream(call, request, std::move(*current_record));

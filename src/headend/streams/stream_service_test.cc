@@ -230,6 +230,27 @@ TEST_F(StreamServiceTest, OwnerRefreshesItsCatalogBeforeItReportsAMissingTitle) 
   EXPECT_TRUE(RenewTicket(admission));
 }
 
+TEST_F(StreamServiceTest, TitleIsNotFoundOnlyAfterEveryGroupIsRestored) {
+  catalog.title.set_name("another film");
+  catalog.is_restored = false;
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kUnavailable);
+  catalog.is_restored = true;
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(StreamServiceTest, RenewalIsRetryableWhileTheHomeGroupIsUnknown) {
+  SetOwner(0, 1);
+  const Admission admission = AdmitStream().value();
+  headends[1].reset();
+  configs[1].mutable_owner()->set_name("headend-0");
+  headends[0]->InstallConfig(configs[1]);
+  headends[0]->groups.erase(0);
+  world.RunFor(1s);
+  EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kUnavailable);
+  headends[0]->removed_groups.insert(0);
+  EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kNotFound);
+}
+
 TEST_F(StreamServiceTest, PauseKeepsTheReservationForThirtyMinutes) {
   const Admission admission = AdmitStream().value();
   ASSERT_TRUE(AttachViewer(admission));

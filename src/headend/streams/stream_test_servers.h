@@ -47,7 +47,7 @@ struct TestNode : TestServer, Membership {
 };
 
 struct TestCatalog : CatalogView {
-  [[nodiscard]] bool IsGroupRestored(uint64_t) const override { return true; }
+  [[nodiscard]] bool IsGroupRestored(uint64_t) const override { return is_restored; }
   [[nodiscard]] bool IsLoaded() const override { return true; }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
     return name == title.name() ? &title : nullptr;
@@ -61,6 +61,7 @@ struct TestCatalog : CatalogView {
   void AddObserver(Callback<const proto::TitleRecord&>) override {}
 
   proto::TitleRecord title;
+  bool is_restored = true;
 };
 
 struct TestHeadend : TestServer, ClusterView {
@@ -81,11 +82,14 @@ struct TestHeadend : TestServer, ClusterView {
     slot.properties.set_disk_mib_s(100);
     view.slots.assign(config.slots_size(), slot);
     if (view.is_owned) on_ownership(config.group(), true);
-    if (config.slots().empty()) groups.erase(config.group());
+    if (!config.slots().empty()) return;
+    groups.erase(config.group());
+    removed_groups.insert(config.group());
   }
 
   [[nodiscard]] bool IsLoaded() const override { return true; }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups; }
+  [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override { return removed_groups.contains(group); }
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override { return {}; }
   void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override { on_ownership = std::move(observer); }
   void AddConfigObserver(Callback<GroupIndex>) override {}
@@ -94,6 +98,7 @@ struct TestHeadend : TestServer, ClusterView {
   void RecordEvent(const std::string&, const std::string&) override {}
 
   std::map<GroupIndex, GroupView> groups;
+  std::set<GroupIndex> removed_groups;
   Callback<GroupIndex, bool> on_ownership;
   std::function<proto::AdmissionStatus(GroupIndex)> get_status;
   std::function<Result<>(GroupIndex)> check_removal;
