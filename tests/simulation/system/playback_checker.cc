@@ -37,6 +37,7 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
 void PlaybackChecker::RecordPause(bool is_paused) {
   spdlog::info(is_paused ? "pausing" : "unpausing");
   is_paused_ = is_paused;
+  has_paused_ = true;
   schedule_change_time_ = loop_.Now();
 }
 
@@ -91,9 +92,10 @@ void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
 void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
   spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
-  CheckInvariant(
-      !received_units_.contains(unit) || MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
-      "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
+  // A node that has not heard of a pause keeps pushing units, and the viewer drops those beyond its buffer.
+  const bool may_be_early = has_paused_ && !received_units_.contains(unit);
+  CheckInvariant(may_be_early || MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
+                 "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
 }
 
 void PlaybackChecker::OnEnded() {

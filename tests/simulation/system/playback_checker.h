@@ -49,6 +49,7 @@ class PlaybackChecker final : public ViewerObserver {
   std::map<SlotIndex, TimePoint> exclusion_times_;
   TimePoint schedule_change_time_;
   bool is_paused_ = false;
+  bool has_paused_ = false;
   bool is_fencing_expected_ = false;
   bool has_ended_ = false;
   Duration wait_time_{};
