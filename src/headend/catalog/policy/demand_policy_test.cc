@@ -48,6 +48,22 @@ TEST(DemandPolicyTest, CopiesTheOnlyTitleBeyondTheBudget) {
   EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.99)));
 }
 
+TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefusesViewers) {
+  const auto plan_actions = [](double admitted_bitrate, double demand) {
+    const GroupSnapshot group{
+        .capacity = 1000, .level_costs = {1.4, 1.2, 1}, .is_healthy = true, .writable_bytes = 1000};
+    const RenditionSnapshot rendition{
+        .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = admitted_bitrate}}, .demand = demand};
+    return PlanForDemand(
+        {}, {.groups = {group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 100});
+  };
+  const auto actions = plan_actions(450, 600);
+  ASSERT_EQ(actions.size(), 1);
+  EXPECT_EQ(actions.front().mirror_level, 1);
+  EXPECT_TRUE(plan_actions(450, 450).empty());
+  EXPECT_TRUE(plan_actions(700, 900).empty());
+}
+
 TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   ClusterModel model = RunModel({.link_bitrate = 350e6, .title_count = 200, .viewer_count = 3500}, 700);
   const double initial_efficiency = model.GetLinkEfficiency();

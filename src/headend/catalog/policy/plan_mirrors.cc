@@ -12,6 +12,8 @@ constexpr size_t kMaxBlockedAdditions = 64;
 constexpr double kFullBudgetUtilization = 1.3;
 // A layer that saves this share of a group's capacity may use the reserve and the unreleased budget.
 constexpr double kMajorSaving = 0.002;
+// A group that refuses viewers below this utilization is limited by its busiest link.
+constexpr double kMaxSkewedUtilization = 0.9;
 
 // The next layers of one replica.
 struct Upgrade {
@@ -70,13 +72,25 @@ class MirrorPlanner {
     upgrades_.push({value, rendition_index, replica_index, level, byte_count});
   }
 
+  // A short title with most of a group's viewers fills the busiest link long before the group, and each layer relieves
+  // that link. Such a replica may exceed the budget, by one upgrade for each plan, while its viewers are refused.
+  [[nodiscard]] bool PreventsRefusals(const RenditionSnapshot& rendition, const ReplicaSnapshot& replica) const {
+    double refused_bitrate = rendition.demand;
+    for (const ReplicaSnapshot& other : rendition.replicas) refused_bitrate -= other.admitted_bitrate;
+    const double capacity = snapshot_.groups[replica.group].capacity;
+    const double utilization = current_utilizations_[replica.group];
+    return !replica.is_busy && refused_bitrate > kMajorSaving * capacity && utilization < kMaxSkewedUtilization &&
+           replica.admitted_bitrate * GetReplicaCost(snapshot_, replica) > utilization * capacity / 2;
+  }
+
   void TryUpgrade(const Upgrade& upgrade) {
     ReplicaSnapshot& replica = snapshot_.renditions[upgrade.rendition_index].replicas[upgrade.replica_index];
     GroupSnapshot& group = snapshot_.groups[replica.group];
     if (upgrade.byte_count > group.writable_bytes) return;
     const auto byte_count = static_cast<double>(upgrade.byte_count);
     const bool is_major = upgrade.value * byte_count >= kMajorSaving * group.capacity;
-    if (byte_count > plan_.GetUnspentBytes() - (is_major ? 0 : withheld_bytes_)) {
+    if (byte_count > plan_.GetUnspentBytes() - (is_major ? 0 : withheld_bytes_) &&
+        !PreventsRefusals(snapshot_.renditions[upgrade.rendition_index], replica)) {
       plan_.blocked_additions.push_back({upgrade.value, upgrade.byte_count});
       return;
     }
@@ -96,6 +110,7 @@ class MirrorPlanner {
 
   Plan& plan_;
   DemandSnapshot& snapshot_;
+  std::vector<double> current_utilizations_ = GetCurrentUtilizations(snapshot_);
   double withheld_bytes_ = 0;
   std::priority_queue<Upgrade> upgrades_;
   std::vector<std::pair<size_t, size_t>> upgraded_replicas_;
