@@ -182,7 +182,12 @@ void CatalogStore::CommitBatch() {
     transaction.mutations.push_back({GetRecordKey(++sequence), title.SerializeAsString()});
   }
   if (!batch_.titles.empty() || batch_.state.SerializeAsString() != state_value_) {
-    if (state_value_.empty()) batch_.state.set_catalog_id(loop_.GenerateRandom());
+    if (state_value_.empty()) {
+      batch_.state.set_catalog_id(loop_.GenerateRandom());
+      // Records an observed wipe for the head-ends that start after it.
+      if (restore_observation_time_ != WallTime())
+        batch_.state.set_restore_time_unix_us(loop_.GetWallTime().time_since_epoch().count());
+    }
     batch_.state.set_format_version(kFormatVersion);
     batch_.state.set_sequence(sequence + 1);
     transaction.mutations.push_back({kStateKey, batch_.state.SerializeAsString()});

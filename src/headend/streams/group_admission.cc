@@ -47,6 +47,9 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
   const GroupResources resources = GetResources();
+  if (resources.link_mbit == 0) {
+    return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
+  }
   if (!CanSendUnit(resources, rendition->max_unit_length())) {
     return done(MakeError(ErrorCode::kResourceExhausted,
                           "\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",

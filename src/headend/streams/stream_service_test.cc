@@ -239,15 +239,10 @@ TEST_F(StreamServiceTest, TitleIsNotFoundOnlyAfterEveryGroupIsRestored) {
 }
 
 TEST_F(StreamServiceTest, RenewalIsRetryableWhileTheHomeGroupIsUnknown) {
-  SetOwner(0, 1);
   const Admission admission = AdmitStream().value();
-  headends[1].reset();
-  configs[1].mutable_owner()->set_name("headend-0");
-  headends[0]->InstallConfig(configs[1]);
-  headends[0]->groups.erase(0);
-  world.RunFor(1s);
+  headends[1]->groups.erase(0);
   EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kUnavailable);
-  headends[0]->removed_groups.insert(0);
+  headends[1]->removed_groups.insert(0);
   EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kNotFound);
 }
 
