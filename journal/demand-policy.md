@@ -55,3 +55,18 @@ after they cool. With 100 or 400 titles, no seed ended above 1.39.
 
 The first rule retired a replica only if that added under 0.2% to another busy group, so a saturated cluster never retired
 any. The limit is now 2%. Oscillation is prevented by a factor of four in value, decaying peaks, and a least lifetime.
+
+## A flash crowd on a short title
+
+`flash_crowd.json` stayed at 880 of 1,000 viewers with its groups at 0.57 to 0.64. Its title has 19 units, so the busiest link
+was the limit. Mirror layers relieve that link, but two copies had used up the budget of the small library. A replica with
+over half of its group's load may now exceed the budget, one layer at a time, while its viewers are refused and the group is
+below 0.9. One run each:
+
+| | Mean viewers | Least slack | Storage overhead on disk |
+|---|---|---|---|
+| Before | 880 | 1.9 s | 1.53 |
+| After | 969 | 3.0 s | 1.71 |
+
+All 1,000 play from 34 s on. In the last 10 s, after the crowd's title has ended, both runs lose viewers, to 826 and 864.
+The cause of that was not investigated.

@@ -68,3 +68,17 @@ servers' side of each message that a viewer sends. No function of the load tool 
 From 300 s to 1,740 s of the second run, descriptors stayed near 365, the largest node went from 31 to 36 MiB, and the 17
 nodes' disk use from 221 to 343 MiB. Position records stay in the log for an hour, which probably explains both; a longer run
 must confirm it.
+
+### The three stalls
+
+| Time | History | Later change that covers it |
+|---|---|---|
+| 1,297 s | A reconstruction for a slot in hold-down came late while another node of the group was throttled | Failover from a late reconstruction |
+| 1,328 s | A resumed viewer had one unit, and excluded the node that was throttled to 10% only 0.35 s before its deadline | None for certain |
+| 1,343 s | A new viewer had one unit, and its second was a reconstruction in a saturated group | A second unit before the start under load |
+
+`throttle_during_hold_down.json` and `throttle_after_reconnect.json` are built from these events. One run of each had no
+stall, and a least slack of 2.4 s and 2.0 s. The groups suspected both throttled nodes within about a second, and neither
+in the soak. The likely reason is the change from BBR to cubic, which fills the shaper's queue and loses heartbeats. A node
+cannot see the lateness of a unit that fits in its 256 KiB of unsent socket data, so with small units and BBR a throttled
+node may still go unsuspected. That is untested, and the two scenarios were not run on the soak's build.

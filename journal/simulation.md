@@ -46,14 +46,39 @@ full disk as a bug, and counted every discarded byte as a duplicate. It now coun
 one case is not checked: a node that is cut off when a viewer pauses keeps pushing, and when the partition ends the viewer
 receives and drops units beyond its buffer.
 
+## "Not found" after a loss of etcd
+
+A time window was the only protection, and it had three gaps:
+
+- A head-end that started after the wipe did not check that every group it knew had been restored.
+- A head-end reloaded the groups before the catalog, took a group that had not registered yet for a removed one, and asked
+  its successor for the stream. A pointer to such a group would also have been taken for the record itself.
+- Only a restored group with titles began the window.
+
+Now `kNotFound` needs a fresh catalog in which every known group is restored. A group counts as removed at once only by its
+removal record, and a renewal for any other unknown group stays retryable without a time limit. An admission by name or a
+resume still relies on the 90 s window for a group of which etcd knows nothing, since no evidence can exist for it.
+
+A wrong guess: that every restore after a wipe follows an adoption. Owners restore their groups from the old view, seconds
+earlier, and 2 of 10,000 seeds still failed. The head-end that observes the wipe now records it in the new catalog. One more
+seed of that sweep refused a viewer "for capacity" in an adopted group whose nodes had not registered their rates.
+
+## Review of the checkers' changes
+
+| Change | Verdict |
+|---|---|
+| Only units that had arrived count as duplicates | Weaker than needed: two nodes that send one unit at once passed. The exemption now applies only after a pause |
+| Corruption excuses stalls of a deleted title | Weaker than needed: corruption on any host counted. Now only the stream's group does. A repaired corruption, or one of another title, still counts |
+| The failover budget allows for a restarted silence timeout | A change to the viewer; no check changed |
+| A reordered unit is judged by the playhead at its arrival | As strict: the limit is the same, and the test covers both sides of it |
+| Early play is a buffer overrun | As strict: the limit is the same, and either key fails a run |
+
 ## Open
 
-The last sweep was stopped after about 2,400 of 10,000 seeds. Four failed: two with the last bug above, and two as in the first item.
-
-- For a few seconds after a total loss of etcd, a head-end can still answer that a title or stream does not exist. It appears
-  to be one that has just started or has not yet noticed the loss, so that its window has not begun.
-- In an earlier sweep, a viewer that started a one-unit title 16 times in 50 s waited over 8 s for its rate limit. That is
-  the intended penalty, but the liveness check does not allow for it.
+In 2 of 10,000 seeds, a viewer that had restarted at the same units many times waited over 8 s for a first frame. The logs
+fit the stream rate limit: after a burst of 16 s of media, one 3 s unit takes 13.5 s to earn in a group of 10. That is the
+intended penalty for a seek loop, but the liveness check does not allow for it. Capping the wait at 4 s would let a looping
+viewer take about three times as much, so neither was changed.
 
 ## Mutations
 
