@@ -1,0 +1,92 @@
+# Runs on real machines
+
+Every run is here, in order. All used TLS on every connection, three etcd members that shared machines with three head-ends,
+titles of 3 to 5 Mbit/s with Zipf exponent 0.9, `stripecast-load` and the checker. The machines were virtual. Their links were
+tunnels that use the guest's CPU, and the hypervisor stole from 0 to 4 cores of a machine, varying by the minute.
+
+| Measured, all nodes at once | Result | Configured |
+|---|---|---|
+| TCP egress, 4 cores, MTU 60,000 | 1.7 to 4.4 Gbit/s | `link_mbit = 1000` |
+| TCP egress, 51 nodes of 8 cores to 40 receivers | Median 2.0 Gbit/s; five below 1.7, the least 0.86 | 1800 |
+| TCP egress, 4 cores, MTU 1,500 | 0.8 to 1.7 Gbit/s | 200 |
+| Direct sequential disk reads, 4 cores | 1.8 GB/s or more | `disk_mib_s` 500; 600 with 48 nodes |
+
+1800 is about what 12,000 viewers need. It is below the median but not below the slowest node, and run 8 shows the cost.
+
+## One group, 800 viewers, 150 titles
+
+| Run | Test | Result |
+|---|---|---|
+| 1 | 60 ms round trip, 0.5% loss each way, a node partitioned at 45 s of 90 | Passed; least slack 1.70 s. 798 correct exclusions, 3 false. First frame: median 1.7 s, p99 3.3 s |
+| 2 | Power loss on all servers during ingest, back after 3 s; half the viewers also crash and resume | **Failed**: 2 buffer overruns, and stalls for 30 s after the restart. No position lost; the read-backs that were inspected (7 of 8 stations) had no error |
+| 3 | Add a group, rebalance, restart all nodes, drain | **Failed**: 659 stalled viewers and 10 buffer overruns, all stalls during the restarts |
+| 4 | Kill and restart all nodes under `perf` | Reproduced run 2's slow recovery; not checked |
+| 5 | Run 2 after the fix, with an 11 s outage | Passed. The 183 titles acknowledged just before the loss and the library read back; 388 resumes were right. 510 viewers stalled in the outage, and all played within 5 s of the restart |
+| 6 | Run 3 after the fix | Passed; least slack 3.45 s. Rebalance 21 s, 16 restarts of 0.8 to 1.5 s each, drain 95 s |
+
+**TLS handshakes saturated restarted nodes (runs 2 to 4).** The loop thread of the slower nodes stayed at 100% while sending
+almost nothing, with up to 1,498 connections in the listen backlog. The profile had 77 to 89% in libcrypto, in generic
+big-number code. The first guess was the certificate, but it was P-256. The cause was the key exchange: the hosts' OpenSSL
+configuration prefers P-384, which OpenSSL 3.0 does not optimize. Once the backlog took longer than the viewers' 3 s timeout,
+nodes were doing handshakes for connections that had been abandoned. There were two changes, not measured separately:
+
+- Stripecast sets its own groups, `X25519:P-256:P-384`, as it does its cipher suites. This overrides the host's order.
+- A listener drops a TLS connection whose peer has already closed it.
+
+Handshakes still run on the loop thread. Session resumption was not tried.
+
+**Run 3's script was also wrong.** It started all restarts at once, and stopped a node after ten refusals of
+`nodes maintenance`. The refusals were right. Run 6 waits for permission, and starts the restarts 3 s apart.
+
+**False exclusions in run 1.** Two were for silence, probably repeated loss on one connection. In the third, a retried
+connection and its predecessor presented the same ticket. That, and run 2's buffer of 6.09 s at the end of a stall, were fixed
+before run 7.
+
+**Run 5's first check reported 375 position violations.** Its hand-written `observations.json` gave the quorum loss for group 0,
+but after run 3's drain the only group was 1. With that corrected, the same histories pass. A separate count agrees: 363 viewers
+resumed at the unit that played at 29 s, just before the loss, and 25 at the next.
+
+Without viewers: an empty etcd had all 542 titles after 13 s. After a snapshot's restore, `catalog restore` added the three
+titles saved since. `nodes replace` rebuilt 2.3 GiB in 31 s, only 63% of the link; most titles had one or two stripes.
+
+## 48 nodes, 3 spares, 12,000 viewers on 40 machines
+
+9,000 titles of 60 to 220 s, 631 GB, were saved in 89 s without an error; with mirrors, each node held about 18 of its 24 GB.
+Nodes dropped their page cache every 2 s, and read about 125 MB/s each from the virtual disk, as much as they played. The
+hypervisor may have cached it. A node's loop thread used 0.3 to 0.5 cores.
+
+Both runs destroyed a node, paused one for 4 s and partitioned one, in three groups; killed a head-end for 15 s; moved the
+clocks of two head-ends, two nodes and two load machines by 300 s in either direction; made 20% of the viewers seek within 2 s
+during the rebuild (twice in run 8); and made 5% reconnect.
+
+| | Run 7 | Run 8 |
+|---|---|---|
+| Duration; partition | 180 s; 40 s | 400 s; to the end |
+| Mean viewers; refusals | 11,984; 0 | 11,983; 0 |
+| Stalled viewers | 0 | **300** |
+| Wrong units, position violations | 0, 0 | 0, 0 |
+| Least slack | 0.45 s, in a degraded group during the seek burst | -15.8 s |
+| First frame and seek, p99 | 0.62 and 0.28 s | 0.77 and 0.35 s |
+| Rebuild | 452 Mbit/s; 30% done when the viewers ended | 17.9 GB in 233 s; 17.8 GB in 320 s, the last 3 s without viewers |
+
+In run 7, viewers excluded a node without an injected fault 61 times for silence. The partitioned node was reinstated, and
+16 s later its group suspected it once more, which moved 899 viewers without a stall. It was retransmitting 100 to 190
+segments a second; the cause was not found.
+
+Run 8's stalls:
+
+| Viewers | When | Evidence |
+|---|---|---|
+| 298 | 220 to 253 s | All on one load machine, which had 300, and spread over all six groups. It lost 2.9 cores to the hypervisor (median 0.3), and its own TCP retransmissions rose from 3 to 1,600 a second. Its clock was not skewed. Its network failed, not the servers |
+| 1 | 64.8 s, for 36 ms | A new viewer's second unit was on the paused node, and its reconstruction took 2.1 s. A second node of that group had 3 to 4 cores stolen and up to 856 retransmissions a second |
+| 1 | 89.1 s, for 166 ms | After a seek, in the partitioned node's group. A second node had 3 cores stolen, and sent 1.1 to 1.35 Gbit/s while its peers sent up to 1.7 |
+
+The last two groups thus had a second faulty node, one slower than its `link_mbit`, which is beyond the promise of continuity.
+The run still counts as failed, and was not repeated. Open: the first of those nodes counted 43,108 late units over both runs,
+against 25 on a healthy one, yet kept its slot, and admission does not lower a group's capacity for such a node.
+
+## One group at an MTU of 1,500
+
+Large packets flatter run 1, because a unit is only about 17 of them. Run 9 repeated it with 160 viewers, 16 titles and a later
+build, for 75 s. It passed with 160 correct exclusions and no false one, a least slack of 2.89 s, and the first frame after
+1.3 s (p99 1.6 s).
