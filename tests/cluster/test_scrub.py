@@ -10,6 +10,7 @@ import pytest
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.stored_files import flip_byte, list_replica_files
+from tests.cluster.title_replicas import list_replicas
 
 
 @pytest.mark.sanitized
@@ -36,10 +37,14 @@ def test_periodic_scrub_repairs_a_truncated_file(
     wait_until(lambda: path.read_bytes() == expected_bytes, "the file is repaired")
 
 
-def test_node_recovers_from_damage_to_every_file(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+@pytest.mark.parametrize("slot_offset", [0, 1], ids=["found-by-manifest-read", "found-by-piece-read"])
+def test_node_recovers_from_damage_to_every_file(
+    cluster: LocalCluster, make_film: Callable[..., Path], slot_offset: int
+) -> None:
     film = make_film(60, 2)
     cluster.run("ingest", film, "--title", "film")
-    node = cluster.kill_node(0, 7)
+    replica_id = int(list_replicas(cluster, "film")[0]["replica_id"], 16)  # Selects the slot that sends the manifest.
+    node = cluster.kill_node(0, (replica_id + slot_offset) % 8)
     expected_contents = {path: path.read_bytes() for path in list_replica_files(node)}
     for path in [*expected_contents, Path(node["data_directory"], "markers.log")]:
         path.write_bytes(bytes(path.stat().st_size))

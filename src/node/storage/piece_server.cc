@@ -21,8 +21,10 @@ Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
   const auto key = store_.GetKey(id);
   if (!key) co_return ForwardError(key);
   const auto file = co_await store_.ReadManifest(*key);
-  if (!file) co_return ForwardError(file);
-  co_return file->manifest;
+  if (file) co_return file->manifest;
+  // The client avoids this slot from now on, so no later read would find the damage.
+  if (file.error().code != ErrorCode::kFailedPrecondition) store_.ReportDamage(id, std::nullopt);
+  co_return ForwardError(file);
 }
 
 Task<Buffer> PieceServer::ReadPieces(proto::ReadPiecesRequest request) {

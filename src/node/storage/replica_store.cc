@@ -76,7 +76,10 @@ Task<ReplicaHandle> ReplicaStore::LoadLayout(ReplicaId id) {
 
 Task<> ReplicaStore::ReadLayout(ReplicaKey key) {
   auto file = co_await ReadManifest(key);
-  if (!file && file.error().code != ErrorCode::kFailedPrecondition) file = co_await RepairManifest(key);
+  if (!file && file.error().code != ErrorCode::kFailedPrecondition) {
+    file = co_await RepairManifest(key);
+    if (!file) ReportDamage(key.id, std::nullopt);
+  }
   Result<ReplicaHandle> layout;
   if (file) layout = co_await ComputeLayout(key, *file);
   if (file && layout) {
@@ -193,7 +196,7 @@ uint32_t ReplicaStore::GetStoredMirrorLevel(ReplicaId id) const {
   return level;
 }
 
-void ReplicaStore::ReportDamage(ReplicaId id, PieceId piece) {
+void ReplicaStore::ReportDamage(ReplicaId id, std::optional<PieceId> piece) {
   if (damage_handler_) damage_handler_(id, piece);
 }
 

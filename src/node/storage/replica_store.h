@@ -39,12 +39,13 @@ class ReplicaStore {
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
 
-  // Queues the repair of a piece that could not be read or failed its checksum.
-  void ReportDamage(ReplicaId id, PieceId piece);
+  // Queues the repair of a piece that could not be read or failed its checksum; nullopt selects the manifest.
+  void ReportDamage(ReplicaId id, std::optional<PieceId> piece);
 
   // The remaining methods are for the components of StorageService.
 
-  void SetDamageHandler(Callback<ReplicaId, PieceId> handler) { damage_handler_ = std::move(handler); }
+  using DamageHandler = Callback<ReplicaId, std::optional<PieceId>>;
+  void SetDamageHandler(DamageHandler handler) { damage_handler_ = std::move(handler); }
 
   // Returns the key for the current slot. Fails if the node holds no slot or the replica has a tombstone.
   [[nodiscard]] Result<ReplicaKey> GetKey(ReplicaId id) const;
@@ -92,7 +93,7 @@ class ReplicaStore {
   std::map<ReplicaKey, std::vector<Completion<ReplicaHandle>>> pending_loads_;
   std::map<ReplicaId, Semaphore> replica_locks_;
   Semaphore manifest_repair_lock_;
-  Callback<ReplicaId, PieceId> damage_handler_;
+  DamageHandler damage_handler_;
   Lifetime lifetime_;
   TaskGroup tasks_;
 };

@@ -22,9 +22,9 @@ Scrubber::Scrubber(ReplicaStore& store, BackgroundIo& background_io)
       repairer_(store, background_io),
       queue_lock_(store.loop(), 1),
       read_limit_(store.loop(), kMaxConcurrentReadCount) {
-  store_.SetDamageHandler([this](ReplicaId id, PieceId piece) {
+  store_.SetDamageHandler([this](ReplicaId id, std::optional<PieceId> piece) {
     if (!repairer_.HasDamage(id)) QueueScrub(id);
-    repairer_.RepairPiece(id, piece, nullptr);
+    if (piece) repairer_.RepairPiece(id, *piece, nullptr);
   });
   tasks_.AddTask(QueueDueScrubs());
 }
