@@ -25,7 +25,8 @@ def fill_cluster(backend: Backend) -> list[Any]:
 def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
     start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
 ) -> None:
-    cluster = start_cluster(link_mbit=10, headends=2)
+    # A mirror layer would add capacity about 2 s after the cluster is filled.
+    cluster = start_cluster({"headend.catalog.mirrors": "off"}, link_mbit=10, headends=2)
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
     playback = cluster.play("film", "--from", 40)
