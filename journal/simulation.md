@@ -80,6 +80,14 @@ fit the stream rate limit: after a burst of 16 s of media, one 3 s unit takes 13
 intended penalty for a seek loop, but the liveness check does not allow for it. Capping the wait at 4 s would let a looping
 viewer take about three times as much, so neither was changed.
 
+The sweep after these fixes had no "not found" failure, and 7 others in 10,000 seeds:
+
+- Five waits of over 8 s. Their viewers had started 7 to 17 times; the rate limit is not confirmed as the cause.
+- An export failed on corrupt parity after the final kill. Verification had missed that replica, probably because its ingest
+  was still unpublished then.
+- A viewer could not continue, because a unit and the parity of one stripe were both corrupt, on two nodes. The run had
+  deleted a title, which verification skips; that it is the same title is not confirmed.
+
 ## Mutations
 
 `tests/simulation/check_mutations.py --count 60`; all 60 seeds pass without a mutation.
