@@ -1,0 +1,63 @@
+# CPU time for each viewer
+
+## Problem
+
+The first complete version carried 12,000 viewers at 2.95 Gbit for each CPU-second of the host. A probe that sends cached
+data over four hot connections gets several times that. With a node failed in every group and a seek burst,
+`evening_peak.json` saturated 32 cores and stalled. All machines here are virtual and shared, and the same commit varies
+by a factor of two between runs, so only pairs from one machine are compared.
+
+## Single changes
+
+One group, 2,000 viewers, no faults, 8-core machines; Gbit for each host CPU-second, one pair each.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| At most 500 wakeups a second | 2.27 | 2.33 | |
+| At most 200 | 2.27 | 2.09, with stalls | |
+| At most 100 | 2.53 | 3.12 | |
+| cubic for BBR | 2.89 | 2.76 | |
+| cubic and at most 200 wakeups | 2.89 | 3.72 | Yes, at 277 |
+| `TCP_NOTSENT_LOWAT` of 2 MiB, then also 1 MiB slices | 2.45 | 2.40, 2.43 | 512 and 508 KiB |
+| Huge pages for the heap | 2.62 | 2.90 | Yes |
+| jemalloc with huge pages | 2.62 | 2.45 | |
+| All of these but jemalloc, with a fixed send buffer | 2.85 | 4.42 | |
+
+The probe got 15.1 with `sendfile` and 11.0 with copies on the last machine. `network-io.md` compares `sendfile`,
+zero-copy sends, epoll and io_uring: none gains much, since the three copies are a sixth of the profile. The rest is spread
+over per-packet kernel work, timers, wakeups and cache misses on 96,000 mostly idle connections.
+
+## The change that did nothing
+
+I first switched local connections to cubic *after* they were established. Three alternating runs of `node_loss.json`
+gave 2.43 to 3.02 against 2.93 to 2.96 before: no gain. The profile showed `tcp_pace_kick` with no BBR function in sight:
+the sockets had kept BBR's pacing timer, a fifth of all samples. Sockets now start with cubic and move to BBR above a
+20 ms round trip. On `capacity.json` that commit gave 2.26 to 2.41 against 1.81 to 2.08, and 16% less CPU time as measured
+by the hypervisor.
+
+## Memory was a CPU problem
+
+Units were read at their release and then waited for the link, so a backlog of 2 s was 700 MB of fresh memory. In a seek
+burst the page faults cut each node's egress from 1,200 to 350 Mbit/s, which grew the backlog: 1,338 viewers stalled. Reads
+now wait until less than 25 ms of data is ready for the link. The same run then had no stall and 119 MiB instead of 743.
+
+## Slack as a reserve of CPU time
+
+`evening_peak.json` then had no stall, but start and seek waits of 1.19 and 0.78 s at p99. The links were half idle, so the
+scheduler sent everything at once, and first units competed for the processor with units that had 4 s to spare and with two
+rebuilds at link rate. A node whose timers run 15 ms late now defers whatever can wait.
+
+That went in together with slices that fit offloaded segments, `tcp_slow_start_after_idle = 0`, no heap trimming, one
+position report fewer while degraded, and more load processes. The next run passed with waits of 0.09 and 0.08 s, and 6.5
+instead of 2.4 Gbit for each CPU-second. I did not measure these changes one by one, and the host was quieter too.
+
+## The load generator was a bottleneck
+
+`pause_and_rebuild.json` failed four times with 900 to 2,600 stalled viewers. In the run that I examined, each episode hit
+only one or two of the four load processes, while the nodes' links were half idle: emulating 50 Mbit/s downlinks had
+saturated their cores. With sixteen processes and the same workload it passes. A separate model review
+found the scenario as strict as before.
+
+## Not tried
+
+A plain epoll loop in place of Asio (6 to 32% in the probe), fewer position reports, and larger offloaded segments.
