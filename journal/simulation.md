@@ -83,8 +83,8 @@ viewer take about three times as much, so neither was changed.
 The sweep after these fixes had no "not found" failure, and 7 others in 10,000 seeds:
 
 - Five waits of over 8 s. Their viewers had started 7 to 17 times; the rate limit is not confirmed as the cause.
-- An export failed on corrupt parity after the final kill. Verification had missed that replica, probably because its ingest
-  was still unpublished then.
+- An export failed on corrupt parity after the final kill. The log shows the parity corrupted at 38 s, during an ingest whose head-end was
+  paused until 53 s, and no verification of that replica. The kill was therefore a second fault, and the harness is at fault.
 - A viewer could not continue, because a unit and the parity of one stripe were both corrupt, on two nodes. The run had
   deleted a title, which verification skips; that it is the same title is not confirmed.
 
