@@ -1,8 +1,10 @@
 # The baseline
 
-The tag `baseline` is commit `dbcefe0`: the first on which `scripts/test` was seen to pass (501 cases, in a minimal
-Debian 12 root). Features were built in parallel, so it already contains prefix XOR, mirror layers and the first round of
-CPU work. Later versions are measured against it.
+No commit has the tag `baseline` yet. The candidate was `dbcefe0`, the first on which `scripts/test` was seen to pass (501
+cases, in a minimal Debian 12 root), but it failed `node_loss.json` twice. The second of those runs had the host to itself and
+saturated it at 30 s, before the fault. Both followed a migration of the virtual machine, after which no full-size run passed
+there, while the same code passed `evening_peak.json` three times on another machine. A regression is not ruled out: larger
+slices, no slow start after idle and CPU deferral all came after the last pass, and only this scenario has 5 Gbit/s links.
 
 | Check | Result |
 |---|---|
@@ -22,7 +24,9 @@ Three runs each on an otherwise idle 32-core machine, with the data on tmpfs:
 | | `9a30171` | 3 | 0 | 3.80 s | 2.43 to 3.02 |
 | `capacity.json` | `8f9edf7` | 0 | 12,742, 64, 0 | -59 s | 1.81 to 2.08 |
 | | `2bb742f` | 1; the others had 1.402x storage | 0 | 2.59 s | 2.26 to 2.41 |
+| `evening_peak.json` | `8f9edf7` | 0 | 12,301, 1, 0 | -25 s | 1.62 to 2.04 |
+| | `1601fc3` (the programs of `dbcefe0`) | 3 | 0 | 2.56 s | 2.71 to 2.90 |
 
-The two runs of `8f9edf7` that stalled also reported 33,057 and 67 `wrong_units`. The checker of that commit counted a unit
+Five runs of `8f9edf7` also reported `wrong_units`. The checker of that commit counted a unit
 that played over 50 ms early under that key; those histories were not kept, but another run of that commit
 went from 11,493 `wrong_units` to 0 under the present checker.
