@@ -12,7 +12,7 @@ void TestInput(ByteSpan input) {
   SimulatedFileSystem& files = process.host().file_system;
   CheckProperty(files.CreateDirectory(kPositionDirectory) && files.Write("positions/log-0", 0, input));
   if (proto::PositionFrame frame; frame.ParseFromString(std::string(AsText(input)))) {
-    CheckProperty(files.Write("positions/log-1", 0, AsBytes(EncodePositionFrame(frame))).has_value());
+    CheckProperty(files.Write("positions/log-1", 0, AsBytes(EncodePositionFrame(frame, {}))).has_value());
   }
   PositionLog log(process.loop(), process.disk());
   const Result<> recovered = world.Await([&](auto done) { log.Recover(done); });

@@ -89,14 +89,22 @@ class StreamServiceTest : public testing::Test {
   }
 
   static proto::Ticket ReadTicket(const StreamGrant& grant) { return *ReadUnverifiedTicket(grant.ticket); }
-  Result<> AttachViewer(const StreamGrant& grant) {
+  Result<AttachmentId> AttachViewer(const StreamGrant& grant) {
     return nodes[ReadTicket(grant).group()][7]->positions->AttachViewer(ReadTicket(grant));
   }
+  void AttachAndReport(const StreamGrant& grant, const PositionReport& report) {
+    nodes[0][7]->positions->RecordPosition(AttachViewer(grant).value(), ReadTicket(grant), report, nullptr);
+  }
+  // Uses a temporary connection to each of `slots`.
   void ReportPosition(const StreamGrant& grant, PositionReport report, SlotMask slots = kAllSlots) {
     report.sequence = ++last_sequence;
     const proto::Ticket ticket = ReadTicket(grant);
     for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
-      if (HasSlot(slots, slot)) nodes[ticket.group()][slot]->positions->RecordPosition(ticket, report, nullptr);
+      if (!HasSlot(slots, slot)) continue;
+      PositionService& positions = *nodes[ticket.group()][slot]->positions;
+      const AttachmentId id = positions.AttachViewer(ticket).value();
+      positions.RecordPosition(id, ticket, report, nullptr);
+      positions.DetachViewer(id);
     }
     world.RunFor(500ms);
   }
@@ -248,8 +256,7 @@ TEST_F(StreamServiceTest, RenewalIsRetryableWhileTheHomeGroupIsUnknown) {
 
 TEST_F(StreamServiceTest, PauseKeepsTheReservationForThirtyMinutes) {
   const Admission admission = AdmitStream().value();
-  ASSERT_TRUE(AttachViewer(admission));
-  ReportPosition(admission, {.media_time = 8s, .is_paused = true});
+  AttachAndReport(admission, {.media_time = 8s, .is_paused = true});
   world.RunFor(30min);
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(10s);
@@ -353,8 +360,7 @@ TEST_F(StreamServiceTest, RevocationReachesANodeThatMissedIt) {
 
 TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {
   const Admission admission = AdmitStream().value();
-  ASSERT_TRUE(AttachViewer(admission));
-  ReportPosition(admission, {.mirror_level = 3});
+  AttachAndReport(admission, {.mirror_level = 3});
   for (const uint32_t mirror_level : {0, 3}) {
     catalog.title.mutable_replicas(0)->mutable_info()->set_mirror_level(mirror_level);
     world.RunFor(2s);

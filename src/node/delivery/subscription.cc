@@ -75,10 +75,10 @@ void Subscription::TryActivate() {
   if (!slot || context_.membership.GetGroupConfig().group() != ticket_.group()) {
     return Reject({ErrorCode::kUnavailable, fmt::format("this node holds no slot of group {}", ticket_.group())});
   }
-  if (!is_attached_) {
+  if (!attachment_id_) {
     const auto attached = context_.positions.AttachViewer(ticket_);
     if (!attached) return HandleActivationError(attached.error());
-    is_attached_ = true;
+    attachment_id_ = *attached;
     if (const auto claimed = owner_.ClaimStream(*this); !claimed) return Reject(claimed.error());
   }
   is_loading_ = true;
@@ -152,10 +152,9 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
       std::max(ticket_.mirror_level(), context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()}));
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
-  context_.positions.RecordPosition(ticket_,
+  context_.positions.RecordPosition(*attachment_id_, ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
-                                     .unit = position.unit(),
                                      .media_time = pusher_->timeline().GetStartTime(position.unit()),
                                      .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
@@ -164,7 +163,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
 }
 
 void Subscription::End() {
-  if (is_attached_) context_.positions.DetachViewer(ticket_);
+  if (attachment_id_) context_.positions.DetachViewer(*attachment_id_);
   owner_.OnEnded(*this);
 }
 

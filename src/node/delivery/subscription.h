@@ -53,7 +53,7 @@ class Subscription final : private Channel::Handler {
   bool is_authenticated_ = false;
   proto::Subscribe request_;
   proto::Ticket ticket_;
-  bool is_attached_ = false;
+  std::optional<AttachmentId> attachment_id_;
   bool is_loading_ = false;
   std::unique_ptr<Timer> activation_timer_;
   proto::ViewerMessage deferred_message_;  // The latest message before activation.

@@ -85,9 +85,9 @@ void PositionArchive::UpdateBucket(StreamRecordMap records) {
       std::erase_if(records, [&](const auto& entry) { return GetUpdateTime(entry.second) < oldest_time; }) > 0;
   if (!has_changed) return FinishOperation(std::move(records));
 
-  proto::PositionFrame frame;
-  for (const auto& [id, record] : records) *frame.add_records() = record;
-  ReplaceFile(disk_, GetBucketPath(operation.bucket), Buffer::CopyFrom(AsBytes(EncodePositionFrame(std::move(frame)))),
+  std::vector<const proto::StreamRecord*> frame_records;
+  for (const auto& [id, record] : records) frame_records.push_back(&record);
+  ReplaceFile(disk_, GetBucketPath(operation.bucket), Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records))),
               lifetime_.Bind([this, records = std::move(records)](const Result<>& replaced) mutable {
                 if (!replaced) return FinishOperation(ForwardError(replaced));
                 stored_buckets_.set(operations_.front().bucket);

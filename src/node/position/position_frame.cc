@@ -1,5 +1,8 @@
 #include "node/position/position_frame.h"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/util/delimited_message_util.h>
+
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
@@ -11,12 +14,24 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kHeaderLength = kChecksumLength + 4;
 
+// Encodes `records` as the field PositionFrame.records, without copying them into a frame first.
+void AppendRecords(const std::vector<const proto::StreamRecord*>& records, std::string& bytes) {
+  constexpr uint32_t kLengthDelimitedWireType = 2;
+  google::protobuf::io::StringOutputStream stream(&bytes);
+  google::protobuf::io::CodedOutputStream output(&stream);
+  for (const proto::StreamRecord* record : records) {
+    output.WriteTag((proto::PositionFrame::kRecordsFieldNumber << 3) | kLengthDelimitedWireType);
+    google::protobuf::util::SerializeDelimitedToCodedStream(*record, &output);
+  }
+}
+
 }  // namespace
 
-std::string EncodePositionFrame(proto::PositionFrame frame) {
+std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records) {
   frame.set_format_version(kFormatVersion);
   std::string bytes(kHeaderLength, '\0');
   frame.AppendToString(&bytes);
+  AppendRecords(records, bytes);
   auto* const header = reinterpret_cast<unsigned char*>(bytes.data());
   boost::endian::store_little_u32(header + kChecksumLength, bytes.size() - kHeaderLength);
   boost::endian::store_little_u64(header, ComputeChecksum(AsBytes(bytes).subspan(kChecksumLength)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -10,8 +11,8 @@ namespace stripecast {
 
 constexpr const char* kPositionDirectory = "positions";
 
-// Returns `frame` with its format version, length and checksum.
-std::string EncodePositionFrame(proto::PositionFrame frame);
+// Returns `frame` with `records` appended, and with its format version, length and checksum.
+std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records);
 
 // Decodes the frame at the start of `bytes` and removes it from `bytes`. Fails with kDataLoss if it is torn or corrupt,
 // and with kFailedPrecondition if a later version wrote it.

@@ -13,6 +13,12 @@ constexpr size_t kMinFileSize = size_t{256} << 10;
 
 std::string GetLogPath(size_t file_index) { return fmt::format("{}/log-{}", kPositionDirectory, file_index); }
 
+const PositionLog::EntryHandle& GetOrCreateEntry(PositionLog::EntryMap& entries, StreamId id) {
+  PositionLog::EntryHandle& entry = entries[id];
+  if (!entry) entry = std::make_shared<PositionLog::Entry>();
+  return entry;
+}
+
 }  // namespace
 
 PositionLog::PositionLog(EventLoop& loop, Disk& disk)
@@ -44,28 +50,33 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
   if (!frame && frame.error().code != ErrorCode::kDataLoss) return ForwardError(frame);
   if (!frame || frame->checkpoint_number() < checkpoint_number_) return {};
   checkpoint_number_ = frame->checkpoint_number();
-  records_.clear();
+  entries_.clear();
   for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
-    for (const auto& record : frame->records()) MergeStreamRecord(record, records_[GetStreamId(record)]);
+    for (const auto& record : frame->records())
+      MergeStreamRecord(record, GetOrCreateEntry(entries_, GetStreamId(record))->record);
     catch_up_mark_ = frame->catch_up_mark();
   }
   return {};
 }
 
-const proto::StreamRecord* PositionLog::FindRecord(StreamId id) const {
-  const auto entry = records_.find(id);
-  return entry == records_.end() ? nullptr : &entry->second;
+PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second;
 }
 
-void PositionLog::MergeRecord(const proto::StreamRecord& record) {
-  if (!MergeStreamRecord(record, records_[GetStreamId(record)])) return;
-  changed_ids_.insert(GetStreamId(record));
+PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
+  const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
+  if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
+  return entry;
+}
+
+void PositionLog::MarkChanged(const EntryHandle& entry) {
+  if (!std::exchange(entry->is_commit_pending, true)) changed_entries_.push_back(entry);
   ScheduleCommit();
 }
 
 void PositionLog::EraseRecord(StreamId id) {
-  records_.erase(id);
-  changed_ids_.erase(id);
+  if (entries_.at(id).use_count() == 1) entries_.erase(id);
 }
 
 void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {
@@ -94,15 +105,18 @@ void PositionLog::StartCommit() {
   *frame.mutable_catch_up_mark() = catch_up_mark_;
   // A frame is no longer than a checkpoint, which is at most a quarter of its file.
   const bool is_checkpoint = needs_checkpoint_ || append_offset_ > file_sizes_[checkpoint_number_ % 2] * 3 / 4;
-  if (is_checkpoint) {
-    for (const auto& [id, record] : records_) *frame.add_records() = record;
-  } else {
-    for (const StreamId id : changed_ids_) *frame.add_records() = records_.at(id);
+  std::vector<const proto::StreamRecord*> records;
+  for (const EntryHandle& entry : changed_entries_) {
+    entry->is_commit_pending = false;
+    if (!is_checkpoint) records.push_back(&entry->record);
   }
-  changed_ids_.clear();
+  changed_entries_.clear();
+  if (is_checkpoint) {
+    for (const auto& [id, entry] : entries_) records.push_back(&entry->record);
+  }
   const uint64_t checkpoint_number = checkpoint_number_ + (is_checkpoint ? 1 : 0);
   frame.set_checkpoint_number(checkpoint_number);
-  std::string bytes = EncodePositionFrame(std::move(frame));
+  std::string bytes = EncodePositionFrame(std::move(frame), records);
 
   const size_t file_index = checkpoint_number % 2;
   const uint64_t offset = is_checkpoint ? 0 : append_offset_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <set>
+#include <memory>
 #include <vector>
 
 #include "io/disk.h"
@@ -18,17 +18,28 @@ namespace stripecast {
 // checkpoint leaves the other file in effect. Not thread-safe.
 class PositionLog {
  public:
+  struct Entry {
+    bool is_commit_pending = false;
+    proto::StreamRecord record;
+  };
+  // Lets its holder change a record without a lookup, and keeps that record in memory.
+  using EntryHandle = std::shared_ptr<Entry>;
+  using EntryMap = std::map<StreamId, EntryHandle>;
+
   PositionLog(EventLoop& loop, Disk& disk);
 
   // Call once, before any other method.
   void Recover(Completion<> done);
 
-  [[nodiscard]] const StreamRecordMap& records() const { return records_; }
+  [[nodiscard]] const EntryMap& entries() const { return entries_; }
   // Returns null if the record is not in memory.
-  [[nodiscard]] const proto::StreamRecord* FindRecord(StreamId id) const;
+  [[nodiscard]] EntryHandle FindEntry(StreamId id) const;
   // A commit of the merged record starts within kCommitInterval.
-  void MergeRecord(const proto::StreamRecord& record);
-  // The record may reappear after a restart, until the next checkpoint.
+  EntryHandle MergeRecord(const proto::StreamRecord& record);
+  // Commits a record that the caller has changed in place, as MergeRecord does.
+  void MarkChanged(const EntryHandle& entry);
+  // Does nothing while the record has a handle or a pending commit. The record may reappear after a restart, until the
+  // next checkpoint.
   void EraseRecord(StreamId id);
 
   [[nodiscard]] const proto::CatchUpMark& catch_up_mark() const { return catch_up_mark_; }
@@ -48,10 +59,10 @@ class PositionLog {
 
   EventLoop& loop_;
   Disk& disk_;
-  StreamRecordMap records_;
+  EntryMap entries_;
   proto::CatchUpMark catch_up_mark_;
 
-  std::set<StreamId> changed_ids_;
+  std::vector<EntryHandle> changed_entries_;
   std::vector<Completion<>> sync_completions_;
   bool is_committing_ = false;
   bool is_commit_due_ = false;

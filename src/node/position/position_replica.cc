@@ -76,8 +76,8 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
   std::vector<StreamId> ids;
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
   if (request.includes_reserved()) {
-    for (const auto& [id, record] : store_.log().records()) {
-      if (HasReservation(record, request.fence().group())) ids.push_back(id);
+    for (const auto& [id, entry] : store_.log().entries()) {
+      if (HasReservation(entry->record, request.fence().group())) ids.push_back(id);
     }
   }
   store_.ReadRecords(ids, ReplyWithPage(responder));

@@ -1,6 +1,8 @@
 #include "node/position/position_service.h"
 
 #include <deque>
+#include <set>
+#include <tuple>
 
 #include "node/position/position_replica.h"
 
@@ -9,6 +11,27 @@ namespace {
 
 // Longer than the owner's polling interval.
 constexpr Duration kCloseRetention = 2s;
+
+// Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
+bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
+  const uint64_t sequence = report.sequence + 1;  // The owner writes sequence 0.
+  const uint32_t mirror_level = std::max(ticket.mirror_level(), report.mirror_level);
+  if (std::tuple(report.generation, sequence, mirror_level) <=
+      std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
+    return false;
+  }
+  record.mutable_ticket()->set_mirror_level(mirror_level);
+  record.set_generation(report.generation);
+  record.set_sequence(sequence);
+  record.set_position_us(report.media_time.count());
+  record.set_is_paused(report.is_paused);
+  return true;
+}
+
+// Returns a byte of ViewerList.states.
+char EncodeViewerState(const proto::StreamRecord& record) {
+  return static_cast<char>((2 * record.ticket().mirror_level()) + (record.is_paused() ? 1 : 0));
+}
 
 class PositionServiceImpl final : public PositionService {
  public:
@@ -26,37 +49,49 @@ class PositionServiceImpl final : public PositionService {
     return log_.catch_up_mark().group_id() == membership_.GetGroupConfig().group_id();
   }
 
-  Result<> AttachViewer(const proto::Ticket& ticket) override {
-    const StreamId id{ticket.stream_id()};
-    if (auto checked = CheckEpoch(id, ticket.resume_epoch()); !checked) return checked;
-    attachments_.emplace(id, ticket.resume_epoch());
-    if (!log_.records().contains(id)) LoadArchivedRecord(id);
-    return {};
-  }
-
-  void DetachViewer(const proto::Ticket& ticket) override {
-    attachments_.extract({StreamId{ticket.stream_id()}, ticket.resume_epoch()});
-  }
-
-  void RecordPosition(const proto::Ticket& ticket, const PositionReport& report, Completion<> on_durable) override {
-    const StreamId id{ticket.stream_id()};
-    const Result<> checked = CheckEpoch(id, ticket.resume_epoch());
-    proto::StreamRecord record;
-    *record.mutable_ticket() = ticket;
-    record.mutable_ticket()->clear_expiry_unix_s();
-    record.mutable_ticket()->set_mirror_level(std::max(ticket.mirror_level(), report.mirror_level));
-    record.set_generation(report.generation);
-    record.set_sequence(report.sequence + 1);  // The owner writes sequence 0.
-    record.set_position_us(report.media_time.count());
-    record.set_is_paused(report.is_paused);
-    if (report.is_closed) record.set_released_epoch(ticket.resume_epoch());
-    SetUpdateTime(loop_.GetWallTime(), record);
-    log_.MergeRecord(record);
-    if (report.is_closed && checked) {
-      ExpireCloses();
-      closes_.push_back({id, ticket.resume_epoch(), loop_.Now()});
+  Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
+    const StreamId stream_id{ticket.stream_id()};
+    const PositionLog::EntryHandle entry = log_.FindEntry(stream_id);
+    if (!entry) {
+      LoadArchivedRecord(stream_id);
+    } else if (const auto checked = CheckTicketEpoch(entry->record, ticket.resume_epoch()); !checked) {
+      return ForwardError(checked);
     }
-    EvictFencedViewers(id);
+    if (free_ids_.empty()) {
+      free_ids_.push_back(static_cast<AttachmentId>(attachments_.size()));
+      attachments_.emplace_back();
+    }
+    const AttachmentId id = free_ids_.back();
+    free_ids_.pop_back();
+    GetAttachment(id) = {stream_id, ticket.resume_epoch(), entry, entry ? EncodeViewerState(entry->record) : '\0'};
+    ids_by_stream_.emplace(stream_id, id);
+    return id;
+  }
+
+  void DetachViewer(AttachmentId id) override {
+    ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
+    free_ids_.push_back(id);
+  }
+
+  void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
+                      Completion<> on_durable) override {
+    Attachment& attachment = GetAttachment(id);
+    PositionLog::EntryHandle& entry = attachment.entry;
+    if (!entry || entry->record.ticket().resume_epoch() < ticket.resume_epoch()) {
+      proto::StreamRecord initial_record;
+      *initial_record.mutable_ticket() = ticket;
+      initial_record.mutable_ticket()->clear_expiry_unix_s();
+      entry = log_.MergeRecord(initial_record);
+      EvictFencedViewers(attachment.stream_id);
+    }
+    proto::StreamRecord& record = entry->record;
+    const Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
+    SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
+    if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
+      log_.MarkChanged(entry);
+    }
+    attachment.state = EncodeViewerState(record);
+    if (report.is_closed && checked) RecordClose(attachment);
 
     if (!on_durable) return;
     if (!checked) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(on_durable))), checked);
@@ -72,10 +107,14 @@ class PositionServiceImpl final : public PositionService {
     TimePoint time;
   };
 
-  [[nodiscard]] Result<> CheckEpoch(StreamId id, uint64_t resume_epoch) const {
-    const proto::StreamRecord* record = log_.FindRecord(id);
-    return record == nullptr ? Result<>() : CheckTicketEpoch(*record, resume_epoch);
-  }
+  struct Attachment {
+    StreamId stream_id{};  // 0 if the attachment's id is free.
+    uint64_t resume_epoch = 0;
+    PositionLog::EntryHandle entry;  // It may be null before the first report.
+    char state = 0;                  // As of the last report, so that a poll reads no record.
+  };
+
+  Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
 
   // A ticket can outlive the residency of the record that fences it.
   void LoadArchivedRecord(StreamId id) {
@@ -87,11 +126,21 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void EvictFencedViewers(StreamId id) {
-    for (auto entry = attachments_.lower_bound({id, 0}); entry != attachments_.end() && entry->first == id; ++entry) {
-      const Result<> checked = CheckEpoch(id, entry->second);
-      if (checked) continue;
-      loop_.Post(lifetime_.Bind([this, id, epoch = entry->second, checked] { evict_(id, epoch, checked.error()); }));
+    const PositionLog::EntryHandle entry = log_.FindEntry(id);
+    if (!entry) return;
+    for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next) {
+      const uint64_t epoch = GetAttachment(next->second).resume_epoch;
+      const Result<> checked = CheckTicketEpoch(entry->record, epoch);
+      if (!checked) loop_.Post(lifetime_.Bind([this, id, epoch, checked] { evict_(id, epoch, checked.error()); }));
     }
+  }
+
+  void RecordClose(const Attachment& attachment) {
+    attachment.entry->record.set_released_epoch(attachment.resume_epoch);
+    log_.MarkChanged(attachment.entry);
+    ExpireCloses();
+    closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now()});
+    EvictFencedViewers(attachment.stream_id);
   }
 
   void ExpireCloses() {
@@ -102,12 +151,10 @@ class PositionServiceImpl final : public PositionService {
     const Result<> checked = replica_.CheckOwner(request.fence());
     if (!checked) return responder.Fail(ForwardError(checked));
     proto::ViewerList viewers;
-    for (const auto& [id, resume_epoch] : attachments_) {
-      const proto::StreamRecord* record = log_.FindRecord(id);
-      if (record == nullptr) record = &proto::StreamRecord::default_instance();
-      viewers.add_stream_ids(std::to_underlying(id));
-      viewers.mutable_states()->push_back(
-          static_cast<char>((2 * record->ticket().mirror_level()) + (record->is_paused() ? 1 : 0)));
+    for (const Attachment& attachment : attachments_) {
+      if (attachment.stream_id == StreamId{}) continue;
+      viewers.add_stream_ids(std::to_underlying(attachment.stream_id));
+      viewers.mutable_states()->push_back(attachment.state);
     }
     ExpireCloses();
     for (const Close& close : closes_) {
@@ -121,7 +168,9 @@ class PositionServiceImpl final : public PositionService {
   const Membership& membership_;
   PositionReplica replica_;
   PositionLog& log_;
-  std::multiset<std::pair<StreamId, uint64_t>> attachments_;  // The stream and resume epoch of each connection.
+  std::vector<Attachment> attachments_;  // By AttachmentId.
+  std::vector<AttachmentId> free_ids_;
+  std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
   std::deque<Close> closes_;
   Callback<StreamId, uint64_t, Error> evict_;
   Lifetime lifetime_;

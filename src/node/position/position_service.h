@@ -13,13 +13,15 @@ namespace stripecast {
 struct PositionReport {
   uint64_t generation = 0;
   uint64_t sequence = 0;
-  UnitIndex unit = 0;
-  Duration media_time{};   // The start of `unit`.
+  Duration media_time{};   // The start of the unit that is playing.
   bool is_paused = false;  // By the user; a stall or a seek is no pause.
   bool is_closed = false;  // The viewer has left, so its reservation ends.
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
 };
+
+// Identifies one attached viewer connection.
+enum class AttachmentId : uint32_t {};
 
 // A node's part in tracking streams: the position log, the fences against stale tickets, and the reports from which the
 // group's owner derives reservations.
@@ -35,12 +37,14 @@ class PositionService {
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
   // revoked or resumed by another viewer, which is final, and with kFailedPrecondition if its reservation has ended,
   // so that the ticket needs renewal.
-  virtual Result<> AttachViewer(const proto::Ticket& ticket) = 0;
+  virtual Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) = 0;
   // Called once for each successful AttachViewer.
-  virtual void DetachViewer(const proto::Ticket& ticket) = 0;
+  virtual void DetachViewer(AttachmentId id) = 0;
 
   // Logs `report` within 500 ms. With `on_durable`, which may be empty, it syncs at once and then completes.
-  virtual void RecordPosition(const proto::Ticket& ticket, const PositionReport& report, Completion<> on_durable) = 0;
+  // `ticket` is that of the attachment.
+  virtual void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
+                              Completion<> on_durable) = 0;
 
   // `handler(stream, resume_epoch, error)` must disconnect the stream's viewers with that epoch or a lower one. The
   // error codes are those of AttachViewer. It never runs inside a call to this class.

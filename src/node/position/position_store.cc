@@ -1,6 +1,7 @@
 #include "node/position/position_store.h"
 
 #include <ranges>
+#include <set>
 
 namespace stripecast {
 namespace {
@@ -10,10 +11,10 @@ constexpr Duration kArchiveInterval = 1s;
 constexpr Duration kReservationResidency = 24h;
 constexpr int kPageRecordCount = 1000;
 
-auto GetBucketRange(const StreamRecordMap& records, uint32_t bucket) {
+auto GetBucketRange(const PositionLog::EntryMap& entries, uint32_t bucket) {
   const bool is_last = bucket + 1 == PositionArchive::kBucketCount;
-  return std::ranges::subrange(records.lower_bound(PositionArchive::GetFirstId(bucket)),
-                               is_last ? records.end() : records.lower_bound(PositionArchive::GetFirstId(bucket + 1)));
+  return std::ranges::subrange(entries.lower_bound(PositionArchive::GetFirstId(bucket)),
+                               is_last ? entries.end() : entries.lower_bound(PositionArchive::GetFirstId(bucket + 1)));
 }
 
 Completion<> CompleteWithPage(std::shared_ptr<proto::StreamPage> page, Completion<proto::StreamPage> done) {
@@ -47,10 +48,10 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
   std::set<StreamId> archived_ids;
   BucketMap buckets;
   for (const StreamId id : ids) {
-    const proto::StreamRecord* record = log_.FindRecord(id);
-    if (record != nullptr) *page->add_records() = *record;
+    const PositionLog::EntryHandle entry = log_.FindEntry(id);
+    if (entry) *page->add_records() = entry->record;
     // What an owner has written includes all earlier state.
-    if (record != nullptr && record->viewer_epoch() != 0) continue;
+    if (entry && entry->record.viewer_epoch() != 0) continue;
     if (!archive_.HasBucket(PositionArchive::GetBucket(id))) continue;
     archived_ids.insert(id);
     buckets.try_emplace(PositionArchive::GetBucket(id));
@@ -68,7 +69,7 @@ void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<pr
   BucketMap buckets;
   for (; cursor < PositionArchive::kBucketCount && buckets.empty() && page->records_size() < kPageRecordCount;
        ++cursor) {
-    for (const auto& [id, record] : GetBucketRange(log_.records(), cursor)) *page->add_records() = record;
+    for (const auto& [id, entry] : GetBucketRange(log_.entries(), cursor)) *page->add_records() = entry->record;
     if (max_age >= kResidency && archive_.HasBucket(cursor)) buckets.try_emplace(cursor);
   }
   page->set_next_cursor(cursor < PositionArchive::kBucketCount ? cursor : 0);
@@ -84,7 +85,7 @@ void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> do
   BucketMap buckets;
   for (const proto::StreamRecord& record : page.records()) {
     const StreamId id = GetStreamId(record);
-    if (log_.records().contains(id) || loop_.GetWallTime() - GetUpdateTime(record) < kResidency) {
+    if (log_.entries().contains(id) || loop_.GetWallTime() - GetUpdateTime(record) < kResidency) {
       log_.MergeRecord(record);
     } else {
       MergeStreamRecord(record, buckets[PositionArchive::GetBucket(id)][id]);
@@ -108,7 +109,8 @@ void PositionStore::MergeBuckets(BucketMap buckets, Callback<const StreamRecordM
 void PositionStore::ArchiveNextBucket() {
   const uint32_t bucket = next_bucket_++ % PositionArchive::kBucketCount;
   StreamRecordMap idle_records;
-  for (const auto& [id, record] : GetBucketRange(log_.records(), bucket)) {
+  for (const auto& [id, entry] : GetBucketRange(log_.entries(), bucket)) {
+    const proto::StreamRecord& record = entry->record;
     const Duration residency = HasReservation(record, record.ticket().group()) ? kReservationResidency : kResidency;
     if (loop_.GetWallTime() - GetUpdateTime(record) >= residency) idle_records.emplace(id, record);
   }
@@ -116,7 +118,7 @@ void PositionStore::ArchiveNextBucket() {
     archive_timer_->StartAfter(kArchiveInterval);
     if (!merged) return;
     for (auto& [id, archived_record] : idle_records) {
-      const bool has_changed = MergeStreamRecord(log_.records().at(id), archived_record);
+      const bool has_changed = MergeStreamRecord(log_.entries().at(id)->record, archived_record);
       if (!has_changed) log_.EraseRecord(id);
     }
   });

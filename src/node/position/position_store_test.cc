@@ -104,7 +104,7 @@ TEST_F(PositionStoreTest, KeepsLoggingOnAFullDisk) {
 TEST_F(PositionStoreTest, KeepsIdleRecordsOnDiskOnlyForThirtyDays) {
   for (uint64_t index = 0; index < 500; ++index) WriteRecord(MakeId(index), 7);
   world.RunFor(3h);
-  EXPECT_TRUE(store->log().records().empty());
+  EXPECT_TRUE(store->log().entries().empty());
 
   for (const auto& [day_count, expected_position] : {std::pair(30, 7), std::pair(33, 0)}) {
     process->host().wall_clock_error = std::chrono::days(day_count);
