@@ -1,32 +1,48 @@
 #include "io/system_loop.h"
 
-#include <boost/asio/post.hpp>
-
 namespace stripecast {
 namespace {
 
 // High enough that jobs which block, such as writes to a pipe, do not delay the others.
 constexpr size_t kMaxWorkerCount = 256;
+// Tasks that post more tasks keep sockets and timers waiting for at most about this long.
+constexpr Duration kMaxTaskBatchDuration = 2ms;
+
+constexpr size_t kMinBatchingSocketCount = 500;
+const double kMaxWakeupsPerSecond = getenv("WK") ? atof(getenv("WK")) : 277;  // Not in step with the kernel's tick, which samples CPU time.
+constexpr double kMaxWakeupBurst = 50;
 
 uint64_t GenerateSeed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+// The callback of a watcher that only ends the wait for events.
+template <typename Watcher>
+void IgnoreEvent(Watcher& /*watcher*/, int /*events*/) {}
+
 }  // namespace
 
-SystemLoop::SystemLoop(boost::asio::io_context& context)
-    : context_(context),
-      wakeup_timer_(context),
-      timers_(*this, [this](TimePoint time) { SetWakeup(time); }),
+SystemLoop::SystemLoop()
+    : wakeups_(kMaxWakeupsPerSecond, kMaxWakeupBurst, Now()),
+      timers_(*this, [this](TimePoint time) { wakeup_time_ = time; }),
       random_(GenerateSeed()),
-      workers_(kMaxWorkerCount) {}
+      workers_(kMaxWorkerCount) {
+  ev_set_invoke_pending_cb(events_, [](struct ev_loop* /*loop*/) {});  // DispatchEvents counts the events first.
+  timeout_watcher_.set<IgnoreEvent<ev::timer>>();
+  task_watcher_.set<IgnoreEvent<ev::async>>();
+  task_watcher_.start();
+}
 
 TimePoint SystemLoop::Now() const { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
 
 WallTime SystemLoop::GetWallTime() const { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); }
 
-void SystemLoop::Post(Callback<> task) { boost::asio::post(context_, std::move(task)); }
+void SystemLoop::Post(Callback<> task) {
+  const std::scoped_lock lock(mutex_);
+  tasks_.push_back(std::move(task));
+  if (is_waiting_) EndWait();
+}
 
 void SystemLoop::RunOnWorker(Callback<> work, Callback<> on_done) {
   workers_.Submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
@@ -35,11 +51,74 @@ void SystemLoop::RunOnWorker(Callback<> work, Callback<> on_done) {
   });
 }
 
-void SystemLoop::SetWakeup(TimePoint time) {
-  wakeup_timer_.expires_at(time);
-  wakeup_timer_.async_wait([this](const boost::system::error_code& error) {
-    if (!error) timers_.RunExpired();
-  });
+void SystemLoop::HandleSignal(int signal_number, Callback<> handler) {
+  SignalWatcher& entry = signal_watchers_.emplace_back(events_);
+  entry.handler = std::move(handler);
+  entry.watcher.set<SignalWatcher, &SignalWatcher::OnSignal>(&entry);
+  entry.watcher.start(signal_number);
+}
+
+void SystemLoop::Run() {
+  while (!is_stopping_) {
+    if (Now() >= wakeup_time_) {
+      wakeup_time_ = TimePoint::max();
+      timers_.RunExpired();
+    }
+    RunTasks();
+    if (!is_stopping_ && !DispatchEvents(EVRUN_NOWAIT)) WaitForWork();
+  }
+  const std::scoped_lock lock(mutex_);  // Waits until Stop has returned, so that the caller may destroy the loop.
+  is_stopping_ = false;
+}
+
+void SystemLoop::Stop() {
+  const std::scoped_lock lock(mutex_);
+  is_stopping_ = true;
+  EndWait();
+}
+
+bool SystemLoop::DispatchEvents(int poll_flags) {
+  events_.run(poll_flags);
+  is_waiting_ = false;
+  const bool has_events = ev_pending_count(events_) > 0;
+  ev_invoke_pending(events_);
+  return has_events;
+}
+
+void SystemLoop::RunTasks() {
+  const TimePoint end_time = Now() + kMaxTaskBatchDuration;
+  std::unique_lock lock(mutex_);
+  const size_t initial_task_count = tasks_.size();
+  for (size_t i = 0; !tasks_.empty() && !is_stopping_ && (i < initial_task_count || Now() < end_time); ++i) {
+    Callback<> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    std::exchange(task, nullptr)();
+    lock.lock();
+  }
+}
+
+void SystemLoop::WaitForWork() {
+  Duration batching_delay{};
+  if (socket_count_ >= kMinBatchingSocketCount) batching_delay = wakeups_.GetDelay(1, Now());
+  {
+    std::unique_lock lock(mutex_);
+    const auto has_work = [this] { return !tasks_.empty() || is_stopping_; };
+    if (has_work()) return;
+    is_waiting_ = true;
+    if (batching_delay > Duration::zero() && task_posted_.wait_for(lock, batching_delay, has_work)) return;
+  }
+  if (socket_count_ >= kMinBatchingSocketCount) wakeups_.Consume(1, Now());
+  ev_now_update(events_);
+  timeout_watcher_.start(ToSeconds(wakeup_time_ - Now()));
+  DispatchEvents(EVRUN_ONCE);
+  timeout_watcher_.stop();
+}
+
+void SystemLoop::EndWait() {
+  is_waiting_ = false;
+  task_posted_.notify_one();
+  task_watcher_.send();
 }
 
 }  // namespace stripecast

@@ -1,19 +1,28 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <ev++.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
 #include <random>
 
+#include "base/token_bucket.h"
 #include "io/event_loop.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 
 namespace stripecast {
 
-// The EventLoop of a real thread, on an io_context that must outlive it.
+// The EventLoop of a real thread, on libev.
+//
+// Waking up for each message costs more than handling it, so a loop with many sockets collects events for a few
+// milliseconds. See journal/cpu-per-viewer.md.
 class SystemLoop final : public EventLoop {
  public:
-  explicit SystemLoop(boost::asio::io_context& context);
+  SystemLoop();
 
   [[nodiscard]] TimePoint Now() const override;
   [[nodiscard]] WallTime GetWallTime() const override;
@@ -24,13 +33,45 @@ class SystemLoop final : public EventLoop {
   void Post(Callback<> task) override;
   void RunOnWorker(Callback<> work, Callback<> on_done) override;
 
- private:
-  void SetWakeup(TimePoint time);
+  // See SystemRuntime.
+  void HandleSignal(int signal_number, Callback<> handler);
+  void Run();
+  void Stop();
 
-  boost::asio::io_context& context_;
-  boost::asio::steady_timer wakeup_timer_;
+ private:
+  friend class Socket;
+
+  struct SignalWatcher {
+    explicit SignalWatcher(ev::loop_ref loop) : watcher(loop) {}
+    void OnSignal() { handler(); }
+
+    ev::sig watcher;
+    Callback<> handler;
+  };
+
+  // Polls once, and returns whether there was any event.
+  bool DispatchEvents(int poll_flags);
+  void RunTasks();
+  void WaitForWork();
+  // Requires mutex_.
+  void EndWait();
+
+  ev::dynamic_loop events_{ev::EPOLL};
+  ev::async task_watcher_{events_};
+  ev::timer timeout_watcher_{events_};
+  std::list<SignalWatcher> signal_watchers_;
+  size_t socket_count_ = 0;
+  TokenBucket wakeups_;
+
+  TimePoint wakeup_time_ = TimePoint::max();
   TimerQueue timers_;
   std::mt19937_64 random_;
+
+  std::mutex mutex_;
+  std::condition_variable task_posted_;
+  std::deque<Callback<>> tasks_;  // Guarded by mutex_.
+  std::atomic<bool> is_waiting_ = false;
+  std::atomic<bool> is_stopping_ = false;
   WorkerPool workers_;
 };
 

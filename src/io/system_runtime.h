@@ -32,7 +32,7 @@ class SystemRuntime {
   virtual Runtime GetRuntime() = 0;
   // Creates `directory` if needed and locks it against other processes.
   virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
-  // Runs `handler` on the loop each time the process receives `signal_number`.
+  // Runs `handler` on the loop each time the process receives `signal_number`. No other runtime may handle that signal.
   virtual void HandleSignal(int signal_number, Callback<> handler) = 0;
   // Runs the loop on the calling thread until Stop(). It may be called again afterwards.
   virtual void Run() = 0;

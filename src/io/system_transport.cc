@@ -4,7 +4,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "io/pending_connection.h"
 #include "io/tcp_connection.h"
@@ -14,14 +15,13 @@ namespace stripecast {
 namespace {
 
 using boost::asio::ip::tcp;
-using boost::system::error_code;
 
 constexpr int kListenBacklog = 65535;
+constexpr int kMaxAcceptsPerWakeup = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 struct Network {
-  boost::asio::io_context& context;
-  EventLoop& loop;
+  SystemLoop& loop;
   TlsContext tls;
 };
 
@@ -49,16 +49,37 @@ bool IsLoopback(const boost::asio::ip::address& address) {
   return address.is_loopback();
 }
 
-bool HasPeerClosed(TcpSocket& socket) {
-  pollfd request = {.fd = socket.native_handle(), .events = POLLRDHUP, .revents = 0};
+bool HasPeerClosed(const Socket& socket) {
+  pollfd request = {.fd = socket.descriptor(), .events = POLLRDHUP, .revents = 0};
   return poll(&request, 1, 0) > 0;
+}
+
+// Blocks unless the host is an IP address.
+Result<std::vector<tcp::endpoint>> ResolveAddress(const HostAndPort& address) {
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  const auto results =
+      tcp::resolver(context).resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service, error);
+  if (error) return MakeError(ErrorCode::kUnavailable, "cannot resolve \"{}\": {}", address.host, error.message());
+  return std::vector<tcp::endpoint>(results.begin(), results.end());
+}
+
+Result<std::unique_ptr<Socket>> OpenListeningSocket(SystemLoop& loop, const tcp::endpoint& endpoint) {
+  auto socket = OpenTcpSocket(loop, endpoint.protocol().family());
+  if (!socket) return socket;
+  const int descriptor = (*socket)->descriptor();
+  const int is_enabled = 1;
+  if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
+      bind(descriptor, endpoint.data(), endpoint.size()) != 0 || listen(descriptor, kListenBacklog) != 0) {
+    return MakeSocketError();
+  }
+  return socket;
 }
 
 // Resolves the host and connects to each of its addresses in turn.
 class OutgoingConnection final : public PendingConnection {
  public:
-  OutgoingConnection(Network& network, const std::string& address)
-      : PendingConnection(network.loop), network_(network), resolver_(network.context), socket_(network.context) {
+  OutgoingConnection(Network& network, const std::string& address) : PendingConnection(network.loop), network_(network) {
     const auto server = ParseAddress(address);
     if (server) {
       Resolve(*server);
@@ -70,32 +91,41 @@ class OutgoingConnection final : public PendingConnection {
  private:
   void Resolve(const HostAndPort& server) {
     host_ = server.host;
-    error_code parse_error;
+    boost::system::error_code parse_error;
     const auto ip_address = boost::asio::ip::make_address(host_, parse_error);
     if (!parse_error) return Connect({tcp::endpoint(ip_address, server.port)});
-    resolver_.async_resolve(
-        host_, std::to_string(server.port), tcp::resolver::numeric_service,
-        lifetime().Bind([this](const error_code& error, const tcp::resolver::results_type& results) {
-          if (error)
-            return Complete(MakeError(ErrorCode::kUnavailable, "cannot resolve \"{}\": {}", host_, error.message()));
-          Connect({results.begin(), results.end()});
-        }));
-  }
-
-  void Connect(std::vector<tcp::endpoint> endpoints) {
-    const tcp::endpoint endpoint = endpoints.front();
-    endpoints.erase(endpoints.begin());
-    socket_ = TcpSocket(network_.context);
-    error_code open_error;  // async_connect tries again, and reports it.
-    if (!socket_.open(endpoint.protocol(), open_error)) SetTcpOptions(socket_.native_handle());
-    socket_.async_connect(endpoint, lifetime().Bind([this, endpoint, endpoints](const error_code& error) {
-      if (!error) return HandleConnected(endpoint.address());
-      if (!endpoints.empty()) return Connect(endpoints);
-      Complete(MakeError(ErrorCode::kUnavailable, "{}", error.message()));
+    const auto endpoints = std::make_shared<Result<std::vector<tcp::endpoint>>>();
+    loop().RunOnWorker([endpoints, server] { *endpoints = ResolveAddress(server); }, lifetime().Bind([this, endpoints] {
+      if (!*endpoints) return Complete(ForwardError(*endpoints));
+      Connect(std::move(**endpoints));
     }));
   }
 
-  void HandleConnected(const boost::asio::ip::address& peer) {
+  void Connect(std::vector<tcp::endpoint> endpoints) {
+    endpoints_ = std::move(endpoints);
+    const tcp::endpoint& endpoint = endpoints_.front();
+    auto socket = OpenTcpSocket(network_.loop, endpoint.protocol().family());
+    if (!socket) return HandleFailure(ForwardError(socket));
+    socket_ = std::move(*socket);
+    if (connect(socket_->descriptor(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+      return HandleFailure(MakeSocketError());
+    }
+    socket_->WaitWritable([this] { FinishConnect(); });
+  }
+
+  void HandleFailure(std::unexpected<Error> error) {
+    socket_.reset();
+    if (endpoints_.size() == 1) return Complete(std::move(error));
+    Connect({endpoints_.begin() + 1, endpoints_.end()});
+  }
+
+  void FinishConnect() {
+    int error_number = 0;
+    socklen_t length = sizeof error_number;
+    getsockopt(socket_->descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+    if (error_number != 0) return HandleFailure(MakeSocketError(error_number));
+
+    const boost::asio::ip::address peer = endpoints_.front().address();
     auto connection = CreateTcpConnection(std::move(socket_));
     if (network_.tls.IsRequired(IsLoopback(peer) || peer.is_unspecified())) {
       connection = StartTls(loop(), network_.tls.CreateClientSession(host_), std::move(connection));
@@ -105,58 +135,67 @@ class OutgoingConnection final : public PendingConnection {
 
   Network& network_;
   std::string host_;
-  tcp::resolver resolver_;
-  TcpSocket socket_;
+  std::vector<tcp::endpoint> endpoints_;  // The first is being tried.
+  std::unique_ptr<Socket> socket_;
 };
 
 class TcpListener final : public Listener {
  public:
-  // Throws boost::system::system_error.
-  TcpListener(Network& network, const tcp::endpoint& endpoint, std::string host,
+  TcpListener(Network& network, std::unique_ptr<Socket> socket, std::string host,
               Callback<std::unique_ptr<Connection>> on_accept)
       : network_(network),
         host_(std::move(host)),
-        acceptor_(network.context, endpoint, /*reuse_addr=*/true),
+        socket_(std::move(socket)),
         on_accept_(std::move(on_accept)),
-        retry_timer_(network.loop.CreateTimer([this] { AcceptNext(); })) {
-    SetTcpOptions(acceptor_.native_handle());
-    acceptor_.listen(kListenBacklog);
-    AcceptNext();
+        retry_timer_(network.loop.CreateTimer([this] { WaitForConnections(); })) {
+    WaitForConnections();
   }
 
   [[nodiscard]] std::string GetAddress() const override {
-    return fmt::format("{}:{}", host_, acceptor_.local_endpoint().port());
+    tcp::endpoint endpoint;
+    socklen_t length = endpoint.capacity();
+    getsockname(socket_->descriptor(), endpoint.data(), &length);
+    return fmt::format("{}:{}", host_, endpoint.port());
   }
 
  private:
-  void AcceptNext() {
-    acceptor_.async_accept(
-        network_.context.get_executor(), peer_, lifetime_.Bind([this](const error_code& error, TcpSocket socket) {
-          if (error) return RetryAccept(error);
-          is_failing_ = false;
-          const bool uses_tls = network_.tls.IsRequired(IsLoopback(peer_.address()));
-          // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
-          if (uses_tls && HasPeerClosed(socket)) return AcceptNext();
-          auto connection = CreateTcpConnection(std::move(socket));
-          if (uses_tls) {
-            connection = StartTls(network_.loop, network_.tls.CreateServerSession(), std::move(connection));
-          }
-          AcceptNext();
-          on_accept_(std::move(connection));
-        }));
+  void WaitForConnections() {
+    socket_->WaitReadable([this] { AcceptConnections(); });
+  }
+
+  void AcceptConnections() {
+    const auto token = lifetime_.GetToken();
+    for (int i = 0; i < kMaxAcceptsPerWakeup; ++i) {
+      tcp::endpoint peer;
+      socklen_t length = peer.capacity();
+      const int descriptor = accept4(socket_->descriptor(), peer.data(), &length, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (descriptor < 0 && (errno == EAGAIN || errno == ECONNABORTED)) break;
+      if (descriptor < 0) return RetryAccept(MakeSocketError().error());
+      is_failing_ = false;
+      HandleAccepted(std::make_unique<Socket>(network_.loop, descriptor), peer.address());
+      if (token.expired()) return;
+    }
+    WaitForConnections();
+  }
+
+  void HandleAccepted(std::unique_ptr<Socket> socket, const boost::asio::ip::address& peer) {
+    if (!network_.tls.IsRequired(IsLoopback(peer))) return on_accept_(CreateTcpConnection(std::move(socket)));
+    // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
+    if (HasPeerClosed(*socket)) return;
+    on_accept_(StartTls(network_.loop, network_.tls.CreateServerSession(), CreateTcpConnection(std::move(socket))));
   }
 
   // Without a free descriptor the connection stays in the backlog, so an immediate retry would be a busy loop.
-  void RetryAccept(const error_code& error) {
-    if (!std::exchange(is_failing_, true))
-      spdlog::warn("cannot accept connections on {}: {}", GetAddress(), error.message());
+  void RetryAccept(const Error& error) {
+    if (!std::exchange(is_failing_, true)) {
+      spdlog::warn("cannot accept connections on {}: {}", GetAddress(), error.message);
+    }
     retry_timer_->StartAfter(kAcceptRetryDelay);
   }
 
   Network& network_;
   std::string host_;
-  tcp::acceptor acceptor_;
-  tcp::endpoint peer_;
+  std::unique_ptr<Socket> socket_;
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::unique_ptr<Timer> retry_timer_;
   bool is_failing_ = false;
@@ -169,23 +208,23 @@ class SystemTransport final : public Transport {
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            Callback<std::unique_ptr<Connection>> on_accept) override {
+    const auto make_listen_error = [&](const Error& cause) {
+      return MakeError(cause.code, "cannot listen on {}: {}", address, cause.message);
+    };
     const auto parsed = ParseAddress(address);
     if (!parsed) return ForwardError(parsed);
-    try {
-      tcp::resolver resolver(network_.context);
-      const tcp::endpoint endpoint =
-          *resolver.resolve(parsed->host, std::to_string(parsed->port), tcp::resolver::numeric_service).begin();
-      if (network_.tls.IsRequired(IsLoopback(endpoint.address())) && !network_.tls.HasCertificate()) {
-        return MakeError(ErrorCode::kInvalidArgument,
-                         "cannot listen on {} without a certificate: set tls.certificate_file and "
-                         "tls.private_key_file, or tls.mode = \"off\" on a trusted network",
-                         address);
-      }
-      return std::make_unique<TcpListener>(network_, endpoint, address.substr(0, address.rfind(':')),
-                                           std::move(on_accept));
-    } catch (const boost::system::system_error& error) {
-      return MakeError(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, error.code().message());
+    const auto endpoints = ResolveAddress(*parsed);
+    if (!endpoints) return make_listen_error(endpoints.error());
+    if (network_.tls.IsRequired(IsLoopback(endpoints->front().address())) && !network_.tls.HasCertificate()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "cannot listen on {} without a certificate: set tls.certificate_file and "
+                       "tls.private_key_file, or tls.mode = \"off\" on a trusted network",
+                       address);
     }
+    auto socket = OpenListeningSocket(network_.loop, endpoints->front());
+    if (!socket) return make_listen_error(socket.error());
+    return std::make_unique<TcpListener>(network_, std::move(*socket), address.substr(0, address.rfind(':')),
+                                         std::move(on_accept));
   }
 
   std::unique_ptr<Connection> Connect(const std::string& address) override {
@@ -198,8 +237,8 @@ class SystemTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> CreateSystemTransport(boost::asio::io_context& context, EventLoop& loop, TlsContext tls) {
-  return std::make_unique<SystemTransport>(Network{context, loop, std::move(tls)});
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls) {
+  return std::make_unique<SystemTransport>(Network{loop, std::move(tls)});
 }
 
 }  // namespace stripecast

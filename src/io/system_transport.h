@@ -1,14 +1,12 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-
-#include "io/event_loop.h"
+#include "io/system_loop.h"
 #include "io/tls_context.h"
 #include "io/transport.h"
 
 namespace stripecast {
 
-// Returns the TCP transport of `loop`, which runs on `context`. `tls` decides which connections are encrypted.
-std::unique_ptr<Transport> CreateSystemTransport(boost::asio::io_context& context, EventLoop& loop, TlsContext tls);
+// Returns the TCP transport of `loop`. `tls` decides which connections are encrypted.
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls);
 
 }  // namespace stripecast

@@ -1,7 +1,10 @@
 #include "io/tcp_connection.h"
 
+#include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 
 namespace stripecast {
@@ -12,8 +15,6 @@ constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a sa
 // A connection to a host that has disappeared is closed after about two minutes.
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 7;
-
-thread_local size_t open_connection_count = 0;
 
 void SetCongestionControl(int descriptor, std::string_view name) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
@@ -29,55 +30,47 @@ void EnableBbrOnRemotePath(int descriptor) {
   }
 }
 
-template <typename AsioBuffer, typename Span>
-auto ToAsioBuffers(std::span<const Span> spans) {
-  boost::container::small_vector<AsioBuffer, 16> buffers;
-  for (const Span& span : spans) buffers.emplace_back(span.data(), span.size());
-  return buffers;
-}
-
-Result<size_t> ToResult(size_t byte_count, const boost::system::error_code& error) {
-  if (!error || error == boost::asio::error::would_block) return byte_count;
-  if (error == boost::asio::error::eof) return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
-  return MakeError(ErrorCode::kUnavailable, "{}", error.message());
+// Calls `transfer`, which is recvmsg or sendmsg, on `spans`.
+template <typename Span>
+Result<size_t> TransferBytes(auto transfer, int descriptor, std::span<const Span> spans) {
+  boost::container::small_vector<iovec, 16> vectors;
+  for (const Span& span : spans) vectors.push_back({const_cast<uint8_t*>(span.data()), span.size()});
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t byte_count = transfer(descriptor, &message, MSG_NOSIGNAL);
+  if (byte_count < 0 && errno != EAGAIN) return MakeSocketError();
+  if (byte_count == 0 && !std::ranges::all_of(spans, &Span::empty)) {
+    return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
+  }
+  return std::max<ssize_t>(byte_count, 0);
 }
 
 class TcpConnection final : public Connection {
  public:
-  explicit TcpConnection(TcpSocket socket) : socket_(std::move(socket)) {
-    socket_.non_blocking(true);
-    EnableBbrOnRemotePath(socket_.native_handle());
-    ++open_connection_count;
+  explicit TcpConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
+    EnableBbrOnRemotePath(socket_->descriptor());
+    static const int rb = getenv("RB") ? atoi(getenv("RB")) << 10 : 0;
+    if (rb) { int one = 1; setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &rb, 4); setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &one, 4); }
   }
-  ~TcpConnection() override { --open_connection_count; }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
-    boost::system::error_code error;
-    return ToResult(socket_.read_some(ToAsioBuffers<boost::asio::mutable_buffer>(destinations), error), error);
+    return TransferBytes(recvmsg, socket_->descriptor(), destinations);
   }
-
   Result<size_t> Write(std::span<const ByteSpan> sources) override {
-    boost::system::error_code error;
-    return ToResult(socket_.write_some(ToAsioBuffers<boost::asio::const_buffer>(sources), error), error);
+    return TransferBytes(sendmsg, socket_->descriptor(), sources);
   }
 
-  void WaitReadable(Callback<> on_ready) override { Wait(TcpSocket::wait_read, std::move(on_ready)); }
-  void WaitWritable(Callback<> on_ready) override { Wait(TcpSocket::wait_write, std::move(on_ready)); }
+  void WaitReadable(Callback<> on_ready) override { socket_->WaitReadable(std::move(on_ready)); }
+  void WaitWritable(Callback<> on_ready) override { socket_->WaitWritable(std::move(on_ready)); }
 
  private:
-  void Wait(TcpSocket::wait_type type, Callback<> on_ready) {
-    socket_.async_wait(type, lifetime_.Bind([on_ready = std::move(on_ready)](const boost::system::error_code&) mutable {
-      on_ready();
-    }));
-  }
-
-  TcpSocket socket_;
-  Lifetime lifetime_;
+  std::unique_ptr<Socket> socket_;
 };
 
 }  // namespace
 
-void SetTcpOptions(int descriptor) {
+Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family) {
+  const int descriptor = socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return MakeSocketError();
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof value);
   };
@@ -87,12 +80,11 @@ void SetTcpOptions(int descriptor) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  return std::make_unique<Socket>(loop, descriptor);
 }
 
-std::unique_ptr<Connection> CreateTcpConnection(TcpSocket socket) {
+std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket) {
   return std::make_unique<TcpConnection>(std::move(socket));
 }
-
-size_t CountOpenTcpConnections() { return open_connection_count; }
 
 }  // namespace stripecast

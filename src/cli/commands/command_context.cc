@@ -93,6 +93,7 @@ ClientSession& CommandContext::OpenSessionUnchecked(Role role) {
     ThrowError(
         "no cluster is selected: pass --cluster DIRECTORY, --config FILE or --headend URL, or set STRIPECAST_CLUSTER");
   }
+  session_.reset();  // Only one event loop at a time can handle a signal.
   session_ = std::make_unique<ClientSession>(config, role);
   return *session_;
 }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "io/system_loop.h"
+
+namespace stripecast {
+
+// Owns a non-blocking socket and reports its readiness, with the contract of Connection's waits. A wait that its own
+// callback renews needs no system call. Not thread-safe.
+class Socket {
+ public:
+  // `loop` must outlive the socket.
+  Socket(SystemLoop& loop, int descriptor);
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  ~Socket();
+
+  void WaitReadable(Callback<> on_ready) { read_wait_.Start(std::move(on_ready)); }
+  void WaitWritable(Callback<> on_ready) { write_wait_.Start(std::move(on_ready)); }
+
+  [[nodiscard]] int descriptor() const { return read_wait_.watcher.fd; }
+
+ private:
+  struct Wait {
+    Wait(ev::loop_ref loop, int descriptor, int events);
+    void Start(Callback<> callback);
+    void OnReady();
+
+    ev::io watcher;
+    Callback<> on_ready;
+  };
+
+  SystemLoop& loop_;
+  Wait read_wait_;
+  Wait write_wait_;
+};
+
+// Returns a kUnavailable error with the description of `error_number`.
+std::unexpected<Error> MakeSocketError(int error_number = errno);
+
+}  // namespace stripecast
