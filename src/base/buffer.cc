@@ -1,29 +1,18 @@
 #include "base/buffer.h"
 
-#include <malloc.h>
-
 #include <algorithm>
-#include <mutex>
+
+#include "base/heap.h"
 
 namespace stripecast {
 namespace {
 
 constexpr size_t kMinLargeBufferSize = size_t{256} << 10;
-constexpr int kHeapPadding = 32 << 20;
-
-// By default glibc returns freed media buffers to the kernel, and the next buffer then takes a page fault for every
-// 4 KiB. See journal/buffer-allocation.md.
-void RetainFreedMemory() {
-  mallopt(M_MMAP_THRESHOLD, kHeapPadding);
-  mallopt(M_TOP_PAD, kHeapPadding);
-  mallopt(M_TRIM_THRESHOLD, 8 * kHeapPadding);
-}
 
 }  // namespace
 
 Buffer Buffer::Allocate(size_t size, size_t alignment) {
-  static std::once_flag is_heap_configured;
-  if (size >= kMinLargeBufferSize) std::call_once(is_heap_configured, RetainFreedMemory);
+  if (size >= kMinLargeBufferSize) RetainFreedMemory();
   size_t capacity = size + alignment;
   const auto storage = std::make_shared_for_overwrite<uint8_t[]>(capacity);  // NOLINT(*-avoid-c-arrays)
   void* start = storage.get();

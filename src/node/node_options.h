@@ -31,14 +31,15 @@ struct NodeOptions {
   std::string listen = "127.0.0.1:7410";  // Other nodes, head-ends and ingest.
   std::string viewer_listen = "127.0.0.1:7411";
   std::string http_listen = "127.0.0.1:7412";
-  std::string advertise_host;         // Replaces the host of `listen` in the address that peers are given.
-  std::string viewer_advertise_host;  // Likewise for `viewer_listen`; defaults to advertise_host.
-  std::vector<std::string> headends;  // Their `listen` addresses.
-  double link_mbit = 1000;            // The raw rate of the link, in each direction.
-  double disk_mib_s = 1000;           // The sustained read rate of the disk.
-  uint32_t cache_mib = 128;           // The unit cache.
-  Duration scrub_interval = 168h;     // Every stored piece is verified once in this period.
-  int64_t process_id = 0;             // Set by the program, for status output.
+  std::string advertise_host;          // Replaces the host of `listen` in the address that peers are given.
+  std::string viewer_advertise_host;   // Likewise for `viewer_listen`; defaults to advertise_host.
+  std::vector<std::string> headends;   // Their `listen` addresses.
+  double link_mbit = 1000;             // The raw rate of the link, in each direction.
+  double disk_mib_s = 1000;            // The sustained read rate of the disk.
+  uint32_t cache_mib = 128;            // The unit cache.
+  uint32_t reserved_memory_mib = 128;  // Made resident at the start, up to what the link sends in 0.5 s.
+  Duration scrub_interval = 168h;      // Every stored piece is verified once in this period.
+  int64_t process_id = 0;              // Set by the program, for status output.
   DeliveryOptions delivery;
 
   void VisitFields(auto&& visit) {
@@ -54,6 +55,7 @@ struct NodeOptions {
     visit("link_mbit", link_mbit);
     visit("disk_mib_s", disk_mib_s);
     visit("cache_mib", cache_mib);
+    visit("reserved_memory_mib", reserved_memory_mib);
     visit("delivery", delivery);
     visit("scrub_interval_s", scrub_interval);
   }

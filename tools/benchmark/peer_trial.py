@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import signal
-import time
 from functools import partial
 from pathlib import Path
 
@@ -56,14 +55,13 @@ async def run_trial(peer_name: str, testbed: Testbed) -> Observations:
     await wait_until(upload_library, "the library has full redundancy")
     storage_overhead = measure_disk_bytes(servers) / open_library(testbed.directory.library).compute_total_length()
 
+    await load.prepare_viewers("play-segments", f"--progress-timeout={peer.progress_timeout_s}")
     (event,) = scenario.events
     first_cpu_s, last_cpu_s, _, _ = await asyncio.gather(
         measure_cpu_s(servers, scenario.measure_from_s),
         measure_cpu_s(servers, scenario.duration_s),
         inject_fault(testbed, event, servers[int(event.target.partition(".")[2])]),
-        load.run_viewers(
-            time.time() + VIEWER_STARTUP_S, "play-segments", f"--progress-timeout={peer.progress_timeout_s}"
-        ),
+        load.run_viewers(),
     )
     return Observations(tls=False, server_cpu_s=last_cpu_s - first_cpu_s, storage_overhead=storage_overhead)
 

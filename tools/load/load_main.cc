@@ -1,14 +1,15 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <iostream>
 #include <numeric>
 
+#include "base/heap.h"
 #include "tools/load/load_viewer.h"
 #include "tools/load/segment_service.h"
 #include "tools/load/title_transfer.h"
@@ -30,6 +31,8 @@ struct LoadOptions {
   size_t shard_index = 0;
   size_t shard_count = 1;
   double start_unix_s = 0;
+  bool reads_start_time = false;
+  size_t reserved_memory_mib = 0;
 };
 
 void AddClusterOptions(CLI::App& command, LoadOptions& options) {
@@ -61,8 +64,14 @@ void RunViewers(SystemRuntime& system, VideoService& service, const LoadOptions&
   }
   const Workload workload(ReadScenario(options));
   const Runtime runtime = system.GetRuntime();
+  ReserveHeapMemory(options.reserved_memory_mib << 20);
+  double start_unix_s = options.start_unix_s;
+  if (options.reads_start_time) {
+    std::cout << "ready\n";
+    if (!(std::cin >> start_unix_s)) ThrowError("expected the start time on standard input");
+  }
   TimePoint start_time = runtime.loop.Now();
-  if (options.start_unix_s > 0) start_time += WallTime(FromSeconds(options.start_unix_s)) - runtime.loop.GetWallTime();
+  if (start_unix_s > 0) start_time += WallTime(FromSeconds(start_unix_s)) - runtime.loop.GetWallTime();
 
   HistoryWriter history(runtime.loop, start_time, options.output_file);
   const LoadContext context = {runtime, service, workload, history, start_time};
@@ -91,6 +100,9 @@ void AddViewerOptions(CLI::App& command, LoadOptions& options) {
   command.add_option("--shard-index", options.shard_index);
   command.add_option("--shard-count", options.shard_count);
   command.add_option("--start-time", options.start_unix_s, "The Unix time of the scenario's second 0; by default now");
+  command.add_flag("--read-start-time", options.reads_start_time,
+                   "Print a line when ready, and then read the start time from standard input");
+  command.add_option("--reserved-memory-mib", options.reserved_memory_mib, "Memory to make resident before the start");
 }
 
 void AddClusterCommands(CLI::App& app, LoadOptions& options) {
@@ -143,10 +155,6 @@ void AddSegmentCommands(CLI::App& app, LoadOptions& options) {
 }  // namespace stripecast
 
 int main(int argc, char** argv) {
-  rlimit descriptor_limit = {};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecast-load"));
 

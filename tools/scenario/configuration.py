@@ -93,7 +93,7 @@ class Configurator:
         if self._shape.disk_mib_s:
             settings["disk_mib_s"] = self._shape.disk_mib_s
         if self._shape.cache_mib:
-            settings["cache_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
+            settings["cache_mib"] = settings["reserved_memory_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
         return self._configure_daemon("node", node, settings)
 
     def _configure_daemon(self, role: str, server: Server, role_settings: Settings) -> Command:

@@ -4,12 +4,15 @@ import asyncio
 import json
 import math
 import os
+import subprocess
+import time
 from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import count
+from pathlib import Path
 
 from tools.scenario.network import Host
-from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
+from tools.scenario.processes import read_log_tail, start_process, wait_for_exit, wait_until
 from tools.scenario.testbed import Testbed
 from tools.scenario_file import Scenario, ScenarioError
 
@@ -19,6 +22,8 @@ DESCRIPTORS_PER_SHARD = 15_000
 MBIT_PER_SHARD = 1500
 VIEWERS_PER_SHARD = 400
 DOWNLINK_COST_FACTOR = 2  # An emulated downlink reads in small pieces.
+# Resident memory for each viewer, in seconds of its media: a prefix XOR, a share of the units in flight, fragmentation.
+RESERVED_MEDIA_S, RESERVED_MEDIA_WITHOUT_PREFIX_S = 2.8, 0.6
 
 
 @dataclass(frozen=True)
@@ -29,10 +34,38 @@ class TransferOutcome:
     groups: Collection[int] = ()  # After an error: the groups that the catalog lists for the title.
 
 
-def choose_shard_count(scenario: Scenario) -> int:
+@dataclass(frozen=True)
+class LoadProcess:
+    process: subprocess.Popen[bytes]
+    log_path: Path
+
+    def read_output(self) -> list[str]:
+        return self.log_path.with_suffix(".out").read_text().splitlines()
+
+    async def has_responded(self) -> bool:
+        return bool(self.read_output()) or self.process.poll() is not None
+
+    async def wait_for_output(self, line_count: int = 0) -> list[str]:
+        """Returns the lines of output. With a `line_count`, they decide on success instead of the exit code."""
+        exit_code = await wait_for_exit(self.process)
+        lines = self.read_output()
+        if len(lines) != line_count if line_count else exit_code:
+            raise ScenarioError(f"{self.log_path.stem} exited with {exit_code}:\n{read_log_tail(self.log_path)}")
+        return lines
+
+
+def count_offered_viewers(scenario: Scenario) -> int:
+    return scenario.viewer_count + sum(event.count for event in scenario.events)
+
+
+def estimate_peak_mbit(scenario: Scenario) -> float:
     cluster = scenario.cluster
-    viewer_count = scenario.viewer_count + sum(event.count for event in scenario.events)
-    mbit = min(viewer_count * scenario.mean_bitrate_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
+    offered_mbit = count_offered_viewers(scenario) * scenario.mean_bitrate_mbit
+    return min(offered_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
+
+
+def choose_shard_count(scenario: Scenario) -> int:
+    cluster, viewer_count, mbit = scenario.cluster, count_offered_viewers(scenario), estimate_peak_mbit(scenario)
     if "downlink_mbit" in scenario.document["viewers"]:
         mbit *= DOWNLINK_COST_FACTOR
     count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), os.cpu_count() or 1)
@@ -47,12 +80,15 @@ class LoadTool:
         self._directory = testbed.directory
         self._hosts = network.add_hosts("viewers", (f"load-{index}" for index in range(choose_shard_count(scenario))))
         self._log_indexes = count()
+        self._viewer_processes: list[LoadProcess] = []
+        reserved_s = RESERVED_MEDIA_WITHOUT_PREFIX_S if scenario.cluster.reconstruction else RESERVED_MEDIA_S
+        self._reserved_mib = round(estimate_peak_mbit(scenario) / 8 * reserved_s / len(self._hosts))
         self._thread_count = min(max(4, 4 * len(self._hosts)), 16, os.cpu_count() or 1)
         self._titles_per_thread = max(3, math.ceil(3 * scenario.cluster.groups / self._thread_count))
 
     async def write_checksums(self) -> None:
         flags = [f"--output={self._directory.library}", f"--threads={self._thread_count}"]
-        await self._run_program(self._hosts[0], "checksums", flags)
+        await self._start_program(self._hosts[0], "checksums", flags).wait_for_output()
 
     async def transfer_titles(self, command: str, titles: Collection[int]) -> list[TransferOutcome]:
         """Runs `command`, "ingest" or "read-back"."""
@@ -60,27 +96,32 @@ class LoadTool:
             return []
         flags = [f"--threads={self._thread_count}", f"--titles-per-thread={self._titles_per_thread}"]
         flags += [*self._client_flags, "--titles", *map(str, titles)]
-        lines = await self._run_program(self._hosts[0], command, flags, len(titles))
+        lines = await self._start_program(self._hosts[0], command, flags).wait_for_output(len(titles))
         return [TransferOutcome(**json.loads(line)) for line in lines]
 
     async def upload_segments(self) -> None:
-        await self._run_program(self._hosts[0], "upload-segments", self._client_flags)
+        await self._start_program(self._hosts[0], "upload-segments", self._client_flags).wait_for_output()
 
-    async def run_viewers(self, start_unix_s: float, command: str = "play", *extra_flags: str) -> None:
-        async def run_shard(index: int, host: Host) -> None:
-            flags = [f"--shard-index={index}", f"--shard-count={len(self._hosts)}", f"--start-time={start_unix_s}"]
-            flags += [*self._client_flags, f"--output={self._directory.histories}/{index}.log"]
-            await self._run_program(host, command, [*flags, *extra_flags])
+    async def prepare_viewers(self, command: str = "play", *extra_flags: str) -> None:
+        """Starts the viewers' processes, and waits until they have reserved their memory."""
+        for index, host in enumerate(self._hosts):
+            flags = [f"--shard-index={index}", f"--shard-count={len(self._hosts)}", "--read-start-time"]
+            flags += [f"--reserved-memory-mib={self._reserved_mib}", *self._client_flags, *extra_flags]
+            flags += [f"--output={self._directory.histories}/{index}.log"]
+            self._viewer_processes.append(self._start_program(host, command, flags))
+        for shard in self._viewer_processes:
+            await wait_until(shard.has_responded, "the viewers are ready", timeout_s=600)
 
-        await asyncio.gather(*(run_shard(index, host) for index, host in enumerate(self._hosts)))
+    async def run_viewers(self) -> None:
+        """The scenario's second 0 is VIEWER_STARTUP_S after this call."""
+        start_line = f"{time.time() + VIEWER_STARTUP_S}\n".encode()
+        for shard in self._viewer_processes:
+            if shard.process.stdin and shard.process.poll() is None:
+                shard.process.stdin.write(start_line)
+                shard.process.stdin.close()
+        await asyncio.gather(*(shard.wait_for_output() for shard in self._viewer_processes))
 
-    async def _run_program(self, host: Host, command: str, flags: list[str], line_count: int = 0) -> list[str]:
-        """Returns the lines of output. With a `line_count`, they decide on success instead of the exit code."""
+    def _start_program(self, host: Host, command: str, flags: list[str]) -> LoadProcess:
         log_path = self._directory.logs / f"load-{next(self._log_indexes)}-{command}.log"
-        output_path = log_path.with_suffix(".out")
         arguments = host.wrap_command([self._program, command, self._directory.scenario, *flags])
-        exit_code = await wait_for_exit(start_process(arguments, log_path, output_path))
-        lines = output_path.read_text().splitlines()
-        if len(lines) != line_count or (exit_code and not line_count):
-            raise ScenarioError(f"stripecast-load {command} exited with {exit_code}:\n{read_log_tail(log_path)}")
-        return lines
+        return LoadProcess(start_process(arguments, log_path, log_path.with_suffix(".out")), log_path)

@@ -19,11 +19,14 @@ def run_command(command: Command, input_text: str = "") -> str:
 
 
 def start_process(command: Command, log_path: Path, output_path: Path | None = None) -> subprocess.Popen[bytes]:
-    """Call only on the main thread: the kernel kills the process when the calling thread ends."""
+    """Call only on the main thread: the kernel kills the process when the calling thread ends.
+
+    With an `output_path`, standard output goes there and standard input is a pipe.
+    """
     with log_path.open("a") as log_file, (output_path or log_path).open("a") as output_file:
         return subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", *command],
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.PIPE if output_path else subprocess.DEVNULL,
             stdout=output_file,
             stderr=log_file,
             start_new_session=True,

@@ -45,6 +45,8 @@ class ScenarioRun:
             await asyncio.gather(self._cluster.start_servers(), self._load.write_checksums())
         with time_phase("ingest"):
             await self._ingest_library()
+        with time_phase("prepare viewers"):
+            await self._load.prepare_viewers()
         with time_phase("viewers"):
             await self._run_viewers_and_events()
         with time_phase("read-back"):
@@ -78,7 +80,7 @@ class ScenarioRun:
     async def _run_viewers_and_events(self) -> None:
         self._start_time = time.monotonic() + VIEWER_STARTUP_S
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._load.run_viewers(time.time() + VIEWER_STARTUP_S))
+            tasks.create_task(self._load.run_viewers())
             event_tasks = [(event, tasks.create_task(self._run_event(event))) for event in self._scenario.events]
             endless_tasks = [tasks.create_task(self._poll_status()), tasks.create_task(self._poll_disk_use())]
             for second in range(math.ceil(self._scenario.duration_s) + 1):

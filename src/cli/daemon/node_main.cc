@@ -1,16 +1,21 @@
 #include <unistd.h>
 
+#include "base/heap.h"
 #include "cli/daemon/daemon.h"
 #include "node/node.h"
 
 namespace stripecast {
 namespace {
 
+constexpr double kMaxReservedLinkSeconds = 0.5;
+
 void ServeNode(Daemon& daemon, NodeOptions options) {
   if (options.data_directory.empty()) ThrowError("the configuration lacks the required key data_directory");
   options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
   options.process_id = getpid();
   const auto disk = GetValueOrThrow(daemon.GetSystem().OpenDisk(options.data_directory));
+  ReserveHeapMemory(std::min(size_t{options.reserved_memory_mib} << 20,
+                             static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
   const auto node = GetValueOrThrow(
       Node::Start(daemon.GetRuntime(), *disk, daemon.GetKeys(), std::move(options), daemon.MakeFatalErrorHandler()));
   daemon.RunUntilStopped();

@@ -176,6 +176,7 @@ class ConfigWriter {
     return toml::table{{"name", name},
                        {"data_directory", "../data/" + name},
                        {"failure_domain", "local-" + name},
+                       {"reserved_memory_mib", 0},
                        {"viewer_listen", ReserveAddress()},
                        {"http_listen", ReserveAddress()},
                        {"headends", headends}};
