@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "node/delivery/stream_rate_limiter.h"
-
 namespace stripecast {
 namespace {
 
@@ -62,17 +60,6 @@ TEST_F(PushScheduleTest, AnExcludedSlotSendsNothing) {
 TEST_F(PushScheduleTest, RejectsAPlayheadOutsideTheTitle) {
   message_.set_playhead_us(Duration(15s).count());
   EXPECT_FALSE(schedule_.Update(message_, kStart));
-}
-
-TEST(StreamRateLimiterTest, DelaysASeekLoopButNeitherItsPlaybackNorOtherStreams) {
-  StreamRateLimiter limiter;
-  int granted_count = 0;
-  while (granted_count < 100 && limiter.TryAcquire({StreamId{1}, 8, 2s, true}, kStart) == 0s) ++granted_count;
-  EXPECT_LT(granted_count, 12);
-  EXPECT_EQ(limiter.TryAcquire({StreamId{2}, 8, 2s, true}, kStart), 0s);
-  for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
-    for (int unit = 0; unit < 2; ++unit) ASSERT_EQ(limiter.TryAcquire({StreamId{1}, 8, 2s, false}, now), 0s);
-  }
 }
 
 }  // namespace

@@ -13,6 +13,17 @@ constexpr size_t kMaxDeliveryCount = 256;
 constexpr Duration kCriticalSlack = 2s;
 constexpr Duration kMaxAnnouncedDelay = 600ms;
 
+StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, const Push& push) {
+  DataPath& data_path = stream.context.data_path;
+  const double bytes_per_second =
+      std::min(data_path.egress().bytes_per_second(), data_path.disk_scheduler().bytes_per_second());
+  return {.stream = StreamId{stream.ticket.stream_id()},
+          .group_size = stream.replica->map.group_size,
+          .unit_duration = stream.replica->manifest.timeline.GetDuration(push.unit),
+          .is_startup = push.priority.work_class == WorkClass::kStartup,
+          .service_time = FromSeconds(stream.replica->manifest.unit_lengths[push.unit] / bytes_per_second)};
+}
+
 }  // namespace
 
 void AnnounceDelay(Channel& channel, Duration delay) {
@@ -68,12 +79,7 @@ void StreamPusher::StartPushes() {
       next_push_time = push->release_time;
       break;
     }
-    const Duration delay =
-        stream_.context.rate_limiter.TryAcquire({.stream = StreamId{stream_.ticket.stream_id()},
-                                                 .group_size = stream_.replica->map.group_size,
-                                                 .unit_duration = timeline().GetDuration(push->unit),
-                                                 .is_startup = push->priority.work_class == WorkClass::kStartup},
-                                                now);
+    const Duration delay = stream_.context.rate_limiter.TryAcquire(MakeRateRequest(stream_, *push), now);
     is_rate_limited = delay > Duration::zero();
     if (is_rate_limited) {
       next_push_time = now + delay;

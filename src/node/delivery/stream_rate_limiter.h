@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -9,7 +10,10 @@ namespace stripecast {
 
 // Bounds the media time that one node sends to one stream, across its connections, so that a viewer which seeks in a
 // loop or reports a false playhead delays only itself. Real-time playback never reaches the bound, even straight after
-// such a loop. Not thread-safe.
+// such a loop.
+//
+// A person who scrubs through a title would reach it after about ten seeks. Streams near their bound therefore share a
+// part of the node's idle capacity, for which they are not charged. Not thread-safe.
 class StreamRateLimiter {
  public:
   struct Request {
@@ -17,7 +21,11 @@ class StreamRateLimiter {
     uint32_t group_size = 0;
     Duration unit_duration{};
     bool is_startup = false;
+    Duration service_time{};  // Of the unit, on the slower of the node's link and disk.
   };
+
+  // `get_backlog` returns the time that the node needs for the scheduled units in its queue.
+  explicit StreamRateLimiter(std::function<Duration()> get_backlog);
 
   // Charges the unit and returns zero, or returns the time after which to ask again.
   Duration TryAcquire(const Request& request, TimePoint now);
@@ -25,6 +33,10 @@ class StreamRateLimiter {
   void Refund(StreamId stream, Duration unit_duration, TimePoint now);
 
  private:
+  bool TryAcquireIdleCapacity(Duration service_time, TimePoint now);
+
+  std::function<Duration()> get_backlog_;
+  TokenBucket idle_capacity_;                // In seconds of service time.
   std::map<StreamId, TokenBucket> buckets_;  // In seconds of media.
   TimePoint next_cleanup_time_;
 };
