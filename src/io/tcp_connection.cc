@@ -48,8 +48,6 @@ class TcpConnection final : public Connection {
  public:
   explicit TcpConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
     EnableBbrOnRemotePath(socket_->descriptor());
-    static const int rb = getenv("RB") ? atoi(getenv("RB")) << 10 : 0;
-    if (rb) { int one = 1; setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &rb, 4); setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &one, 4); }
   }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {

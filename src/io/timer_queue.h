@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 
 #include "io/event_loop.h"
@@ -21,16 +22,15 @@ class TimerQueue {
 
  private:
   class QueuedTimer;
-  struct Entry : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    TimePoint queue_time;  // Not later than the timer's expiry time.
-    bool operator<(const Entry& other) const { return queue_time < other.queue_time; }
-  };
+  // A time that is not later than the timer's expiry, and a sequence number.
+  using QueueKey = std::pair<TimePoint, uint64_t>;
 
   void AdvanceWakeup(TimePoint time);
 
   const EventLoop& loop_;
   Callback<TimePoint> set_wakeup_;
-  boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>> entries_;
+  absl::btree_map<QueueKey, QueuedTimer*> entries_;  // A search touches no timer, so it has few cache misses.
+  uint64_t last_sequence_ = 0;
   TimePoint wakeup_time_ = TimePoint::max();
   TimePoint last_run_time_;
 };
