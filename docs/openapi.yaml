@@ -57,14 +57,15 @@ paths:
       description: It can be refused only if the stream's reservation has ended.
       security: [{backend: []}]
       requestBody:
-        description: With it, a repetition gets the same grant, and a delayed earlier request fails with 409.
+        description: With it, a repetition gets the same grant, and a request that is delayed past another resume fails with 409.
         content:
           application/json:
             schema:
               type: object
               properties:
                 client_id: {type: string, description: 16 random hexadecimal digits for each start of the client.}
-                sequence: {type: integer, description: Higher for each later resume of that client.}
+                sequence: {type: integer, description: Different for each resume of that client.}
+                viewer_epoch: {type: integer, description: From a lookup of the stream just before.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -447,6 +448,7 @@ components:
         group: {type: integer}
         position_s: {type: number, description: The media time at which a resume would start.}
         state: {enum: [playing, paused, stopped, revoked], description: The first two have a reservation.}
+        viewer_epoch: {type: integer, description: Rises with each new viewer of the stream.}
         update_unix_s: {type: integer}
     ClusterStatus:
       type: object

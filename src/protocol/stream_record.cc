@@ -41,7 +41,6 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
     target.set_is_paused(source.is_paused());
   }
   const auto previous_fields = GetMonotonicFields(target);
-  if (source.viewer_epoch() > target.viewer_epoch()) *target.mutable_superseded_resumes() = source.superseded_resumes();
   target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
   target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
   target.set_is_revoked(target.is_revoked() || source.is_revoked());

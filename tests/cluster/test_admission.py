@@ -10,6 +10,7 @@ import pytest
 from tests.cluster.backend import Backend
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.title_replicas import list_replicas
 
 
 def fill_cluster(backend: Backend) -> list[Any]:
@@ -22,17 +23,24 @@ def fill_cluster(backend: Backend) -> list[Any]:
             return grants
 
 
+@pytest.mark.parametrize("mirror_level", [0, 1])
 def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], mirror_level: int
 ) -> None:
-    # A mirror layer would add capacity about 2 s after the cluster is filled.
-    cluster = start_cluster({"headend.catalog.mirrors": "off"}, link_mbit=10, headends=2)
+    # The storage budget fixes the mirror level, since a further layer would add capacity during the test.
+    settings = {"headend.catalog.max_storage_overhead": [1.2, 1.45][mirror_level]}
+    cluster = start_cluster(settings, link_mbit=10, headends=2)
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
+    unmirrored_grants = fill_cluster(backend)
+    wait_until(lambda: list_replicas(cluster, "film")[0]["mirror_level"] == mirror_level, "the mirror layers exist")
+    for grant in unmirrored_grants:
+        backend.call("DELETE", grant["stream_id"])
     playback = cluster.play("film", "--from", 40)
     playback.wait_for_unit(20)
     grants = fill_cluster(backend)
     assert 10 <= len(grants) <= 50
+    assert mirror_level == 0 or len(grants) > len(unmirrored_grants)
 
     cluster.kill_all("headends")
     cluster.up()
@@ -97,6 +105,17 @@ def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film
     assert second.wait_for_exit(20) != 0
     assert "revoked" in str(second.events)
     assert backend.call("POST", first.stream_id, "resume").status == 403
+
+
+def test_delayed_resume_does_not_evict_a_later_viewer(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+    cluster.run("ingest", make_film(), "--title", "film")
+    backend = Backend(cluster)
+    stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
+    delayed_request = {"viewer_epoch": backend.call("GET", stream_id).json["viewer_epoch"]}
+    playback = cluster.play("--resume", stream_id)
+    playback.wait_for_unit(5)
+    assert backend.call("POST", stream_id, "resume", body=delayed_request).status == 409
+    playback.assert_ends_without_stall()
 
 
 def test_invalid_requests_name_their_cause(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:

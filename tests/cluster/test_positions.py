@@ -1,13 +1,15 @@
 """The position promise, on real processes."""
 
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from tests.cluster.backend import Backend
-from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.cluster_state import get_server
+from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.playback import Playback
 from tests.cluster.polling import wait_until
 
@@ -50,6 +52,24 @@ def test_position_survives_the_loss_of_each_log_in_turn(cluster: LocalCluster, m
         cluster.up()
         wait_until(lambda: cluster.get_node(0, slot)["state"] == "active", f"slot {slot} has caught up")
     assert_resumes_at_position(cluster, playback)
+
+
+def test_reservation_outlasts_an_outage_of_the_owner_and_etcd(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 8}, group_size=4, headends=2, gateways=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    owner = get_server(cluster, cluster.get_status()["groups"][0]["owner"])
+    other_url = next(url for url in cluster.headend_urls if url != owner["url"])
+    backend = Backend(cluster)
+    stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
+    cluster.kill_all("metadata")
+    kill_process(owner["pid"])
+    time.sleep(12)
+    assert cluster.request("POST", f"{other_url}/v1/streams/{stream_id}/resume").json["error"]["code"] == "unavailable"
+    cluster.up()
+    assert backend.call("GET", stream_id).json["state"] == "playing"
+    assert backend.call("POST", stream_id, "resume").json["start_s"] == 10
 
 
 def test_position_moves_with_a_drained_group(

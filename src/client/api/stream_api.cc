@@ -7,6 +7,8 @@
 namespace stripecast {
 namespace {
 
+constexpr int kMaxResumeAttemptCount = 4;
+
 std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
 
 AdmissionResult ParseAdmission(const ApiResult& response) {
@@ -29,6 +31,23 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
+// The request is conditional on the stream's current viewer, so it cannot evict a later one, however long a paused
+// head-end or the network delays it. Only a caller that is still waiting tries again after such a conflict.
+void AttemptResume(HeadendClient& client, StreamId id, int attempt_count, Callback<AdmissionResult> done) {
+  StreamApi(client).LookUpStream(
+      id, [=, &client, done = std::move(done)](const Result<proto::StreamInfo>& info) mutable {
+        if (!info) return done(std::unexpected(ApiError{info.error()}));
+        Json body = ConvertMessageToJson(client.GenerateRequestId());
+        body["viewer_epoch"] = info->viewer_epoch();
+        RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body),
+                     [=, &client, done = std::move(done)](AdmissionResult result) mutable {
+                       const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
+                       if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
+                       AttemptResume(client, id, attempt_count + 1, std::move(done));
+                     });
+      });
+}
+
 }  // namespace
 
 void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done) {
@@ -44,8 +63,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
-  RequestGrant(client_, GetStreamPath(id) + "/resume", ConvertMessageToJson(client_.GenerateRequestId()),
-               std::move(done));
+  AttemptResume(client_, id, /*attempt_count=*/1, std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

@@ -1,5 +1,7 @@
 #include "headend/streams/position_quorum.h"
 
+#include <bit>
+
 #include "protocol/quorum.h"
 #include "protocol/rpc.pb.h"
 
@@ -43,6 +45,31 @@ class QuorumCounter {
   uint32_t pending_count_;
   uint32_t success_count_ = 0;
   Completion<> done_;
+};
+
+// Merges the nodes' answers to one read.
+class PageMerger {
+ public:
+  void AddPage(SlotIndex slot, const proto::StreamPage& page) {
+    answered_slots_ |= GetSlotBit(slot);
+    for (const proto::StreamRecord& record : page.records()) {
+      MergeStreamRecord(record, records_[GetStreamId(record)]);
+      if (record.may_be_stale()) stale_slots_[GetStreamId(record)] |= GetSlotBit(slot);
+    }
+  }
+
+  // Sets may_be_stale in each record for which fewer than `quorum` nodes are current.
+  StreamRecordMap TakeRecords(uint32_t quorum) {
+    for (const auto& [id, slots] : stale_slots_) {
+      records_[id].set_may_be_stale(std::cmp_less(std::popcount<SlotMask>(answered_slots_ & ~slots), quorum));
+    }
+    return std::exchange(records_, {});
+  }
+
+ private:
+  StreamRecordMap records_;
+  SlotMask answered_slots_ = 0;
+  std::map<StreamId, SlotMask> stale_slots_;
 };
 
 auto CountWriteAnswer(std::shared_ptr<QuorumCounter> counter) {
@@ -147,25 +174,24 @@ void PositionQuorum::FlushReads() {
 void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done) {
   *request.mutable_fence() = fence_;
   const proto::GroupConfig& config = context_.cluster.FindGroup(fence_.group())->config;
-  const auto records = std::make_shared<StreamRecordMap>();
-  const auto counter =
-      std::make_shared<QuorumCounter>(config, GetReadQuorum(config.slots_size()),
-                                      lifetime_.Bind([records, done = std::move(done)](const Result<>& result) mutable {
-                                        if (!result) return done(ForwardError(result));
-                                        done(std::exchange(*records, {}));
-                                      }));
+  const uint32_t quorum = GetReadQuorum(config.slots_size());
+  const auto merger = std::make_shared<PageMerger>();
+  const auto counter = std::make_shared<QuorumCounter>(
+      config, quorum, lifetime_.Bind([merger, quorum, done = std::move(done)](const Result<>& result) mutable {
+        if (!result) return done(ForwardError(result));
+        done(merger->TakeRecords(quorum));
+      }));
   const std::shared_ptr<Timer> straggler_timer = context_.loop.CreateTimer([counter] { counter->Complete({}); });
-  const auto handle_page = [records, counter, straggler_timer](const Result<proto::StreamPage>& page) {
-    if (page) {
-      for (const auto& record : page->records()) MergeStreamRecord(record, (*records)[GetStreamId(record)]);
-    }
+  const auto handle_page = [merger, counter, straggler_timer](SlotIndex slot, const Result<proto::StreamPage>& page) {
+    if (page) merger->AddPage(slot, *page);
     counter->RecordAnswer(page);
     if (!counter->HasQuorum()) return;
     if (counter->HasAllAnswers()) return counter->Complete({});
     if (!straggler_timer->IsRunning()) straggler_timer->StartAfter(kStragglerTimeout);
   };
-  for (const proto::SlotAssignment& slot : config.slots()) {
-    context_.rpc_client.Call<proto::StreamPage>(slot.internal_address(), request, kNodeTimeout, handle_page);
+  for (int slot = 0; slot < config.slots_size(); ++slot) {
+    context_.rpc_client.Call<proto::StreamPage>(config.slots(slot).internal_address(), request, kNodeTimeout,
+                                                std::bind_front(handle_page, slot));
   }
 }
 

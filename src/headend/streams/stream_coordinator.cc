@@ -9,32 +9,15 @@ using Operation = proto::StreamOperation;
 
 constexpr size_t kMaxQueuedOperations = 64;
 constexpr uint32_t kMaxHopCount = 16;
-constexpr int kMaxSupersededResumeCount = 8;
 
 bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
   return first.account() == second.account() && first.title_id() == second.title_id() &&
          first.rendition() == second.rendition();
 }
 
-std::partial_ordering CompareRequests(const proto::RequestId& first, const proto::RequestId& second) {
-  if (first.client_id() == 0 || first.client_id() != second.client_id()) return std::partial_ordering::unordered;
-  return first.sequence() <=> second.sequence();
-}
-
-bool IsSuperseded(const proto::RequestId& request, const proto::StreamRecord& record) {
-  const auto covers_request = [&](const auto& superseded) {
-    return std::is_lteq(CompareRequests(request, superseded));
-  };
-  return std::is_lt(CompareRequests(request, record.ticket().resume_request())) ||
-         std::ranges::any_of(record.superseded_resumes(), covers_request);
-}
-
-void SetResumeRequest(const proto::RequestId& request, proto::StreamRecord& record) {
-  const proto::RequestId previous = std::exchange(*record.mutable_ticket()->mutable_resume_request(), request);
-  if (previous.client_id() == 0 || previous.client_id() == request.client_id()) return;
-  auto& superseded = *record.mutable_superseded_resumes();
-  if (superseded.size() >= kMaxSupersededResumeCount) superseded.erase(superseded.begin());
-  *superseded.Add() = previous;
+bool IsRepetition(const proto::RequestId& request, const proto::RequestId& previous) {
+  return request.client_id() != 0 && request.client_id() == previous.client_id() &&
+         request.sequence() == previous.sequence();
 }
 
 }  // namespace
@@ -61,7 +44,14 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 void StreamCoordinator::StartOperation(StreamId id) {
   quorum_.ReadRecord(id, [this, id](Result<proto::StreamRecord> record) {
     if (!record) return PopOperation(id).done(std::move(record));
-    const GroupIndex holder = record->ticket().resume_epoch() == 0 ? group_ : record->ticket().group();
+    const bool is_unknown = record->ticket().resume_epoch() == 0;
+    if (record->may_be_stale() && !(is_unknown && queues_.at(id).front().operation.kind() == Operation::ADMIT_ONCE)) {
+      return PopOperation(id).done(MakeError(
+          ErrorCode::kUnavailable,
+          "the latest position of stream {} may be on an unavailable node of group {}; start or replace that node",
+          FormatId(id), group_));
+    }
+    const GroupIndex holder = is_unknown ? group_ : record->ticket().group();
     router_.ConfirmGroup(
         holder, lifetime_.Bind([this, id, holder, record = std::move(*record)](const Result<>& confirmed) mutable {
           if (!confirmed) return PopOperation(id).done(ForwardError(confirmed));
@@ -121,12 +111,17 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
   if (!checked) return done(ForwardError(checked));
 
-  if (IsSuperseded(request.resume_request(), record)) {
-    return done(MakeError(ErrorCode::kFailedPrecondition, "a later request has resumed stream {}", FormatId(id)));
+  const bool is_new_resume = operation.kind() == Operation::RESUME &&
+                             !IsRepetition(request.resume_request(), record.ticket().resume_request());
+  if (is_new_resume) {
+    const uint64_t expected_epoch = operation.record().viewer_epoch();
+    if (expected_epoch != 0 && expected_epoch < record.viewer_epoch()) {
+      return done(MakeError(ErrorCode::kFailedPrecondition,
+                            "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatId(id),
+                            record.viewer_epoch(), expected_epoch));
+    }
+    *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
   }
-  const std::partial_ordering order = CompareRequests(request.resume_request(), record.ticket().resume_request());
-  const bool is_new_resume = operation.kind() == Operation::RESUME && !std::is_eq(order);
-  if (is_new_resume) SetResumeRequest(request.resume_request(), record);
 
   const Reservation* reservation = admission_.FindReservation(id);
   if (!is_new_resume && reservation != nullptr && HasReservation(record, group_) &&

@@ -127,8 +127,11 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     if (!resume_epoch) return call.Fail(ForwardError(resume_epoch));
     record.mutable_ticket()->set_resume_epoch(*resume_epoch);
   } else if (kind == Operation::RESUME) {
-    const auto parsed = ParseMessageFromJson(call.body(), *record.mutable_ticket()->mutable_resume_request());
-    if (!parsed) return call.Fail(ForwardError(parsed));
+    proto::ResumeRequest request;
+    if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
+    record.mutable_ticket()->mutable_resume_request()->set_client_id(request.client_id());
+    record.mutable_ticket()->mutable_resume_request()->set_sequence(request.sequence());
+    record.set_viewer_epoch(request.viewer_epoch());
   }
   SendToHomeGroup(kind, std::move(record), std::move(done));
 }
@@ -188,6 +191,7 @@ RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
     info.set_position_s(ToSeconds(Duration(record->position_us())));
     info.set_state(GetStateName(*record));
     info.set_update_unix_s(GetUpdateTime(*record).time_since_epoch() / 1s);
+    info.set_viewer_epoch(record->viewer_epoch());
     call.Reply(ConvertMessageToJson(info));
   };
 }

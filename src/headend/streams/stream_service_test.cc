@@ -82,6 +82,15 @@ class StreamServiceTest : public testing::Test {
   Result<StreamGrant> RenewTicket(const StreamGrant& grant) {
     return world.Await<StreamGrant>([&](auto done) { api.CreateGrantRenewer()(grant.ticket, done); });
   }
+  // Returns the request of a client that has looked up the stream before its first resume.
+  static ApiRequest MakeResumeRequest(const Admission& admission) {
+    return {"POST",
+            fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
+            {{"client_id", "0000000000000001"}, {"sequence", 1}, {"viewer_epoch", 1}}};
+  }
+  Result<Json> SendRequest(const ApiRequest& request) {
+    return world.Await<Json>([&](auto done) { client->Call(request, done); });
+  }
   size_t FillGroup() {
     size_t stream_count = 0;
     for (auto admission = AdmitStream(); admission; admission = AdmitStream(), ++stream_count) AttachViewer(*admission);
@@ -149,35 +158,61 @@ TEST_F(StreamServiceTest, ResumeInAFullGroupKeepsTheReservationAndEvictsTheOldVi
   EXPECT_EQ(RenewTicket(admission).error().code, ErrorCode::kPermissionDenied);
 }
 
-TEST_F(StreamServiceTest, RepeatedOrDelayedResumeDoesNotEvictTheViewer) {
-  const Admission admission = ResumeStream(ResumeStream(AdmitStream().value()).value()).value();
-  proto::RequestId request_id = client->GenerateRequestId();
-  for (const uint64_t sequence : {1, 2}) {
-    request_id.set_sequence(sequence);
-    const ApiRequest request{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
-                             ConvertMessageToJson(request_id)};
-    EXPECT_EQ(world.Await<Json>([&](auto done) { client->Call(request, done); }).has_value(), sequence == 2);
+TEST_F(StreamServiceTest, RepeatedResumeGetsTheSameTicket) {
+  const ApiRequest request = MakeResumeRequest(AdmitStream().value());
+  const Json grant = SendRequest(request).value();
+  world.RunFor(1s);
+  EXPECT_EQ(SendRequest(request).value().at("resume_epoch"), grant.at("resume_epoch"));
+  EXPECT_TRUE(AttachViewer({.ticket = grant.at("ticket")}));
+}
+
+TEST_F(StreamServiceTest, DelayedResumeDoesNotEvictALaterViewerAfterAChangeOfOwner) {
+  for (const bool has_run_before : {false, true}) {
+    const Admission admission = AdmitStream().value();
+    const ApiRequest request = MakeResumeRequest(admission);
+    ASSERT_TRUE(!has_run_before || SendRequest(request));
+    const Admission later_admission = ResumeStream(admission).value();
+    ReportPosition(later_admission, {.media_time = 500s});
+    RestartNodes(kAllSlots);
+    SetOwner(0, 1);
+
+    EXPECT_EQ(SendRequest(request).error().code, ErrorCode::kFailedPrecondition);
     world.RunFor(1s);
-    EXPECT_TRUE(AttachViewer(admission));
+    EXPECT_TRUE(AttachViewer(later_admission));
   }
 }
 
-TEST_F(StreamServiceTest, DelayedResumeDoesNotEvictALaterClientAfterAChangeOfOwner) {
-  const Admission admission = AdmitStream().value();
-  proto::RequestId request_id;
-  request_id.set_client_id(1);
-  const ApiRequest request{"POST", fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
-                           ConvertMessageToJson(request_id)};
-  const auto send_request = [&](auto done) { client->Call(request, done); };
-  ASSERT_TRUE(world.Await<Json>(send_request));
-  const Admission later_admission = ResumeStream(admission).value();
-  ReportPosition(later_admission, {.media_time = 500s});
-  RestartNodes(kAllSlots);
+TEST_F(StreamServiceTest, ResumeOfACrashedClientDoesNotEvictALaterViewer) {
   SetOwner(0, 1);
+  for (Duration crash_delay{}; crash_delay < 10ms; crash_delay += 50us) {
+    const Admission admission = AdmitStream().value();
+    SimulatedProcess process(world, "crashing-client");
+    const auto other_client =
+        HeadendClient::Create(process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
+    StreamApi(*other_client).ResumeStream(admission.stream_id, [](const AdmissionResult&) {});
+    world.RunFor(crash_delay);
+    headends[0]->process.SetPaused(true);
+    process.CutPower();
 
-  EXPECT_FALSE(world.Await<Json>(send_request));
+    const Admission later_admission = ResumeStream(admission).value();
+    headends[0]->process.SetPaused(false);
+    world.RunFor(100ms);
+    ASSERT_TRUE(RenewTicket(later_admission)) << "after a crash at " << crash_delay.count() << " us";
+    ReportPosition(later_admission, {.is_closed = true});
+  }
+}
+
+TEST_F(StreamServiceTest, TwoStaleDisksAlsoCopyFromTheLastPeer) {
+  const Admission admission = AdmitStream().value();
+  const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
+  ReportPosition(admission, {.media_time = 500s}, 0b111);
+  nodes[0][2]->process.SetPaused(true);
+  RestartNodes(0b011, [&](SlotIndex) { return stale_disk.CreateSnapshot(); });
   world.RunFor(1s);
-  EXPECT_TRUE(AttachViewer(later_admission));
+  nodes[0][2]->process.SetPaused(false);
+  world.RunFor(1s);
+  nodes[0][2].reset();
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 
 class GroupOfThreeTest : public StreamServiceTest {
@@ -203,12 +238,34 @@ TEST_F(GroupOfThreeTest, StaleDiskAlsoCopiesFromTheSlowerPeer) {
   }
 }
 
-TEST_F(GroupOfThreeTest, ResumesAfterAPowerLossWithOneNodeDead) {
+TEST_F(GroupOfThreeTest, StaleDiskWithADeadPeerGivesAnErrorUntilThatPeerReturns) {
   const Admission admission = AdmitStream().value();
+  const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
   ReportPosition(admission, {.media_time = 500s}, 0b011);
   nodes[0][1].reset();
-  RestartNodes(0b101);
+  RestartNodes(0b001, [&](SlotIndex) { return stale_disk; });
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+  nodes[0][1].emplace(world, keys, configs[0], 1);
   EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
+}
+
+TEST_F(GroupOfThreeTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDead) {
+  const Admission playing = AdmitStream().value();
+  nodes[0][1].reset();
+  RestartNodes(0b101);
+  SetOwner(0, 1);
+  ReportPosition(playing, {.media_time = 500s}, 0b101);
+  EXPECT_EQ(ResumeStream(playing).value().start_time, 500s);
+  const Admission admitted = AdmitStream("order-1").value();
+  EXPECT_EQ(ResumeStream(admitted).value().start_time, admitted.start_time);
+}
+
+TEST_F(GroupOfThreeTest, ResumesWhileARestartedNodeCannotReachOnePeer) {
+  const Admission admission = AdmitStream().value();
+  world.GetHost("node-0-0").blocked_destinations.insert("node-0-1");
+  RestartNodes(0b001);
+  world.RunFor(1s);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, admission.start_time);
 }
 
 TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
@@ -273,6 +330,26 @@ TEST_F(StreamServiceTest, NewOwnerRecoversOnlyLiveReservations) {
   SetOwner(0, 1);
   EXPECT_EQ(CountReservations(1), stream_count);
   EXPECT_EQ(FillGroup(), 1);
+}
+
+TEST_F(StreamServiceTest, NewOwnerRecoversTheMirrorLevelOfEachReservation) {
+  const Admission repriced = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(AdmitStream().value()));
+  proto::ReplicaInfo& replica = *catalog.title.mutable_replicas(0)->mutable_info();
+  replica.set_mirror_level(3);
+  ReportPosition(repriced, {.mirror_level = 3});
+  AttachAndReport(repriced, {.mirror_level = 3});
+  world.RunFor(2s);
+  replica.set_mirror_level(1);
+  FillGroup();
+  const proto::AdmissionStatus status = headends[0]->get_status(0);
+
+  replica.set_mirror_level(0);
+  RestartNodes(kAllSlots);
+  SetOwner(0, 1);
+  EXPECT_EQ(CountReservations(1), status.admitted_viewers());
+  EXPECT_NEAR(headends[1]->get_status(0).utilization(), status.utilization(), 1e-9);
+  EXPECT_EQ(headends[1]->streams->GetReplicaPins(0, ReplicaId{1})->max_mirror_level, 3);
 }
 
 TEST_F(StreamServiceTest, DeposedOwnerIssuesNoTicket) {

@@ -8,7 +8,7 @@
 namespace stripecast {
 
 // Copies stream records from the nodes of a group into this node's store, at a small share of its link. It retries
-// failed sources until enough of them have been copied completely. Destruction cancels it. Not thread-safe.
+// each source until it has been copied completely. Destruction cancels it. Not thread-safe.
 class PositionImporter {
  public:
   struct Plan {
@@ -18,7 +18,7 @@ class PositionImporter {
     Duration max_age = kPositionRetention;
   };
 
-  // `on_done` runs when the records are on disk, and may destroy the importer.
+  // `on_done` runs when the records of required_source_count sources are on disk, and may destroy the importer.
   PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_done);
 
   [[nodiscard]] uint32_t finished_source_count() const { return finished_source_count_; }

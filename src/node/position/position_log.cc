@@ -40,6 +40,15 @@ void PositionLog::RecoverFile(size_t file_index, Completion<> done) {
                    }
                    const Result<> replayed = file ? ReplayFile(file_index, file->span()) : Result<>();
                    if (!replayed) return done(replayed);
+                   SyncRecoveredFile(file_index, std::move(done));
+                 }));
+}
+
+// The previous process may have ended before it had synced its checkpoint, and the next one overwrites the other file.
+// A failure shows again in that commit, or else concerns a file that it supersedes.
+void PositionLog::SyncRecoveredFile(size_t file_index, Completion<> done) {
+  disk_.SyncFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<>&) mutable {
                    RecoverFile(file_index + 1, std::move(done));
                  }));
 }

@@ -52,6 +52,7 @@ class PositionLog {
 
  private:
   void RecoverFile(size_t file_index, Completion<> done);
+  void SyncRecoveredFile(size_t file_index, Completion<> done);
   Result<> ReplayFile(size_t file_index, ByteSpan bytes);
   void ScheduleCommit();
   void StartCommit();

@@ -7,11 +7,15 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
-constexpr Duration kSecondPeerTimeout = 2s;
 
-Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder) {
-  return [responder](const Result<proto::StreamPage>& page) {
+Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, std::vector<StreamId> stale_ids = {}) {
+  return [responder, stale_ids = std::move(stale_ids)](Result<proto::StreamPage> page) {
     if (!page) return responder.Fail(ForwardError(page));
+    for (const StreamId id : stale_ids) {
+      proto::StreamRecord& record = *page->add_records();
+      record.mutable_ticket()->set_stream_id(std::to_underlying(id));
+      record.set_may_be_stale(true);
+    }
     responder.Reply(*page);
   };
 }
@@ -58,6 +62,8 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
   if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   for (const proto::StreamRecord& record : request.records()) {
     store_.log().MergeRecord(record);
+    // The owner issues a ticket only for a new stream, or from a record that is current.
+    if (HasReservation(record, request.fence().group())) ConfirmRecord(GetStreamId(record));
     on_written_(GetStreamId(record));
   }
   if (!request.needs_sync()) return responder.Reply(proto::Empty());
@@ -70,7 +76,7 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
   if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   // Until the node has the reader's term, it could still accept a write of the previous owner after this read.
-  if (!HasCaughtUp() || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
+  if (!CanAnswerReads() || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
   }
   std::vector<StreamId> ids;
@@ -80,7 +86,10 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
       if (HasReservation(entry->record, request.fence().group())) ids.push_back(id);
     }
   }
-  store_.ReadRecords(ids, ReplyWithPage(responder));
+  std::vector<StreamId> stale_ids;
+  std::ranges::copy_if(ids, std::back_inserter(stale_ids),
+                       [this](StreamId id) { return !has_caught_up_ && !confirmed_ids_.contains(id); });
+  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(stale_ids)));
 }
 
 // A node that is catching up answers too, since all nodes do so after a power loss.
@@ -120,6 +129,8 @@ void PositionReplica::HandleDataLoss() {
 void PositionReplica::StartCatchUp() {
   mark_timer_->Cancel();
   catch_up_.reset();
+  has_caught_up_ = false;
+  confirmed_ids_.clear();
   if (!assignment_) return;
   const uint32_t group_size = membership_.GetGroupConfig().slots_size();
   // A write that this node has lost is on GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers intersect.
@@ -130,19 +141,17 @@ void PositionReplica::StartCatchUp() {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
     plan.max_age = mark_age + kClockSkewMargin;
   }
-  catch_up_start_time_ = context_.runtime.loop.Now();
+  // The copies from the remaining peers continue, since one of the first may have had a stale disk too.
   catch_up_ = std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] {
-    catch_up_.reset();
+    has_caught_up_ = true;
+    confirmed_ids_.clear();
     AdvanceCatchUpMark();
   });
 }
 
-bool PositionReplica::HasCaughtUp() {
-  if (!catch_up_) return true;
-  // A group of three needs both peers, but must be able to restart with one of them dead. The copy from it continues.
+bool PositionReplica::CanAnswerReads() const {
   return store_.log().catch_up_mark().group_id() == assignment_->first &&
-         std::cmp_greater_equal(catch_up_->finished_source_count() + 2, membership_.GetGroupConfig().slots_size()) &&
-         context_.runtime.loop.Now() - catch_up_start_time_ >= kSecondPeerTimeout;
+         std::cmp_greater_equal(catch_up_->finished_source_count() + 2, membership_.GetGroupConfig().slots_size());
 }
 
 void PositionReplica::AdvanceCatchUpMark() {

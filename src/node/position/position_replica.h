@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "node/membership/membership.h"
 #include "node/position/position_importer.h"
@@ -10,7 +11,10 @@ namespace stripecast {
 // This node's copy of its group's stream records, and the RPC methods that read and write it.
 //
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
-// archived records, it therefore copies from its peers before it answers a quorum read. Not thread-safe.
+// archived records, it therefore copies from its peers before it answers a quorum read.
+//
+// A group of three needs both peers for that, but must admit viewers after a restart with one of them dead. Its nodes
+// answer once they have copied from one peer, and mark the records that may be stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
@@ -20,6 +24,11 @@ class PositionReplica {
   void Open(Completion<> done);
 
   [[nodiscard]] PositionStore& store() { return store_; }
+
+  // Declares the record of `id` current, because its viewer has just reported its position.
+  void ConfirmRecord(StreamId id) {
+    if (!has_caught_up_) confirmed_ids_.insert(id);
+  }
 
   // Fails unless this node holds a slot of the fence's group and knows of no later term.
   [[nodiscard]] Result<> CheckOwner(const proto::OwnerFence& fence) const;
@@ -34,7 +43,7 @@ class PositionReplica {
   void HandleMembershipChange();
   void HandleDataLoss();
   void StartCatchUp();
-  [[nodiscard]] bool HasCaughtUp();
+  [[nodiscard]] bool CanAnswerReads() const;
   void AdvanceCatchUpMark();
 
   NodeContext context_;
@@ -44,7 +53,8 @@ class PositionReplica {
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;
-  TimePoint catch_up_start_time_;
+  bool has_caught_up_ = false;
+  std::set<StreamId> confirmed_ids_;  // The records that are current although the node has not caught up.
   std::unique_ptr<Timer> mark_timer_;
   std::map<uint64_t, PositionImporter> imports_;  // By the source's group id.
   Lifetime lifetime_;

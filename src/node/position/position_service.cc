@@ -90,6 +90,7 @@ class PositionServiceImpl final : public PositionService {
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
       log_.MarkChanged(entry);
     }
+    if (checked) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record);
     if (report.is_closed && checked) RecordClose(attachment);
 

@@ -22,6 +22,7 @@ class PositionStore {
 
   // Takes all writes except imports.
   [[nodiscard]] PositionLog& log() { return log_; }
+  [[nodiscard]] const PositionLog& log() const { return log_; }
 
   // Returns the records of those `ids` that have one. An id may have two, which the caller merges.
   void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done);

@@ -13,6 +13,10 @@ class PositionStoreTest : public testing::Test {
 
   void CyclePower() {
     if (process) process->CutPower();
+    OpenStore();
+  }
+
+  void OpenStore() {
     store.reset();
     process.emplace(world, "node");
     store.emplace(process->loop(), process->disk(), [this] { ++data_loss_count; });
@@ -53,6 +57,20 @@ class PositionStoreTest : public testing::Test {
   std::optional<PositionStore> store;
   int data_loss_count = 0;
 };
+
+TEST_F(PositionStoreTest, SyncedRecordsSurviveACrashAndAPowerLossInSuccessiveCheckpoints) {
+  for (uint64_t index = 0; index < 100; ++index) WriteRecord(MakeId(index), 1);
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_TRUE(SyncLog());
+    for (int crash_count = 0; crash_count < 2; ++crash_count) {
+      process->Kill();
+      OpenStore();
+      world.RunFor(world.random().DrawDuration({}, 3 * process->host().max_disk_latency));
+    }
+    CyclePower();
+    ASSERT_EQ(ReadPosition(MakeId(0)).value(), 1) << "in round " << round;
+  }
+}
 
 TEST_F(PositionStoreTest, SyncedRecordsSurvivePowerLossDuringAnyCommit) {
   constexpr uint64_t kStreamCount = 100;
