@@ -21,13 +21,6 @@ void AppendPages(KeyValueStore& store, const RangeRequest& request, std::vector<
 
 }  // namespace
 
-void KeyValueStore::ReadKey(const std::string& key, Completion<std::optional<KeyValue>> done) {
-  ReadRange({.start_key = key, .end_key = key + '\0'}, [done = std::move(done)](Result<RangeResult> page) mutable {
-    if (!page) return done(ForwardError(page));
-    done(page->entries.empty() ? std::nullopt : std::optional(std::move(page->entries.front())));
-  });
-}
-
 void KeyValueStore::ReadAllPages(const RangeRequest& request, Completion<RangeResult> done) {
   AppendPages(*this, request, {}, std::move(done));
 }

@@ -66,7 +66,6 @@ class KeyValueStore {
   // condition does not hold. After kUnavailable the outcome is unknown: the transaction may even apply later.
   virtual void Commit(Transaction transaction, Completion<Revision> done) = 0;
 
-  void ReadKey(const std::string& key, Completion<std::optional<KeyValue>> done);
   // Reads every page of `request` at one revision.
   void ReadAllPages(const RangeRequest& request, Completion<RangeResult> done);
 };

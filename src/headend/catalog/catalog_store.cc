@@ -7,11 +7,6 @@
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-constexpr std::string_view kRecordPrefix = "catalog/records/";
-// It sorts after every record, so the last page of a read ends with it.
-constexpr const char* kStateKey = "catalog/state";
-constexpr uint32_t kPageSize = 2000;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kMaxWriteDelay = 50ms;
@@ -21,14 +16,10 @@ constexpr Duration kMaxClockSkew = 5min;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
 
-enum class Sequence : uint64_t {};
-
-std::string GetRecordKey(uint64_t sequence) { return std::string(kRecordPrefix) + FormatId(Sequence{sequence}); }
-
 }  // namespace
 
 CatalogStore::CatalogStore(EventLoop& loop, KeyValueStore& store)
-    : loop_(loop), store_(store), timer_(loop.CreateTimer([this] { RunNextOperation(); })) {
+    : loop_(loop), store_(store), reader_(loop, store), timer_(loop.CreateTimer([this] { RunNextOperation(); })) {
   timer_->StartAfter({});
 }
 
@@ -104,62 +95,39 @@ void CatalogStore::RunNextOperation() {
         MakeError(ErrorCode::kUnavailable, "cannot update the catalog in etcd within {} s", ToSeconds(kUpdateTimeout)));
     queued_updates_.pop_front();
   }
-  if (needs_read_ || queued_updates_.empty()) return ReadPage(state_.sequence() + 1);
+  if (needs_read_ || queued_updates_.empty()) return reads_.AddTask(RunRead());
   CommitBatch();
 }
 
-void CatalogStore::ReadPage(uint64_t first_sequence) {
-  store_.ReadRange({GetRecordKey(first_sequence), MakePrefixRange(kStateKey).end_key, kPageSize},
-                   lifetime_.Bind([this](const Result<RangeResult>& page) {
-                     if (!page) return FinishRead(ForwardError(page));
-                     ApplyPage(*page);
-                   }));
-}
-
-void CatalogStore::ApplyPage(const RangeResult& page) {
-  const auto fail = [this](const std::string& key) {
-    spdlog::error("the etcd key {} is malformed or has a format version above {}", key, kFormatVersion);
-    FinishRead(MakeError(ErrorCode::kInternal, "cannot read the catalog: the etcd key {} has an unknown format", key));
-  };
-  std::span records(page.entries);
-  std::string state_value;
-  proto::CatalogState state;
-  if (!records.empty() && records.back().key == kStateKey) {
-    state_value = records.back().value;
-    records = records.first(records.size() - 1);
-    if (!state.ParseFromString(state_value) || state.format_version() > kFormatVersion) return fail(kStateKey);
-  }
-  if (!page.has_more && !state_value_.empty() &&
-      (state.catalog_id() != state_.catalog_id() || state.sequence() < state_.sequence())) {
-    spdlog::warn("the catalog in etcd was wiped or restored from a backup; reloading it");
-    if (state.catalog_id() != state_.catalog_id()) restore_observation_time_ = loop_.GetWallTime();
-    index_ = {};
-    state_.Clear();
-    state_value_.clear();
-    is_loaded_ = false;
-    return ReadPage(0);
-  }
-
-  uint64_t last_sequence = 0;
-  for (const KeyValue& record : records) {
-    const auto sequence = ParseId<Sequence>(record.key.substr(record.key.rfind('/') + 1));
-    proto::TitleRecord title;
-    if (!sequence || !title.ParseFromString(record.value)) return fail(record.key);
-    last_sequence = std::to_underlying(*sequence);
-    ApplyTitle(std::move(title), last_sequence);
-  }
-  if (page.has_more) return ReadPage(last_sequence + 1);
-  state_ = std::move(state);
-  state_value_ = std::move(state_value);
-  is_loaded_ = true;
-  FinishRead({});
-}
-
-void CatalogStore::FinishRead(const Result<>& result) {
+Task<> CatalogStore::RunRead() {
+  const Result<> result = co_await UpdateIndex();
   needs_read_ = !result;
   for (Completion<>& done : std::exchange(active_refreshes_, {})) done(result);
   is_busy_ = false;
   ScheduleNextOperation(result ? Duration() : kPollInterval);
+  co_return {};
+}
+
+Task<> CatalogStore::UpdateIndex() {
+  // The records of an interrupted load may be those of a catalog that was wiped since.
+  if (state_value_.empty()) index_ = {};
+  auto changes = co_await reader_.ReadChanges(state_.sequence());
+  if (!changes) co_return ForwardError(changes);
+  const bool is_other_catalog = changes->state.catalog_id() != state_.catalog_id();
+  if (!state_value_.empty() && (is_other_catalog || changes->state.sequence() < state_.sequence())) {
+    spdlog::warn("the catalog in etcd was wiped or restored from a backup; reloading it");
+    if (is_other_catalog) restore_observation_time_ = loop_.GetWallTime();
+    state_.Clear();
+    state_value_.clear();
+    is_loaded_ = false;
+    co_return co_await UpdateIndex();
+  }
+  const Result<> applied = co_await reader_.ApplyChanges(*changes, index_);
+  if (!applied) co_return applied;
+  state_ = std::move(changes->state);
+  state_value_ = std::move(changes->state_value);
+  is_loaded_ = true;
+  co_return {};
 }
 
 void CatalogStore::CommitBatch() {
@@ -172,14 +140,14 @@ void CatalogStore::CommitBatch() {
   }
 
   Transaction transaction{
-      {state_value_.empty() ? Condition{kStateKey, Revision{0}} : Condition{kStateKey, state_value_}}};
+      {state_value_.empty() ? Condition{kCatalogStateKey, Revision{0}} : Condition{kCatalogStateKey, state_value_}}};
   for (const auto& [key, condition] : batch_.conditions) transaction.conditions.push_back(condition);
   uint64_t sequence = state_.sequence();
   for (const auto& [name, title] : batch_.titles) {
     if (const auto entry = index_.entries().find(name); entry != index_.entries().end()) {
-      transaction.mutations.push_back({GetRecordKey(entry->second.sequence)});
+      transaction.mutations.push_back({GetCatalogRecordKey(entry->second.sequence)});
     }
-    transaction.mutations.push_back({GetRecordKey(++sequence), title.SerializeAsString()});
+    transaction.mutations.push_back({GetCatalogRecordKey(++sequence), title.SerializeAsString()});
   }
   if (!batch_.titles.empty() || batch_.state.SerializeAsString() != state_value_) {
     if (state_value_.empty()) {
@@ -188,9 +156,9 @@ void CatalogStore::CommitBatch() {
       if (restore_observation_time_ != WallTime())
         batch_.state.set_restore_time_unix_us(loop_.GetWallTime().time_since_epoch().count());
     }
-    batch_.state.set_format_version(kFormatVersion);
+    batch_.state.set_format_version(kCatalogFormatVersion);
     batch_.state.set_sequence(sequence + 1);
-    transaction.mutations.push_back({kStateKey, batch_.state.SerializeAsString()});
+    transaction.mutations.push_back({kCatalogStateKey, batch_.state.SerializeAsString()});
   }
   store_.Commit(std::move(transaction),
                 lifetime_.Bind([this, start_time = loop_.Now()](const Result<Revision>& result) {
@@ -205,7 +173,7 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
     uint64_t sequence = state_.sequence();
     state_ = std::move(batch.state);
     state_value_ = state_.SerializeAsString();
-    for (auto& [name, title] : batch.titles) ApplyTitle(std::move(title), ++sequence);
+    for (auto& [name, title] : batch.titles) index_.PutTitle(std::move(title), ++sequence);
     for (Update& update : batch.updates) update.done(update.result);
     for (Completion<>& done : active_refreshes_) done({});
   } else {
@@ -221,11 +189,6 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
   // The random delay lets other head-ends read and commit between this one's transactions.
   const Duration max_delay = std::clamp<Duration>(2 * latency, 1ms, kMaxWriteDelay);
   ScheduleNextOperation(Duration(loop_.GenerateRandom() % max_delay.count()));
-}
-
-void CatalogStore::ApplyTitle(proto::TitleRecord title, uint64_t sequence) {
-  const proto::TitleRecord& stored = index_.PutTitle(std::move(title), sequence);
-  for (auto& observer : observers_) observer(stored);
 }
 
 }  // namespace stripecast

@@ -5,10 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "headend/catalog/catalog_index.h"
+#include "headend/catalog/catalog_reader.h"
 #include "headend/catalog/catalog_view.h"
-#include "io/event_loop.h"
-#include "metadata/key_value_store.h"
 
 namespace stripecast {
 
@@ -54,7 +52,6 @@ class CatalogStore final : public CatalogView {
   // Fails with kUnavailable within `min_age` of a wipe of etcd or a restore from the nodes.
   [[nodiscard]] Result<> CheckRestoreAge(Duration min_age) const;
   void Refresh(Completion<> done) override;
-  void AddObserver(Callback<const proto::TitleRecord&> observer) override { observers_.push_back(std::move(observer)); }
 
  private:
   struct Update {
@@ -75,15 +72,14 @@ class CatalogStore final : public CatalogView {
   void ScheduleNextOperation(Duration write_delay = {});
   [[nodiscard]] bool HasUnobservedRestore() const;
   void RunNextOperation();
-  void ReadPage(uint64_t first_sequence);
-  void ApplyPage(const RangeResult& page);
-  void FinishRead(const Result<>& result);
+  Task<> RunRead();
+  Task<> UpdateIndex();
   void CommitBatch();
   void FinishCommit(const Result<Revision>& revision, Duration latency);
-  void ApplyTitle(proto::TitleRecord title, uint64_t sequence);
 
   EventLoop& loop_;
   KeyValueStore& store_;
+  CatalogReader reader_;
   CatalogIndex index_;
   proto::CatalogState state_;
   // The stored form of `state_`; empty if the key does not exist.
@@ -98,8 +94,8 @@ class CatalogStore final : public CatalogView {
   std::vector<Completion<>> active_refreshes_;
   std::deque<Update> queued_updates_;
   Batch batch_;
-  std::vector<Callback<const proto::TitleRecord&>> observers_;
   std::unique_ptr<Timer> timer_;
+  TaskGroup reads_;
   Lifetime lifetime_;
 };
 

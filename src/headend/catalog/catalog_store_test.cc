@@ -8,12 +8,13 @@
 namespace stripecast {
 namespace {
 
-// Applies each transaction, and can report its outcome as unknown.
+// Applies each transaction, and can report its outcome as unknown. It can also fail one read.
 class LossyStore final : public KeyValueStore {
  public:
   LossyStore(EventLoop& loop, MemoryDatabase& database) : store_(loop, database) {}
 
   void ReadRange(RangeRequest request, Completion<RangeResult> done) override {
+    if (++read_count == failing_read_index) request.revision = std::numeric_limits<Revision>::max();
     store_.ReadRange(std::move(request), std::move(done));
   }
   void Commit(Transaction transaction, Completion<Revision> done) override {
@@ -23,6 +24,8 @@ class LossyStore final : public KeyValueStore {
   }
 
   bool drops_replies = false;
+  int read_count = 0;
+  int failing_read_index = 0;  // Counts from 1.
 
  private:
   MemoryStore store_;
@@ -39,6 +42,12 @@ struct TestHeadend {
 
   Result<> UpdateTitle(const std::string& name, const CatalogStore::TitleEdit& edit = IncrementVersion) {
     return world.Await([&](auto done) { catalog.UpdateTitle(name, edit, done); });
+  }
+  void AddTitles(const std::string& prefix, int count) {
+    for (int i = 1; i < count; ++i) {
+      catalog.UpdateTitle(prefix + std::to_string(i), IncrementVersion, [](const Result<>&) {});
+    }
+    ASSERT_TRUE(UpdateTitle(prefix + "0"));
   }
   Result<> RefreshCatalog() {
     return world.Await([&](auto done) { catalog.Refresh(done); });
@@ -71,6 +80,29 @@ TEST_F(CatalogStoreTest, ConcurrentWritersLoseNoUpdate) {
     ASSERT_EQ(headend->catalog.index().entries().size(), 2500);
     for (const auto& [name, entry] : headend->catalog.index().entries()) ASSERT_EQ(entry.title.last_version(), 2);
   }
+}
+
+TEST_F(CatalogStoreTest, LoadsRecordsAroundAGapInTheSequenceNumbersAfterAFailedPage) {
+  first.AddTitles("early", 1200);
+  for (int i = 0; i < 3000; ++i) ASSERT_TRUE(first.UpdateTitle("early0"));
+  first.AddTitles("late", 1200);
+  TestHeadend restarted(world, database, "restarted");
+  restarted.store.failing_read_index = 5;
+  EXPECT_FALSE(restarted.RefreshCatalog());
+  EXPECT_FALSE(restarted.catalog.IsLoaded());
+  ASSERT_TRUE(restarted.RefreshCatalog());
+  EXPECT_EQ(restarted.catalog.index().entries().size(), 2400);
+  EXPECT_EQ(restarted.catalog.FindByName("early0")->last_version(), 3001);
+}
+
+TEST_F(CatalogStoreTest, DiscardsAnInterruptedLoadOfAWipedCatalog) {
+  first.AddTitles("old", 1200);
+  TestHeadend restarted(world, database, "restarted");
+  restarted.store.failing_read_index = 3;
+  ASSERT_FALSE(restarted.RefreshCatalog());
+  database = {};
+  ASSERT_TRUE(restarted.RefreshCatalog());
+  EXPECT_TRUE(restarted.catalog.index().entries().empty());
 }
 
 TEST_F(CatalogStoreTest, FailureOnAStaleCopyIsNotReported) {

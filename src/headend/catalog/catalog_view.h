@@ -30,9 +30,6 @@ class CatalogView {
   // Fails with kUnavailable while titles may be missing because they are being restored after a loss of etcd. Check it
   // before reporting that a title does not exist.
   [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }
-
-  // `observer` is called with each record that has changed, for the lifetime of this object.
-  virtual void AddObserver(Callback<const proto::TitleRecord&> observer) = 0;
 };
 
 }  // namespace stripecast

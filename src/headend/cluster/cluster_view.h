@@ -54,8 +54,6 @@ class ClusterView {
   // `observer(group, is_owned)` runs after this head-end has gained or lost a group. A new term is a loss followed by a
   // gain. After a loss, the group may no longer exist.
   virtual void AddOwnershipObserver(Callback<GroupIndex, bool> observer) = 0;
-  // `observer(group)` runs after any group has been added, has been removed or has a new configuration version.
-  virtual void AddConfigObserver(Callback<GroupIndex> observer) = 0;
 
   // `get_status` is called for each owned group about twice a second; every head-end sees the result in GroupView.
   virtual void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> get_status) = 0;

@@ -107,9 +107,6 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
   if (current.is_owned && !is_same_term) {
     for (auto& observer : ownership_observers_) observer(group, true);
   }
-  if (previous.config.version() != current.config.version()) {
-    for (auto& observer : config_observers_) observer(group);
-  }
   if (!current.is_owned) return;
   for (int slot = 0; slot < current.config.slots_size(); ++slot) {
     const proto::SlotAssignment& assignment = current.config.slots(slot);

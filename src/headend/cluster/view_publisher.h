@@ -28,7 +28,6 @@ class ViewPublisher final : public ClusterView {
   void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override {
     ownership_observers_.push_back(std::move(observer));
   }
-  void AddConfigObserver(Callback<GroupIndex> observer) override { config_observers_.push_back(std::move(observer)); }
   void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> get_status) override {
     get_admission_status_ = std::move(get_status);
   }
@@ -48,7 +47,6 @@ class ViewPublisher final : public ClusterView {
   std::map<GroupIndex, GroupView> groups_;
 
   std::vector<Callback<GroupIndex, bool>> ownership_observers_;
-  std::vector<Callback<GroupIndex>> config_observers_;
   std::function<proto::AdmissionStatus(GroupIndex)> get_admission_status_;
   std::vector<std::function<Result<>(GroupIndex)>> removal_checks_;
 };

@@ -58,7 +58,6 @@ struct TestCatalog : CatalogView {
     title.set_current_version(title.versions_size());
     done({});
   }
-  void AddObserver(Callback<const proto::TitleRecord&>) override {}
 
   proto::TitleRecord title;
   bool is_restored = true;
@@ -92,7 +91,6 @@ struct TestHeadend : TestServer, ClusterView {
   [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override { return removed_groups.contains(group); }
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override { return {}; }
   void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override { on_ownership = std::move(observer); }
-  void AddConfigObserver(Callback<GroupIndex>) override {}
   void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> source) override { get_status = source; }
   void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) override { check_removal = check; }
   void RecordEvent(const std::string&, const std::string&) override {}
