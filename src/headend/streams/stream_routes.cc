@@ -50,17 +50,14 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   return record;
 }
 
-// Viewers get neither internal addresses nor node names.
-void CopyViewerConfig(const proto::GroupConfig& config, proto::GroupConfig& viewer_config) {
-  viewer_config.set_group(config.group());
-  viewer_config.set_group_id(config.group_id());
-  viewer_config.set_version(config.version());
-  for (const proto::SlotAssignment& slot : config.slots()) {
-    proto::SlotAssignment& viewer_slot = *viewer_config.add_slots();
-    viewer_slot.set_node_id(slot.node_id());
-    viewer_slot.set_epoch(slot.epoch());
-    viewer_slot.set_viewer_address(slot.viewer_address());
-  }
+// Returns the fields of `config` that a viewer needs.
+Json DescribeGroup(const proto::GroupConfig& config) {
+  Json group;
+  group["group"] = config.group();
+  group["version"] = config.version();
+  Json& slots = group["slots"];
+  for (const auto& slot : config.slots()) slots.emplace_back()["viewer_address"] = slot.viewer_address();
+  return group;
 }
 
 const char* GetStateName(const proto::StreamRecord& record) {
@@ -166,13 +163,14 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_stream_id(ticket.stream_id());
     grant.set_resume_epoch(ticket.resume_epoch());
     grant.set_ticket(SignTicket(keys_, ticket));
-    CopyViewerConfig(view->config, *grant.mutable_group());
     grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
     grant.set_start_s(ToSeconds(Duration(record->position_us())));
     grant.set_bits_per_second(MakeReservation(*record, *rendition).profile.bits_per_second);
     grant.set_rendition_count(FindVersion(title, ticket.title_version())->renditions_size());
+    Json response = ConvertMessageToJson(grant);
+    response["group"] = DescribeGroup(view->config);
     success_count.Increment();
-    call.Reply(ConvertMessageToJson(grant));
+    call.Reply(std::move(response));
   };
 }
 
