@@ -433,6 +433,7 @@ components:
         resume_epoch: {type: integer, format: int64}
         group: {type: object, description: "The group's index and version, and `slots` with each `viewer_address`."}
         unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
+        deferrable_slots: {type: integer, description: A bit for each slot that the first frame is not expected to need.}
         start_s: {type: number}
         bits_per_second: {type: number}
         rendition_count: {type: integer}

@@ -21,7 +21,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                     .ticket = grant.ticket(),
                     .group = std::move(*grant.mutable_group()),
                     .unavailable_slots = grant.unavailable_slots(),
-                    .start_time = FromSeconds(grant.start_s())},
+                    .start_time = FromSeconds(grant.start_s()),
+                    .deferrable_slots = grant.deferrable_slots()},
                    grant.bits_per_second(),
                    grant.rendition_count()};
 }

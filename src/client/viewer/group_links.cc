@@ -14,6 +14,9 @@ constexpr Duration kUrgentReconnectInterval = 250ms;
 // TCP retransmits a lost SYN only after 1 s, which would look like a silent node. A handshake that takes this much
 // longer than twice the fastest one is therefore started again, once.
 constexpr Duration kEarlyRetryMargin = 250ms;
+// In a burst of starts, the handshakes that no first frame needs follow those that one does. The delay is below the
+// silence timeout, so the failover from a silent node finds every connection open. See journal/resume-bursts.md.
+constexpr Duration kDeferralDelay = 350ms;
 
 }  // namespace
 
@@ -69,19 +72,33 @@ GroupLinks::GroupLinks(Runtime runtime, Observer& observer)
       handshake_time_(kHandshakeTimeout),
       timer_(runtime.loop, [this] { OnTimerExpired(); }) {}
 
-void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_slots) {
+void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots) {
   links_.clear();
-  failed_slots_ = suspected_slots_ = 0;
+  failed_slots_ = suspected_slots_ = deferred_slots_ = 0;
+  // Any slot may have to send the first unit in place of an unavailable one.
+  if ((unavailable_slots & ~deferred_slots) != 0) deferred_slots = 0;
   config_version_ = config.version();
   for (const auto& assignment : config.slots()) {
     Link& link = links_.emplace_back(*this, group_size());
     link.address = assignment.viewer_address();
     if (HasSlot(unavailable_slots, link.slot)) {
       Disconnect(link.slot, "reported unavailable at admission");
-    } else {
+    } else if (!HasSlot(deferred_slots, link.slot)) {
       OpenLink(link, /*is_reconnection=*/false);
     }
   }
+  deferred_slots_ = deferred_slots & ~unavailable_slots;
+  deferral_end_time_ = runtime_.loop.Now() + kDeferralDelay;
+  StartTimer();
+}
+
+void GroupLinks::OpenDeferredLinks(SlotMask slots) {
+  if ((slots & deferred_slots_) == 0 || is_closed_) return;
+  const bool has_no_answer = handshake_time_ == kHandshakeTimeout;
+  for (Link& link : links_) {
+    if (HasSlot(slots & deferred_slots_, link.slot)) OpenLink(link, /*is_reconnection=*/has_no_answer);
+  }
+  deferred_slots_ &= ~slots;
   StartTimer();
 }
 
@@ -98,6 +115,8 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
 }
 
 void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
+  deferred_slots_ &= ~GetSlotBit(slot);
+  OpenDeferredLinks();
   if (!HasSlot(failed_slots_, slot)) {
     for (Link& other : links_) other.may_retry_early = true;
   }
@@ -132,6 +151,7 @@ std::string GroupLinks::GetFaultReason(SlotIndex slot) const {
 
 SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
+  if (HasSlot(deferred_slots_, slot)) return {.silent_since = deferral_end_time_};
   if (!link.channel) return {.last_payload_time = link.last_payload_time};
   const TimePoint receive_time = link.channel->last_receive_time();
   return {.silent_since = std::max(receive_time, link.announced_time),
@@ -167,6 +187,7 @@ void GroupLinks::UpdateSuspectedSlots() {
 
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
   if (link.state == LinkState::kSubscribed) return TimePoint::max();
+  if (HasSlot(deferred_slots_, link.slot)) return deferral_end_time_;
   if (link.state == LinkState::kClosed) {
     if (is_suspended_) return TimePoint::max();
     if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + kUrgentReconnectInterval;
@@ -185,8 +206,10 @@ void GroupLinks::StartTimer() {
 }
 
 void GroupLinks::OnTimerExpired() {
+  const TimePoint now = runtime_.loop.Now();
+  if (now >= deferral_end_time_) OpenDeferredLinks();
   for (Link& link : links_) {
-    if (runtime_.loop.Now() < GetActionTime(link)) continue;
+    if (now < GetActionTime(link)) continue;
     if (link.state == LinkState::kClosed ||
         (link.state == LinkState::kConnecting && std::exchange(link.may_retry_early, false))) {
       OpenLink(link, /*is_reconnection=*/true);

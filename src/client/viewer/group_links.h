@@ -31,8 +31,11 @@ class GroupLinks {
 
   GroupLinks(Runtime runtime, Observer& observer);
 
-  // Replaces all connections. Those of `unavailable_slots` start out as failed.
-  void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots);
+  // Replaces all connections. Those of `unavailable_slots` start out as failed. Those of `deferred_slots` open after a
+  // short delay, or at the next fault.
+  void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots);
+  // Ends that delay for `slots`.
+  void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
   // Adopts the addresses of `config` unless it is outdated.
   void UpdateConfig(const proto::GroupConfig& config);
   // Closes the connection, which fences its node, and marks the slot as failed.
@@ -93,6 +96,8 @@ class GroupLinks {
   uint64_t config_version_ = 0;
   SlotMask failed_slots_ = 0;
   SlotMask suspected_slots_ = 0;
+  SlotMask deferred_slots_ = 0;
+  TimePoint deferral_end_time_;
   Duration handshake_time_;
   bool is_suspended_ = false;
   bool is_closed_ = false;

@@ -17,6 +17,7 @@ struct StreamGrant {
   proto::GroupConfig group;
   SlotMask unavailable_slots = 0;  // A hint: suspected or still rebuilding.
   Duration start_time{};           // Playback starts with the unit that contains this media time.
+  SlotMask deferrable_slots = 0;   // A hint: not needed for the first frame.
 };
 
 // Asks a head-end for a new grant for the same viewer, after nodes have rejected `ticket` as expired or stale.

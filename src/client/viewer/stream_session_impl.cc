@@ -47,11 +47,21 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   assembler_.Restart(state_.schedule().first_unit());
   seek_target_ = state_.schedule().startup_end_unit() - 1;
   failover_.CancelResends();
+  OpenStartupLinks();
 }
 
 bool StreamSessionImpl::ExtendStartup() {
   failover_.BeginScheduleChange();
-  return state_.ExtendStartup();
+  const bool is_extended = state_.ExtendStartup();
+  OpenStartupLinks();
+  return is_extended;
+}
+
+void StreamSessionImpl::OpenStartupLinks() {
+  const UnitIndex end_unit = std::min(state_.schedule().startup_end_unit() + 1, GetTimeline().unit_count());
+  for (UnitIndex unit = assembler_.next_unit(); unit < end_unit; ++unit) {
+    links_.OpenDeferredLinks(GetSlotBit(state_.planner().PlanUnit(unit).sender));
+  }
 }
 
 void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
@@ -62,6 +72,8 @@ void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
 
 void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
   state_.SetPosition(unit, is_durable);
+  // Only the granted position is on a quorum already.
+  if (is_durable || unit != start_unit_) links_.OpenDeferredLinks();
   if (is_durable) return reporter_.QueueForAll();
   reporter_.QueueForQuorum();
 }
@@ -128,7 +140,8 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   state_.SetReplica(*ticket, group_size, assembler_.next_unit());
   assembler_.Restart(assembler_.next_unit());
   timeline_request_count_ = 0;
-  links_.Connect(grant->group, failover_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1)));
+  links_.Connect(grant->group, failover_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1)),
+                 GetTimeline().unit_count() == 0 ? grant->deferrable_slots : 0);
   failover_.StartTimer();
 }
 
@@ -138,7 +151,8 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
   auto timeline = Timeline::FromProto(subscribed.timeline());
   if (!timeline) return Fail(timeline.error());
   state_.SetTimeline(std::move(*timeline));
-  state_.SetPosition(GetTimeline().FindUnit(start_time_), /*is_durable=*/false);
+  start_unit_ = GetTimeline().FindUnit(start_time_);
+  state_.SetPosition(start_unit_, /*is_durable=*/false);
   media_description_ = subscribed.media_description();
   observer_.OnOpened();
 }

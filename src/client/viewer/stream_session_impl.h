@@ -26,6 +26,8 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void OnHealthChanged() override { failover_.UpdateExclusion(/*has_reconstruction_failed=*/false); }
 
   void ApplyGrant(const Result<StreamGrant>& grant);
+  // Connects to the senders of the startup units and of the unit after them.
+  void OpenStartupLinks();
   void HandleSubscribed(const proto::Subscribed& subscribed);
   void HandleRejection(const Error& error);
   void HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload);
@@ -46,6 +48,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   FailoverController failover_;
   std::string media_description_;
   int timeline_request_count_ = 0;
+  UnitIndex start_unit_ = 0;
   UnitIndex seek_target_ = 0;
   Lifetime lifetime_;
 };

@@ -1,5 +1,7 @@
 #include "headend/streams/stream_routes.h"
 
+#include <bit>
+
 #include "headend/streams/group_admission.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/proto_json.h"
@@ -58,6 +60,19 @@ Json DescribeGroup(const proto::GroupConfig& config) {
   Json& slots = group["slots"];
   for (const auto& slot : config.slots()) slots.emplace_back()["viewer_address"] = slot.viewer_address();
   return group;
+}
+
+// Returns all slots but the two that send the first units from `position_us` on, if the units are about equally long.
+SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int64_t duration_us) {
+  constexpr double kRoundingMargin = 0.01;  // A stored position is the start of a unit.
+  const double share = static_cast<double>(position_us) / static_cast<double>(duration_us);
+  SlotMask needed_slots = 0;
+  for (auto unit = static_cast<UnitIndex>((std::min(share, 1.0) * map.unit_count) + kRoundingMargin);
+       unit < map.unit_count; ++unit) {
+    needed_slots |= GetSlotBit(map.GetSlot(PieceId::ForUnit(unit)));
+    if (std::popcount(needed_slots) == 2) return (GetSlotBit(map.group_size) - 1) & ~needed_slots;
+  }
+  return 0;
 }
 
 const char* GetStateName(const proto::StreamRecord& record) {
@@ -164,6 +179,8 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_resume_epoch(ticket.resume_epoch());
     grant.set_ticket(SignTicket(keys_, ticket));
     grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
+    const StripeMap map{static_cast<uint32_t>(view->config.slots_size()), ticket.seed(), rendition->unit_count()};
+    grant.set_deferrable_slots(EstimateDeferrableSlots(map, record->position_us(), rendition->duration_us()));
     grant.set_start_s(ToSeconds(Duration(record->position_us())));
     grant.set_bits_per_second(MakeReservation(*record, *rendition).profile.bits_per_second);
     grant.set_rendition_count(FindVersion(title, ticket.title_version())->renditions_size());
