@@ -8,7 +8,11 @@
 namespace stripecast {
 namespace {
 
-constexpr Duration kBatchDelay = 1ms;
+// A group sends a few batches without delay. Beyond that rate, it sends them at multiples of kBatchInterval, so that
+// all groups share one wakeup. See journal/resume-bursts.md.
+constexpr double kImmediateBatchesPerSecond = 10;
+constexpr double kMaxImmediateBatchCount = 4;
+constexpr Duration kBatchInterval = 10ms;
 // A write that fences no ticket goes to one node more than a quorum, and to the rest only after this delay.
 constexpr Duration kHedgeDelay = 30ms;
 constexpr Duration kNodeTimeout = 2s;
@@ -94,7 +98,9 @@ void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const 
 }
 
 PositionQuorum::PositionQuorum(StreamContext context, GroupIndex group)
-    : context_(context), flush_timer_(context.loop.CreateTimer([this] {
+    : context_(context),
+      immediate_batches_(kImmediateBatchesPerSecond, kMaxImmediateBatchCount, context.loop.Now()),
+      flush_timer_(context.loop.CreateTimer([this] {
         FlushWrites();
         FlushReads();
       })) {
@@ -121,7 +127,13 @@ void PositionQuorum::WriteRecord(const proto::StreamRecord& record, RecordComple
 }
 
 void PositionQuorum::ScheduleFlush() {
-  if (!flush_timer_->IsRunning()) flush_timer_->StartAfter(kBatchDelay);
+  if (flush_timer_->IsRunning()) return;
+  const TimePoint now = context_.loop.Now();
+  if (immediate_batches_.GetBalance(now) < 1) {
+    return flush_timer_->StartAt(now + kBatchInterval - (now.time_since_epoch() % kBatchInterval));
+  }
+  immediate_batches_.Consume(1, now);
+  flush_timer_->StartAt(now);
 }
 
 void PositionQuorum::FlushWrites() {

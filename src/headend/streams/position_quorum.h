@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "headend/streams/stream_context.h"
 
 namespace stripecast {
@@ -33,6 +34,7 @@ class PositionQuorum {
 
   StreamContext context_;
   proto::OwnerFence fence_;
+  TokenBucket immediate_batches_;
   std::unique_ptr<Timer> flush_timer_;
   std::deque<std::unique_ptr<Timer>> hedge_timers_;
   proto::WriteStreams writes_;

@@ -44,8 +44,8 @@ class StandInNode {
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::MarkerPage()); });
     server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto& poll, const RpcResponder& responder) {
       proto::ViewerList viewers;
-      for (const auto& [id, record] : replica_->store().log().records()) {
-        if (HasReservation(record, poll.fence().group())) viewers.add_stream_ids(std::to_underlying(id));
+      for (const auto& [id, entry] : replica_->store().log().entries()) {
+        if (HasReservation(entry->record, poll.fence().group())) viewers.add_stream_ids(std::to_underlying(id));
       }
       viewers.mutable_states()->resize(viewers.stream_ids_size());
       responder.Reply(viewers);
