@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
 #include "metadata/cluster_records.h"
@@ -55,6 +57,9 @@ struct ClusterState {
   ClusterRecords records;
   bool is_metadata_available = false;
   std::map<NodeId, NodeObservation> nodes;
+  // The spares and rebuilding nodes that have neither a recent report nor a failed poll, as after a start or a pause of
+  // this process.
+  std::set<NodeId> awaited_nodes;
   std::map<std::string, TimePoint> headend_response_times;
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };

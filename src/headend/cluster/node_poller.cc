@@ -24,6 +24,12 @@ void UpdateObservation(proto::NodeReport report, TimePoint now, NodeObservation&
   observation = {std::move(report), now, now};
 }
 
+bool MayRebuild(NodeId id, const proto::GroupConfig* assigned_config) {
+  return assigned_config == nullptr || std::ranges::any_of(assigned_config->slots(), [id](const auto& slot) {
+           return NodeId{slot.node_id()} == id && slot.needs_rebuild();
+         });
+}
+
 }  // namespace
 
 NodePoller::NodePoller(HeadendContext context, ClusterState& state, Callback<> on_report)
@@ -55,6 +61,7 @@ void NodePoller::RunInterval() {
   std::erase_if(state_.nodes, [&](const auto& node) {
     return now - node.second.receive_time > kObservationRetention && state_.records.FindNode(node.first) == nullptr;
   });
+  std::erase_if(failed_nodes_, [this](NodeId id) { return !sent_versions_.contains(id); });
   sent_versions_.clear();
   PollChangedNodes();
 }
@@ -92,6 +99,10 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   const auto [sent_version, is_first] = sent_versions_.try_emplace(id, version);
   if (!is_first && std::exchange(sent_version->second, version) == version) return;
 
+  if (MayRebuild(id, assigned_config) && !failed_nodes_.contains(id) &&
+      state_.FindReport(id, context_.runtime.loop.Now()) == nullptr) {
+    state_.awaited_nodes.insert(id);
+  }
   const auto observation = state_.nodes.find(id);
   const proto::NodeReport& report =
       observation != state_.nodes.end() ? observation->second.report : proto::NodeReport::default_instance();
@@ -112,10 +123,13 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
 
 void NodePoller::HandleResponse(NodeId id, Result<proto::NodeReport> response) {
   const TimePoint now = context_.runtime.loop.Now();
+  state_.awaited_nodes.erase(id);
   if (response) {
+    failed_nodes_.erase(id);
     UpdateObservation(std::move(*response), now, state_.nodes[id]);
     return on_report_();
   }
+  failed_nodes_.insert(id);
   // A refused connection shows before the timeout that the last report is obsolete. A relayed report stays valid.
   const auto node = state_.nodes.find(id);
   if (response.error().code != ErrorCode::kTimeout && node != state_.nodes.end() &&

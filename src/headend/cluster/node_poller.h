@@ -33,6 +33,7 @@ class NodePoller {
   Callback<> on_report_;
   std::unique_ptr<Timer> timer_;
   std::map<NodeId, uint64_t> sent_versions_;  // In the current interval.
+  std::set<NodeId> failed_nodes_;             // Those whose last poll has failed.
   std::map<GroupIndex, uint32_t> unreachable_interval_counts_;
   Lifetime lifetime_;
 };

@@ -56,6 +56,8 @@ GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& con
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
     view.has_spare = FindSpare(view, slot, spares) != nullptr;
   }
+  view.may_rebuild =
+      view.has_spare || (view.unrebuilt_slots & ~view.unreachable_slots) != 0 || !state.awaited_nodes.empty();
   if (const auto admission = state.admission.find(config.group()); admission != state.admission.end()) {
     view.admission = admission->second;
   }

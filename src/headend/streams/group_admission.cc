@@ -24,7 +24,7 @@ GroupResources GroupAdmission::GetResources() const {
   GroupResources resources{.group_size = static_cast<uint32_t>(view.config.slots_size()),
                            .link_mbit = std::numeric_limits<double>::max(),
                            .disk_mib_s = std::numeric_limits<double>::max(),
-                           .reserves_rebuild = view.has_spare || (view.unrebuilt_slots & ~view.unreachable_slots) != 0,
+                           .reserves_rebuild = view.may_rebuild,
                            .utilization = context_.options.utilization};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());

@@ -33,6 +33,20 @@ TEST(OwnershipTest, GroupsAreSharedEvenlyAmongTheLiveHeadends) {
   EXPECT_THAT(CountOwnedGroups(plane), Each(2));
 }
 
+TEST(OwnershipTest, RestartedOwnerReservesForARebuildUntilItsSpareFailsToAnswer) {
+  ControlPlane plane({});
+  const auto owns_without_reserve = [&] {
+    const GroupView* group = plane.GetView("headend-0").FindGroup(0);
+    return group != nullptr && group->is_owned && !group->may_rebuild;
+  };
+  plane.world.GetHost("spare-0").network_delay = 100ms;
+  plane.StartHeadend("headend-0");
+  EXPECT_FALSE(plane.world.RunUntil(owns_without_reserve, 10s));
+  plane.KillProcess("spare-0");
+  plane.StartHeadend("headend-0");
+  EXPECT_TRUE(plane.world.RunUntil(owns_without_reserve, 3s));
+}
+
 TEST(OwnershipTest, NoNodeAppearsDownWhileTheOwnerChanges) {
   ControlPlane plane({.headend_count = 2});
   plane.KillProcess("headend-0");
