@@ -52,7 +52,7 @@ class HttpServer {
 };
 
 // An HTTP/1.1 client with a pool of keep-alive connections. Destruction drops the pending completions.
-// If a reused connection fails before any byte of the response, the request is sent once more on a new connection.
+// If a reused connection fails before any byte of the response, any request but a POST is sent once more.
 class HttpClient {
  public:
   static std::unique_ptr<HttpClient> Create(Runtime runtime);

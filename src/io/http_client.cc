@@ -103,7 +103,10 @@ class ServerPool {
 
   void RetryOrFail(Exchange& exchange, const Error& error) {
     idle_connections_.clear();
-    if (exchange.is_connection_reused && !exchange.parser->got_some()) return StartExchange(exchange);
+    // The server may have applied the request, so only an idempotent one is repeated (RFC 9110, 9.2.2).
+    if (exchange.is_connection_reused && !exchange.parser->got_some() && !exchange.head.starts_with("POST ")) {
+      return StartExchange(exchange);
+    }
     FinishExchange(exchange, MakeError(ErrorCode::kUnavailable, "request to {} failed: {}", address_, error.message));
   }
 

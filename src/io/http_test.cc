@@ -99,9 +99,12 @@ TEST_F(HttpTest, ServesPipelinedAndChunkedRequests) {
               testing::AllOf(HasSubstr("\r\nfirstHTTP/1.1 200"), testing::EndsWith("\r\nsecond")));
 }
 
-TEST_F(HttpTest, ReplacesStaleConnection) {
+TEST_F(HttpTest, RepeatsAGetButNoPostAfterAStaleConnection) {
   ExpectEcho(1);
   Start(address_);
+  EXPECT_TRUE(Send({.target = "/titles/a"}));
+  Start(address_);
+  EXPECT_FALSE(Send({.method = "POST", .target = "/echo"}));
   ExpectEcho(1);
   server_.reset();
   EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("refused"));

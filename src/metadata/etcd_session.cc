@@ -12,19 +12,26 @@ constexpr Duration kWriteTimeout = 5s;
 
 // The body of an error is {"code": gRPC status, "message": text}.
 Result<json> ParseResponse(const std::string& endpoint, const Result<HttpResponse>& response) {
+  constexpr int kGrpcResourceExhausted = 8;
   constexpr int kGrpcOutOfRange = 11;
   constexpr int kGrpcUnauthenticated = 16;
   if (!response) return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", endpoint, response.error().message);
   json body = json::parse(AsText(response->body.span()), nullptr, /*allow_exceptions=*/false);
   if (response->status == 200 && body.is_object()) return body;
   if (!body.is_object() || !body["message"].is_string()) {
-    return MakeError(ErrorCode::kUnavailable, "{} is not an etcd v3 JSON API (HTTP status {})", endpoint,
-                     response->status);
+    return MakeError(ErrorCode::kUnavailable,
+                     "{} is not an etcd v3 JSON API (HTTP status {}); check etcd.endpoints and enable-grpc-gateway",
+                     endpoint, response->status);
   }
   const std::string message = body["message"];
   if (message.contains("user name is empty") || message.contains("authentication failed")) {
     return MakeError(ErrorCode::kPermissionDenied, "etcd at {}: {}; check etcd.user and etcd.password", endpoint,
                      message);
+  }
+  if (body["code"] == kGrpcResourceExhausted) {
+    const bool has_alarm = message.ends_with("database space exceeded");
+    return MakeError(ErrorCode::kResourceExhausted, "etcd at {}: {}{}", endpoint, message,
+                     has_alarm ? "; run etcdctl defrag on each member, then etcdctl alarm disarm" : "");
   }
   ErrorCode code = ErrorCode::kUnavailable;
   if (body["code"] == kGrpcOutOfRange || message.ends_with("authentication is not enabled")) {
@@ -95,7 +102,9 @@ void EtcdSession::SendRequest(const EtcdRequest& request, Completion<json> done)
               [this, index = endpoint_index_, token = token_,
                done = std::move(done)](const Result<HttpResponse>& response) mutable {
                 Result<json> body = ParseResponse(options_.endpoints[index], response);
-                if (!body && body.error().code != ErrorCode::kFailedPrecondition) {
+                // Each authentication costs etcd a bcrypt hash and a proposal, which would add to an overload.
+                if (!body && body.error().code != ErrorCode::kFailedPrecondition &&
+                    body.error().code != ErrorCode::kResourceExhausted) {
                   // A restarted etcd has lost its tokens, and a wiped one its authentication too.
                   if (token == token_) token_.clear();
                   if (index == endpoint_index_) endpoint_index_ = (index + 1) % options_.endpoints.size();

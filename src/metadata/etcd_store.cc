@@ -55,6 +55,8 @@ class EtcdStore final : public KeyValueStore {
     json body = {{"compare", json::array()}, {"success", json::array()}};
     for (const Condition& condition : transaction.conditions) body["compare"].push_back(EncodeCondition(condition));
     for (const Mutation& mutation : transaction.mutations) body["success"].push_back(EncodeMutation(mutation));
+    // etcd evaluates a transaction without operations on one member, which may be stale. A read makes it linearizable.
+    if (transaction.mutations.empty()) body["success"].push_back({{"request_range", {{"key", EncodeKey("")}}}});
     auto decode = [this](const json& response) -> Result<Revision> {
       if (response.value("succeeded", false)) return last_revision_;
       return MakeError(ErrorCode::kFailedPrecondition, "the metadata was changed concurrently");

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/process.hpp>
+#include <csignal>
 #include <filesystem>
 
 #include "io/system_runtime.h"
@@ -23,11 +24,7 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
     endpoint_ = FindFreeAddress();
     directory_ = testing::TempDir() + "etcd-" + endpoint_;
     std::filesystem::create_directories(directory_);
-    etcd_ = process::child(fmt::format("/usr/bin/env etcd --bcrypt-cost 4 --heartbeat-interval 10 --election-timeout "
-                                       "50 --listen-client-urls http://{0} "
-                                       "--advertise-client-urls http://{0} --listen-peer-urls unix://peer:0",
-                                       endpoint_),
-                           process::start_dir(directory_), process::std_err > process::null);
+    for (int index = 0; index < member_count_; ++index) StartMember(index, index == 0 ? endpoint_ : FindFreeAddress());
     store_ = ConnectToEtcd("secret");
     const auto deadline = std::chrono::steady_clock::now() + 30s;
     while (!ReadRange(MakePrefixRange("a/"))) {
@@ -37,9 +34,20 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   }
 
   void TearDown() override {
-    if (!etcd_.valid()) return;
-    etcd_.terminate();
+    if (members_.empty()) return;
+    for (process::child& member : members_) {
+      kill(member.id(), SIGKILL);
+      member.wait();
+    }
     std::filesystem::remove_all(directory_);
+  }
+
+  void StartMember(int index, const std::string& endpoint) {
+    members_.emplace_back(fmt::format("/usr/bin/env etcd --name m{0} --bcrypt-cost 4 --listen-client-urls http://{1} "
+                                      "--advertise-client-urls http://{1} --listen-peer-urls unix://localhost:{0} "
+                                      "--initial-advertise-peer-urls unix://localhost:{0} {2}",
+                                      index, endpoint, flags_),
+                          process::start_dir(directory_), process::std_err > process::null);
   }
 
   std::string FindFreeAddress() {
@@ -80,7 +88,9 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   MemoryDatabase database_;
   std::string endpoint_;
   std::string directory_;
-  process::child etcd_;
+  int member_count_ = 1;
+  std::string flags_ = "--heartbeat-interval 10 --election-timeout 50";
+  std::vector<process::child> members_;
   std::unique_ptr<KeyValueStore> store_;
 };
 INSTANTIATE_TEST_SUITE_P(Stores, KeyValueStoreTest, testing::Values("memory", "etcd"));
@@ -138,6 +148,37 @@ TEST_P(EtcdStoreTest, RefusesClientsWithoutThePassword) {
   }
   store_ = ConnectToEtcd("secret");
   EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::IsEmpty());
+}
+
+class TwoMemberEtcdTest : public KeyValueStoreTest {
+ protected:
+  TwoMemberEtcdTest() {
+    member_count_ = 2;
+    flags_ = "--initial-cluster m0=unix://localhost:0,m1=unix://localhost:1";
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Stores, TwoMemberEtcdTest, testing::Values("etcd"));
+
+TEST_P(TwoMemberEtcdTest, TransactionWithoutMutationsNeedsAQuorum) {
+  const Transaction transaction{{{"a/1", Revision{0}}}};
+  ASSERT_TRUE(CommitTransaction(transaction));
+  kill(members_[1].id(), SIGSTOP);
+  waitpid(members_[1].id(), nullptr, WUNTRACED);
+  EXPECT_FALSE(CommitTransaction(transaction));
+}
+
+class SmallEtcdTest : public KeyValueStoreTest {
+ protected:
+  SmallEtcdTest() { flags_ += " --quota-backend-bytes 500000"; }
+};
+INSTANTIATE_TEST_SUITE_P(Stores, SmallEtcdTest, testing::Values("etcd"));
+
+TEST_P(SmallEtcdTest, QuotaAlarmNamesItsRemedyAndAllowsReads) {
+  const Result<Revision> result = CommitTransaction({.mutations = {{"a/1", std::string(600'000, 'x')}}});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("alarm disarm"));
+  EXPECT_TRUE(ReadRange(MakePrefixRange("a/")));
 }
 
 }  // namespace
