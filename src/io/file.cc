@@ -54,7 +54,12 @@ Result<> File::Write(uint64_t offset, ByteSpan source) const {
   return {};
 }
 
-Result<> File::Sync() const {
+Result<> File::SyncAll() const {
+  if (fsync(descriptor_) != 0) return MakeFileError("sync", path_);
+  return {};
+}
+
+Result<> File::SyncData() const {
   if (fdatasync(descriptor_) != 0) return MakeFileError("sync", path_);
   return {};
 }

@@ -25,7 +25,10 @@ class File {
   [[nodiscard]] Result<> Read(uint64_t offset, MutableByteSpan destination) const;
   [[nodiscard]] Result<Buffer> ReadAll() const;
   [[nodiscard]] Result<> Write(uint64_t offset, ByteSpan source) const;
-  [[nodiscard]] Result<> Sync() const;
+  // Syncs the contents and size of a regular file.
+  [[nodiscard]] Result<> SyncData() const;
+  // Also syncs all metadata, which includes the entries of a directory.
+  [[nodiscard]] Result<> SyncAll() const;
 
   [[nodiscard]] int descriptor() const { return descriptor_; }
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 
 #include "io/file_reader.h"
 
@@ -17,20 +18,20 @@ constexpr size_t kMinBulkWriteLength = size_t{256} << 10;
 constexpr size_t kMaxBulkWorkerCount = 4;
 constexpr size_t kMaxWorkerCount = 24;
 
-Result<> WriteRange(const fs::path& path, uint64_t offset, ByteSpan data) {
-  const auto file = File::Open(path, O_WRONLY | O_CREAT);
+Result<std::shared_ptr<const File>> WriteRange(const fs::path& path, uint64_t offset, ByteSpan data) {
+  auto file = File::Open(path, O_WRONLY | O_CREAT);
   if (!file) return ForwardError(file);
-  Result<> result = (*file)->Write(offset, data);
+  if (const auto written = (*file)->Write(offset, data); !written) return ForwardError(written);
   // Starting writeback now keeps the final sync from saturating the device for seconds.
   if (data.size() >= kMinBulkWriteLength) {
     sync_file_range((*file)->descriptor(), static_cast<off_t>(offset), std::ssize(data), SYNC_FILE_RANGE_WRITE);
   }
-  return result;
+  return file;
 }
 
-Result<> SyncPath(const fs::path& path) {
-  const auto file = File::Open(path, O_RDONLY);
-  return file ? (*file)->Sync() : ForwardError(file);
+Result<> SyncEntries(const fs::path& directory) {
+  const auto file = File::Open(directory, O_RDONLY | O_DIRECTORY);
+  return file ? (*file)->SyncAll() : ForwardError(file);
 }
 
 Result<std::vector<FileInfo>> ListFiles(const fs::path& directory) {
@@ -65,12 +66,21 @@ class SystemDisk final : public Disk {
   }
 
   void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
-    Submit(data.size() >= kMinBulkWriteLength ? bulk_workers_ : workers_, std::move(done),
+    Completion<std::shared_ptr<const File>> retain_file =
+        [this, path, done = std::move(done)](Result<std::shared_ptr<const File>> file) mutable {
+          if (!file) return done(ForwardError(file));
+          unsynced_files_[path] = std::move(*file);
+          done({});
+        };
+    Submit(data.size() >= kMinBulkWriteLength ? bulk_workers_ : workers_, std::move(retain_file),
            [path = directory_ / path, offset, data] { return WriteRange(path, offset, data.span()); });
   }
 
   void SyncFile(const std::string& path, Completion<> done) override {
-    Submit(workers_, std::move(done), [path = directory_ / path] { return SyncPath(path); });
+    Submit(workers_, std::move(done), [path = directory_ / path, retained_file = unsynced_files_.extract(path)] {
+      const auto file = File::Open(path, O_RDONLY);
+      return file ? (*file)->SyncData() : ForwardError(file);
+    });
   }
 
   void Rename(const std::string& old_path, const std::string& new_path, Completion<> done) override {
@@ -92,7 +102,9 @@ class SystemDisk final : public Disk {
     });
   }
 
-  void SyncDirectory(const std::string& path, Completion<> done) override { SyncFile(path, std::move(done)); }
+  void SyncDirectory(const std::string& path, Completion<> done) override {
+    Submit(workers_, std::move(done), [path = directory_ / path] { return SyncEntries(path); });
+  }
 
   void ListDirectory(const std::string& path, Completion<std::vector<FileInfo>> done) override {
     Submit(workers_, std::move(done), [path = directory_ / path] { return ListFiles(path); });
@@ -115,11 +127,13 @@ class SystemDisk final : public Disk {
     });
   }
 
-  // Closes the cached descriptor of `path` now, so that the worker frees the file's blocks, and again before `done`.
+  // Closes the descriptors of `path` now, so that the worker frees the file's blocks, and again before `done`.
   Completion<> InvalidatePath(const std::string& path, Completion<> done) {
     reader_.InvalidatePath(path);
+    unsynced_files_.erase(path);
     return [this, path, done = std::move(done)](Result<> result) mutable {
       reader_.InvalidatePath(path);
+      unsynced_files_.erase(path);
       done(std::move(result));
     };
   }
@@ -128,6 +142,9 @@ class SystemDisk final : public Disk {
   fs::path directory_;
   std::shared_ptr<const File> lock_;
   FileReader reader_;
+  // Linux keeps a writeback error in the file's inode, which it may evict once no descriptor is open. A sync would then
+  // succeed although the data is lost.
+  std::map<std::string, std::shared_ptr<const File>> unsynced_files_;
   Lifetime lifetime_;
   WorkerPool bulk_workers_{kMaxBulkWorkerCount};
   WorkerPool workers_{kMaxWorkerCount};
@@ -139,7 +156,7 @@ Result<> CreateDurableDirectory(const fs::path& path) {
   if (fs::exists(path, error) || !path.has_relative_path()) return {};
   if (auto created = CreateDurableDirectory(path.parent_path()); !created) return created;
   fs::create_directory(path, error);
-  return error ? MakeFileError("create", path, error) : SyncPath(path.parent_path());
+  return error ? MakeFileError("create", path, error) : SyncEntries(path.parent_path());
 }
 
 }  // namespace
