@@ -27,7 +27,7 @@ Nodes find head-ends by address, so ports must stay the same across restarts, wh
 
 ## Start-up time
 
-A new default cluster (12 processes) was ready in 1.4 s, and stopped in 0.13 s (one run each, load average 90). A sole
+A new default cluster (11 Stripecast processes and etcd) was ready in 1.4 s, and stopped in 0.13 s (one run each, load average 90). A sole
 etcd member gets a 100 ms election timeout, since it waits that long before it elects itself.
 
 **A bug and a wrong guess.** etcd's paths are relative, so that a cluster directory can be moved, but the first version

@@ -80,7 +80,9 @@ groups:
           summary: "No head-end reports metrics"
           description: Playback continues, but no viewer can start, and most of these alerts cannot fire.
       - alert: StripecastTargetDown
-        expr: up{job=~"stripecast.*"} == 0
+        expr: >-
+          up{job=~"stripecast.*"} == 0 unless on ()
+          count(up{job=~"stripecast.*"} == 0) <= max(stripecast_cluster_nodes{state="maintenance"})
         for: 1m
         labels: { severity: warning }
         annotations:

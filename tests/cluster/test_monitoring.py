@@ -65,3 +65,8 @@ def test_alerts_fire_for_a_dead_node_and_for_no_spare(cluster: LocalCluster, pro
     wait_for_alerts("StripecastNodeDown", "StripecastNoSpare")
     cluster.up()
     wait_for_alerts()
+
+    wait_until(lambda: not query_label("ALERTS", "alertname"), "no alert is pending")
+    cluster.run("nodes", "maintenance", cluster.get_node(0, 2)["name"])
+    cluster.kill_node(0, 2)
+    wait_until(lambda: query_label("ALERTS", "alertname") == {"StripecastGroupDegraded"}, "no node alert is pending")

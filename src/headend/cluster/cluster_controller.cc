@@ -68,7 +68,7 @@ void ClusterController::FinishRound(const Result<>& result) {
                       fmt::format("{}: {}", state_.self.name(), result ? "etcd is reachable" : result.error().message));
   }
   view_.ScheduleRefresh();
-  UpdateClusterMetrics(state_, view_, loop_.Now(), context_.runtime.metrics);
+  UpdateClusterMetrics(state_, view_, loop_.Now(), loop_.GetWallTime(), context_.runtime.metrics);
   if (result) has_written_heartbeat_ = true;
 }
 

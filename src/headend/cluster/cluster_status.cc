@@ -57,6 +57,10 @@ std::vector<NodeEntry> ListNodes(const ClusterState& state, const ClusterView& v
   return entries;
 }
 
+Duration GetRemainingMaintenance(const NodeEntry& entry, WallTime wall_time) {
+  return entry.group == nullptr ? 0s : GetMaintenanceEnd(entry.group->config.slots(entry.slot)) - wall_time;
+}
+
 Json DescribeRebuild(const proto::NodeReport& report) {
   const proto::StorageStatus& storage = report.status().storage();
   const uint64_t remaining_bytes =
@@ -73,8 +77,7 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
   const proto::DeliveryStatus& delivery = report.status().delivery();
   const proto::StorageStatus& storage = report.status().storage();
   const bool has_slot = entry.group != nullptr;
-  const Duration maintenance_remaining =
-      has_slot ? GetMaintenanceEnd(entry.group->config.slots(entry.slot)) - wall_time : 0s;
+  const Duration maintenance_remaining = GetRemainingMaintenance(entry, wall_time);
   return {{"name", node.name()},
           {"node_id", FormatId(NodeId{node.node_id()})},
           {"group", has_slot ? Json(entry.group->config.group()) : Json()},
@@ -170,15 +173,19 @@ Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const
   return status;
 }
 
-void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now,
+void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now, WallTime wall_time,
                           prometheus::Registry& metrics) {
   GetGauge(metrics, "metadata_available", "1 while this head-end can read and write etcd")
       .Set(state.is_metadata_available ? 1 : 0);
   if (!view.IsLoaded()) return;
 
-  std::map<std::string_view, int> node_counts = {{"active", 0}, {"rebuilding", 0}, {"suspected", 0}, {"down", 0},
-                                                 {"spare", 0},  {"replaced", 0},   {"orphaned", 0}};
-  for (const NodeEntry& entry : ListNodes(state, view, now)) ++node_counts[entry.state];
+  std::map<std::string_view, int> node_counts = {{"active", 0},   {"rebuilding", 0}, {"suspected", 0},
+                                                 {"down", 0},     {"spare", 0},      {"replaced", 0},
+                                                 {"orphaned", 0}, {"maintenance", 0}};
+  for (const NodeEntry& entry : ListNodes(state, view, now)) {
+    const bool is_down = entry.state == "down" || entry.state == "suspected";
+    ++node_counts[is_down && GetRemainingMaintenance(entry, wall_time) > 0s ? "maintenance" : entry.state];
+  }
   SetLabelledGauges(metrics, "cluster_nodes", "Nodes of the whole cluster", "state", node_counts);
 
   std::map<std::string_view, int> group_counts = {{"full", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};

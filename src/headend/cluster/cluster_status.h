@@ -12,7 +12,7 @@ Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const
                        WallTime wall_time);
 
 // Sets the gauges that count nodes, groups and head-ends by their state.
-void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now,
+void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now, WallTime wall_time,
                           prometheus::Registry& metrics);
 
 }  // namespace stripecast
