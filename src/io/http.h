@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "io/runtime.h"
@@ -34,6 +35,7 @@ struct HttpResponse {
   unsigned status = 200;
   StringMap headers;  // Names are lowercase.
   Buffer body;
+  std::vector<Buffer> body_parts;  // A server sends them after `body`, without copying them.
 };
 
 // Sends the response. It may be called at once or later, also after the connection or the server is gone.

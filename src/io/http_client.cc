@@ -78,7 +78,7 @@ class ServerPool {
     exchange.parser = std::make_unique<HttpParser<false>>();
     exchange.parser->body_limit(kMaxHttpResponseBodyLength);
     exchange.parser->skip(exchange.head.starts_with("HEAD "));
-    exchange.http->SetOutput(exchange.head, exchange.body);
+    exchange.http->SetOutput(exchange.head, {exchange.body});
     WriteRequest(exchange);
   }
 

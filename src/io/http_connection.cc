@@ -11,6 +11,7 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kReadLength = size_t{64} << 10;
+constexpr size_t kMaxWriteBufferCount = 16;
 
 bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
 
@@ -59,19 +60,28 @@ Result<bool> HttpConnection::ReadMessage(HttpParser<kIsRequest>& parser) {
 template Result<bool> HttpConnection::ReadMessage(HttpParser<true>& parser);
 template Result<bool> HttpConnection::ReadMessage(HttpParser<false>& parser);
 
-void HttpConnection::SetOutput(std::string_view head, Buffer body) {
-  output_ = {Buffer::CopyFrom(AsBytes(head)), std::move(body)};
+void HttpConnection::SetOutput(std::string_view head, std::vector<Buffer> body_parts) {
+  output_ = std::move(body_parts);
+  output_.insert(output_.begin(), Buffer::CopyFrom(AsBytes(head)));
 }
 
 Result<bool> HttpConnection::FlushOutput() {
-  auto count = connection_->Write(std::array{output_[0].span(), output_[1].span()});
-  if (!count) return ForwardError(count);
-  for (Buffer& buffer : output_) {
-    const size_t written_length = std::min(*count, buffer.size());
-    buffer = written_length < buffer.size() ? buffer.Slice(written_length, buffer.size() - written_length) : Buffer();
-    *count -= written_length;
+  while (!output_.empty()) {
+    const auto batch = std::span(output_).first(std::min(output_.size(), kMaxWriteBufferCount));
+    std::array<ByteSpan, kMaxWriteBufferCount> sources;
+    std::ranges::transform(batch, sources.begin(), &Buffer::span);
+    auto count = connection_->Write(std::span(sources).first(batch.size()));
+    if (!count) return ForwardError(count);
+    for (Buffer& buffer : batch) {
+      if (*count < buffer.size()) {
+        buffer = buffer.Slice(*count, buffer.size() - *count);
+        return false;
+      }
+      *count -= std::exchange(buffer, {}).size();
+    }
+    std::erase_if(output_, std::mem_fn(&Buffer::empty));
   }
-  return std::ranges::all_of(output_, &Buffer::empty);
+  return true;
 }
 
 Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers, size_t content_length) {

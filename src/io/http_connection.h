@@ -21,8 +21,8 @@ class HttpConnection {
   template <bool kIsRequest>
   Result<bool> ReadMessage(HttpParser<kIsRequest>& parser);
 
-  // Sets the next message to write. `head` comes from FormatHttpHead. `body` is not copied.
-  void SetOutput(std::string_view head, Buffer body);
+  // Sets the next message to write. `head` comes from FormatHttpHead. `body_parts` are not copied.
+  void SetOutput(std::string_view head, std::vector<Buffer> body_parts);
   // Returns whether the message is completely written.
   Result<bool> FlushOutput();
 
@@ -32,7 +32,7 @@ class HttpConnection {
  private:
   std::unique_ptr<Connection> connection_;
   std::string input_;
-  std::array<Buffer, 2> output_;
+  std::vector<Buffer> output_;
 };
 
 // Returns the start line, the headers with a content-length, and the blank line. Fails if any contains a line break.

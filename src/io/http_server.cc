@@ -64,10 +64,14 @@ class ServerSession {
   void SendResponse(HttpResponse response) {
     response.headers["connection"] = close_delay_ ? "close" : "keep-alive";
     const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+    response.body_parts.insert(response.body_parts.begin(), std::move(response.body));
+    size_t content_length = 0;
+    for (const Buffer& part : response.body_parts) content_length += part.size();
     const auto head =
-        FormatHttpHead(fmt::format("HTTP/1.1 {} {}", response.status, reason), response.headers, response.body.size());
+        FormatHttpHead(fmt::format("HTTP/1.1 {} {}", response.status, reason), response.headers, content_length);
     if (!head) return SendResponse(MakeProtocolErrorResponse(500, "internal", head.error().message));
-    http_.SetOutput(*head, is_head_request_ || response.status == 204 ? Buffer() : std::move(response.body));
+    if (is_head_request_ || response.status == 204) response.body_parts.clear();
+    http_.SetOutput(*head, std::move(response.body_parts));
     WriteOutput([this] { close_delay_ ? close_timer_->StartAfter(*close_delay_) : WaitForRequest(); });
   }
 

@@ -18,7 +18,8 @@ void RaiseDescriptorLimit() {
 
 class SystemRuntimeImpl final : public SystemRuntime {
  public:
-  explicit SystemRuntimeImpl(TlsContext tls) : transport_(CreateSystemTransport(loop_, std::move(tls))) {}
+  SystemRuntimeImpl(TlsContext tls, bool shares_ports)
+      : transport_(CreateSystemTransport(loop_, std::move(tls), shares_ports)) {}
 
   Runtime GetRuntime() override { return {loop_, *transport_, metrics_}; }
 
@@ -40,11 +41,11 @@ class SystemRuntimeImpl final : public SystemRuntime {
 
 }  // namespace
 
-Result<std::unique_ptr<SystemRuntime>> SystemRuntime::Create(const TlsOptions& tls) {
+Result<std::unique_ptr<SystemRuntime>> SystemRuntime::Create(const TlsOptions& tls, bool shares_ports) {
   auto context = TlsContext::Create(tls);
   if (!context) return ForwardError(context);
   RaiseDescriptorLimit();
-  return std::make_unique<SystemRuntimeImpl>(std::move(*context));
+  return std::make_unique<SystemRuntimeImpl>(std::move(*context), shares_ports);
 }
 
 }  // namespace stripecast

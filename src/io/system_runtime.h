@@ -26,7 +26,8 @@ struct TlsOptions {
 // The real event loop, network and disks of one thread. Destroy components before it.
 class SystemRuntime {
  public:
-  static Result<std::unique_ptr<SystemRuntime>> Create(const TlsOptions& tls);
+  // Runtimes with `shares_ports` can listen on the same port, and the kernel divides its connections among them.
+  static Result<std::unique_ptr<SystemRuntime>> Create(const TlsOptions& tls, bool shares_ports = false);
   virtual ~SystemRuntime() = default;
 
   virtual Runtime GetRuntime() = 0;

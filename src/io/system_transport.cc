@@ -23,6 +23,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 struct Network {
   SystemLoop& loop;
   TlsContext tls;
+  bool shares_ports = false;
 };
 
 struct HostAndPort {
@@ -64,12 +65,13 @@ Result<std::vector<tcp::endpoint>> ResolveAddress(const HostAndPort& address) {
   return std::vector<tcp::endpoint>(results.begin(), results.end());
 }
 
-Result<std::unique_ptr<Socket>> OpenListeningSocket(SystemLoop& loop, const tcp::endpoint& endpoint) {
-  auto socket = OpenTcpSocket(loop, endpoint.protocol().family());
+Result<std::unique_ptr<Socket>> OpenListeningSocket(const Network& network, const tcp::endpoint& endpoint) {
+  auto socket = OpenTcpSocket(network.loop, endpoint.protocol().family());
   if (!socket) return socket;
   const int descriptor = (*socket)->descriptor();
   const int is_enabled = 1;
   if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
+      (network.shares_ports && setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof is_enabled) != 0) ||
       bind(descriptor, endpoint.data(), endpoint.size()) != 0 || listen(descriptor, kListenBacklog) != 0) {
     return MakeSocketError();
   }
@@ -79,7 +81,8 @@ Result<std::unique_ptr<Socket>> OpenListeningSocket(SystemLoop& loop, const tcp:
 // Resolves the host and connects to each of its addresses in turn.
 class OutgoingConnection final : public PendingConnection {
  public:
-  OutgoingConnection(Network& network, const std::string& address) : PendingConnection(network.loop), network_(network) {
+  OutgoingConnection(Network& network, const std::string& address)
+      : PendingConnection(network.loop), network_(network) {
     const auto server = ParseAddress(address);
     if (server) {
       Resolve(*server);
@@ -221,7 +224,7 @@ class SystemTransport final : public Transport {
                        "tls.private_key_file, or tls.mode = \"off\" on a trusted network",
                        address);
     }
-    auto socket = OpenListeningSocket(network_.loop, endpoints->front());
+    auto socket = OpenListeningSocket(network_, endpoints->front());
     if (!socket) return make_listen_error(socket.error());
     return std::make_unique<TcpListener>(network_, std::move(*socket), address.substr(0, address.rfind(':')),
                                          std::move(on_accept));
@@ -237,8 +240,8 @@ class SystemTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls) {
-  return std::make_unique<SystemTransport>(Network{loop, std::move(tls)});
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls, bool shares_ports) {
+  return std::make_unique<SystemTransport>(Network{loop, std::move(tls), shares_ports});
 }
 
 }  // namespace stripecast

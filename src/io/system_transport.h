@@ -7,6 +7,6 @@
 namespace stripecast {
 
 // Returns the TCP transport of `loop`. `tls` decides which connections are encrypted.
-std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls);
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls, bool shares_ports);
 
 }  // namespace stripecast
