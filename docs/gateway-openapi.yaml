@@ -6,32 +6,6 @@ info:
 servers:
   - url: http://127.0.0.1:7420
 paths:
-  /v1/urls:
-    post:
-      summary: Sign a link
-      security: [{backend: []}]
-      requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                title: {type: string, description: Omit it to permit the whole catalog.}
-                account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
-                expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
-      responses:
-        "200":
-          description: Paths that are valid on every gateway. The last two require a title.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  page_path: {type: string}
-                  link_path: {type: string}
-                  hls_path: {type: string}
-                  dash_path: {type: string}
-        default: &error {$ref: "openapi.yaml#/components/responses/Error"}
   /links/{token}/titles:
     parameters:
       - &token {name: token, in: path, required: true, schema: {type: string}}
@@ -51,7 +25,7 @@ paths:
                   titles:
                     type: array
                     items: {type: object, properties: {name: {type: string}, duration_s: {type: number}}}
-        default: *error
+        default: &error {$ref: "openapi.yaml#/components/responses/Error"}
   /links/{token}/playbacks:
     parameters: [*token]
     post:
@@ -128,6 +102,3 @@ paths:
           description: The stream that holds the position.
           content: {application/json: {schema: {type: object, properties: {stream_id: {type: string}}}}}
         default: *error
-components:
-  securitySchemes:
-    backend: {type: http, scheme: bearer}

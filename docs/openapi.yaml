@@ -24,6 +24,32 @@ paths:
       security: []
       responses:
         "200": {description: The text exposition format.}
+  /v1/urls:
+    post:
+      summary: Sign a link for HLS, DASH and web players
+      security: [{backend: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                title: {type: string, description: Omit it to permit the whole catalog.}
+                account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
+                expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
+      responses:
+        "200":
+          description: Paths that are valid on every gateway. The last two require a title.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  page_path: {type: string}
+                  link_path: {type: string}
+                  hls_path: {type: string}
+                  dash_path: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/streams:
     post:
       summary: Admit a viewer

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <span>
-#include <string>
 
 #include "gateway/gateway_options.h"
 #include "io/runtime.h"
@@ -14,14 +13,11 @@ namespace stripecast {
 // any other gateway can continue a playback. docs/players.md lists the routes. Not thread-safe.
 class Gateway {
  public:
-  // `keys` must outlive the gateway. The playbacks run on the loops of `workers`, or on that of `runtime` if there are
-  // none. Those loops must not run during this call, or during or after the gateway's destruction.
+  // `keys` must outlive the gateway. HTTP and the playbacks run on the loops of `workers`, which are one or more
+  // runtimes that share ports. Those loops must not run during this call, or during or after the gateway's destruction.
   static Result<std::unique_ptr<Gateway>> Start(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
                                                 std::span<const Runtime> workers = {});
   virtual ~Gateway() = default;
-
-  // Returns "host:port" with the port that was bound.
-  [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 
 }  // namespace stripecast

@@ -16,7 +16,7 @@ struct GatewayOptions {
   double takeover_reserve_mbit = 0;
   // Limits what one leaked or misused URL can reserve through this gateway.
   uint32_t max_playbacks_per_url = 16;
-  // Threads for the playbacks, besides the one for HTTP. With 0, one thread does both.
+  // Each thread serves HTTP and receives the units of a share of the playbacks.
   uint32_t worker_threads = 4;
 
   void VisitFields(auto&& visit) {
@@ -25,7 +25,7 @@ struct GatewayOptions {
     visit("link_mbit", link_mbit);
     visit("takeover_reserve_mbit", takeover_reserve_mbit);
     visit("max_playbacks_per_url", max_playbacks_per_url);
-    visit("worker_threads", worker_threads, 0, 64);
+    visit("worker_threads", worker_threads, 1, 64);
   }
 };
 

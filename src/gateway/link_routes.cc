@@ -1,7 +1,7 @@
 #include "client/api/catalog_api.h"
 #include "gateway/routes.h"
-#include "gateway/signed_url.h"
 #include "headend/api/json_api.h"
+#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {
@@ -76,7 +76,7 @@ void AddLinkRoutes(HttpServer& server, RouteContext context) {
     const auto authorize_call = [context, handler](const PlayerCall& call) {
       const auto link = VerifyLinkToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!link) return call.Fail(ForwardError(link));
-      context.shards.PostTask(*link, [=](Shard& shard) { handler(shard, call, *link); });
+      context.shards.PostTask(link->link_id(), [=](Shard& shard) { handler(shard, call, *link); });
     };
     AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), authorize_call);
   };

@@ -2,8 +2,8 @@
 #include "gateway/playlists/hls_playlist.h"
 #include "gateway/playlists/track_attributes.h"
 #include "gateway/routes.h"
-#include "gateway/signed_url.h"
 #include "headend/api/json_api.h"
+#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {
@@ -86,11 +86,12 @@ void SendManifest(const PlayerCall& call, Playback& playback, std::string_view f
 void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
   const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
     const auto authorize_call = [context, handler](const PlayerCall& call) {
-      const auto claims =
-          VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
+      auto claims = VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!claims) return call.Fail(ForwardError(claims));
-      context.shards.PostTask(claims->link(),
-                              [=](Shard& shard) { handler(call, shard.playbacks.GetPlayback(*claims)); });
+      const uint64_t link_id = claims->link().link_id();
+      context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
+        handler(call, shard.playbacks.GetPlayback(claims));
+      });
     };
     AddPlayerRoute(server, context.runtime, method, "/playbacks/{token}/" + std::string(path), authorize_call);
   };

@@ -2,6 +2,7 @@
 
 #include "gateway/player_call.h"
 #include "gateway/shard_pool.h"
+#include "protocol/signed_url.h"
 
 namespace stripecast {
 
@@ -16,9 +17,6 @@ struct RouteContext {
 void AddLinkRoutes(HttpServer& server, RouteContext context);
 // Adds the routes under /playbacks/{token}/, which serve playlists and segments and take position reports.
 void AddPlaybackRoutes(HttpServer& server, RouteContext context);
-
-constexpr std::string_view kHlsFileName = "master.m3u8";
-constexpr std::string_view kDashFileName = "manifest.mpd";
 
 // Answers `call` with the master playlist or the MPD, as `file_name` selects. `base_url` leads from the URL of `call`
 // to the playback's directory.

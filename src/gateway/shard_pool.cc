@@ -7,20 +7,20 @@ ShardPool::ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions&
     : keys_(keys),
       link_budget_(options.link_mbit, options.takeover_reserve_mbit),
       key_timer_(runtime.loop.CreateTimer([this] { DistributeKeys(); })) {
-  for (const Runtime& worker : workers.empty() ? std::span<const Runtime>(&runtime, 1) : workers) {
+  for (const Runtime& worker : workers) {
     shards_.emplace_back(Runtime{worker.loop, worker.transport, runtime.metrics}, keys, options, link_budget_);
   }
   DistributeKeys();
 }
 
-void ShardPool::PostTask(const proto::LinkClaims& link, Callback<Shard&> task) {
-  Shard& shard = shards_[link.link_id() % shards_.size()];
-  shard.loop.Post([&shard, task = std::move(task)]() mutable { task(shard); });
+void ShardPool::PostTask(uint64_t link_id, Callback<Shard&> task) {
+  Shard& shard = shards_[link_id % shards_.size()];
+  shard.runtime.loop.Post([&shard, task = std::move(task)]() mutable { task(shard); });
 }
 
 void ShardPool::DistributeKeys() {
   for (Shard& shard : shards_) {
-    shard.loop.Post([&shard, keys = keys_] {
+    shard.runtime.loop.Post([&shard, keys = keys_] {
       shard.keys = keys;
       shard.playbacks.UpdateKeys(keys);
     });

@@ -9,23 +9,24 @@ namespace stripecast {
 
 // The playbacks of one event loop. Use it only on that loop.
 struct Shard {
-  Shard(Runtime runtime, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
-      : loop(runtime.loop), keys(std::move(initial_keys)), playbacks(runtime, keys, options, link_budget) {}
+  Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
+      : runtime(worker), keys(std::move(initial_keys)), playbacks(runtime, keys, options, link_budget) {}
 
-  EventLoop& loop;
+  Runtime runtime;
   KeyRing keys;
   PlaybackTable playbacks;
 };
 
-// Spreads a gateway's playbacks over worker loops, which receive, verify and extract the units. It belongs to the loop
-// that serves HTTP. See journal/gateway.md.
+// Spreads a gateway's playbacks over worker loops, which receive, verify and extract the units. See journal/gateway.md.
 class ShardPool {
  public:
   // The arguments are those of Gateway::Start.
   ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers);
 
-  // Runs `task` on the shard that has the playbacks of `link`.
-  void PostTask(const proto::LinkClaims& link, Callback<Shard&> task);
+  // Runs `task` on the shard that has the playbacks of the link `link_id`. Thread-safe.
+  void PostTask(uint64_t link_id, Callback<Shard&> task);
+
+  [[nodiscard]] const std::deque<Shard>& shards() const { return shards_; }
 
  private:
   void DistributeKeys();

@@ -17,6 +17,11 @@ Result<proto::Ticket> ParseTicket(const Result<std::string>& payload) {
   return ticket;
 }
 
+// A gateway calls head-ends as a backend, and can sign no other token.
+KeyScope GetTokenScope(std::string_view role_name) {
+  return role_name == GetRoleName(Role::kBackend) ? KeyScope::kGateway : KeyScope::kCluster;
+}
+
 }  // namespace
 
 std::string_view GetRoleName(Role role) { return kRoleNames[std::to_underlying(role)]; }
@@ -30,10 +35,13 @@ Result<Role> ParseRole(std::string_view name) {
   return static_cast<Role>(match - kRoleNames.begin());
 }
 
-std::string IssueToken(const KeyRing& keys, Role role) { return keys.Sign(kTokenPurpose, GetRoleName(role)); }
+std::string IssueToken(const KeyRing& keys, Role role) {
+  return keys.Sign(kTokenPurpose, GetRoleName(role), GetTokenScope(GetRoleName(role)));
+}
 
 Result<Role> VerifyToken(const KeyRing& keys, std::string_view token) {
-  const auto role_name = keys.Verify(kTokenPurpose, token);
+  const auto role_name =
+      keys.Verify(kTokenPurpose, token, GetTokenScope(KeyRing::ReadUnverifiedPayload(token).value_or("")));
   if (!role_name) return ForwardError(role_name);
   return ParseRole(*role_name);
 }

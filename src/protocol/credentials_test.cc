@@ -63,5 +63,18 @@ TEST(CredentialsTest, TicketExpiresAndIsNoToken) {
   EXPECT_FALSE(VerifyTicket(keys, IssueToken(keys, Role::kServer), {}));
 }
 
+TEST(CredentialsTest, GatewayRingSignsOnlyBackendTokens) {
+  const KeyRing keys = KeyRing::Generate();
+  KeyRing gateway_keys = KeyRing::Parse(keys.DeriveGatewayRing().Serialize()).value();
+  EXPECT_EQ(VerifyToken(keys, IssueToken(gateway_keys, Role::kBackend)).value(), Role::kBackend);
+  for (const KeyScope claimed_scope : {KeyScope::kGateway, KeyScope::kCluster}) {
+    gateway_keys.scope = claimed_scope;
+    for (const Role role : {Role::kIngest, Role::kAdmin, Role::kServer}) {
+      EXPECT_FALSE(VerifyToken(keys, IssueToken(gateway_keys, role)));
+    }
+    EXPECT_FALSE(VerifyTicket(keys, SignTicket(gateway_keys, {}), {}));
+  }
+}
+
 }  // namespace
 }  // namespace stripecast

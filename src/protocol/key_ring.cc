@@ -36,6 +36,11 @@ std::string SignWithKey(uint32_t key_id, const std::string& key, std::string_vie
   return text + "." + absl::WebSafeBase64Escape(signature);
 }
 
+std::string DeriveKey(const KeyRing& ring, uint32_t key_id, KeyScope scope) {
+  const std::string& key = ring.keys.at(key_id);
+  return scope == ring.scope ? key : SignWithKey(key_id, key, "derived key", "");
+}
+
 struct SignedText {
   uint32_t key_id = 0;
   std::string payload;
@@ -69,6 +74,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
                        json.at("format_version").dump(), kFormatVersion);
     }
     KeyRing ring{.cluster_id = json.at("cluster_id"), .active_key_id = json.at("active_key_id")};
+    if (json.value("is_for_gateways", false)) ring.scope = KeyScope::kGateway;
     for (const auto& entry : json.at("keys")) {
       const uint32_t key_id = entry.at("id");
       std::string& key = ring.keys[key_id];
@@ -87,6 +93,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
 
 std::string KeyRing::Serialize() const {
   nlohmann::json json{{"format_version", kFormatVersion}, {"cluster_id", cluster_id}, {"active_key_id", active_key_id}};
+  if (scope == KeyScope::kGateway) json["is_for_gateways"] = true;
   for (const auto& [key_id, key] : keys) json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key)}});
   return json.dump(2) + "\n";
 }
@@ -97,19 +104,27 @@ uint32_t KeyRing::AddKey() {
   return key_id;
 }
 
-std::string KeyRing::Sign(std::string_view purpose, std::string_view payload) const {
-  return SignWithKey(active_key_id, keys.at(active_key_id), purpose, payload);
+KeyRing KeyRing::DeriveGatewayRing() const {
+  KeyRing ring = *this;
+  ring.scope = KeyScope::kGateway;
+  for (auto& [key_id, key] : ring.keys) key = DeriveKey(*this, key_id, ring.scope);
+  return ring;
 }
 
-Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view signed_text) const {
+std::string KeyRing::Sign(std::string_view purpose, std::string_view payload, KeyScope credential_scope) const {
+  return SignWithKey(active_key_id, DeriveKey(*this, active_key_id, credential_scope), purpose, payload);
+}
+
+Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view signed_text,
+                                    KeyScope credential_scope) const {
   auto parsed = ParseSignedText(signed_text);
   if (!parsed) return ForwardError(parsed);
-  const auto key = keys.find(parsed->key_id);
-  if (key == keys.end()) {
+  if (!keys.contains(parsed->key_id)) {
     return MakeError(ErrorCode::kUnauthenticated, "the {} is signed with unknown key {}", purpose, parsed->key_id);
   }
   // Comparing whole texts also rejects other encodings of the same bytes.
-  const std::string expected = SignWithKey(key->first, key->second, purpose, parsed->payload);
+  const std::string expected =
+      SignWithKey(parsed->key_id, DeriveKey(*this, parsed->key_id, credential_scope), purpose, parsed->payload);
   if (expected.size() != signed_text.size() ||
       CRYPTO_memcmp(expected.data(), signed_text.data(), expected.size()) != 0) {
     return MakeError(ErrorCode::kUnauthenticated, "the {} has an invalid signature", purpose);

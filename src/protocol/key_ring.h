@@ -9,6 +9,12 @@
 
 namespace stripecast {
 
+// Which servers can sign and verify a credential. The gateway key is a one-way function of the cluster key with its id.
+enum class KeyScope : uint8_t {
+  kCluster,  // Nodes and head-ends.
+  kGateway,  // Gateways too.
+};
+
 // The cluster's id and HMAC-SHA-256 keys. One key signs and all keys verify, so a key can be rotated in three steps:
 // add, activate, remove. A process replaces its ring by assignment when the key file changes.
 //
@@ -23,15 +29,21 @@ struct KeyRing {
   // Adds a random key without activating it, and returns its id.
   uint32_t AddKey();
 
-  [[nodiscard]] std::string Sign(std::string_view purpose, std::string_view payload) const;
+  // Returns the ring for gateways. What it signs is valid only for KeyScope::kGateway.
+  [[nodiscard]] KeyRing DeriveGatewayRing() const;
+
+  [[nodiscard]] std::string Sign(std::string_view purpose, std::string_view payload,
+                                 KeyScope credential_scope = KeyScope::kCluster) const;
   // Returns the payload, or kUnauthenticated.
-  [[nodiscard]] Result<std::string> Verify(std::string_view purpose, std::string_view signed_text) const;
+  [[nodiscard]] Result<std::string> Verify(std::string_view purpose, std::string_view signed_text,
+                                           KeyScope credential_scope = KeyScope::kCluster) const;
   // Returns the payload without verification, for a holder that has no keys.
   static Result<std::string> ReadUnverifiedPayload(std::string_view signed_text);
 
   std::string cluster_id;
   uint32_t active_key_id = 0;
   std::map<uint32_t, std::string> keys;
+  KeyScope scope = KeyScope::kCluster;
 };
 
 }  // namespace stripecast

@@ -12,6 +12,7 @@ from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.media_samples import AAC, H264, SAMPLES, encode_media
 from tests.cluster.polling import wait_until
+from tests.cluster.programs import run_program
 
 StartCluster = Callable[..., LocalCluster]
 MakeFilm = Callable[..., Path]
@@ -88,7 +89,7 @@ def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalClus
     assert client.send_request(url.replace(link_token, playback_token)).status == 401
     assert client.send_request(url.replace("master.m3u8", "playbacks"), {"title": "other"}).status == 403
     for role, expected_status in ((None, 401), ("ingest", 403), ("backend", 200)):
-        assert cluster.request("POST", f"{cluster.gateway_url}/v1/urls", {}, role=role).status == expected_status
+        assert cluster.request("POST", "/v1/urls", {}, role=role).status == expected_status
     for path in ("1/0/0.m4s", "0/2/0.m4s", "0/0/8.m4s", "0/0/-1.m4s", "subtitles/0/cues.vtt"):
         assert client.send_request(path).status == 404
     assert client.send_request("position", {"position_s": "end"}).status == 400
@@ -139,3 +140,8 @@ def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path:
         return bool(look_up_stream(cluster, first_stream_id)["state"] == "stopped")
 
     wait_until(has_first_stream_stopped, "the unused rendition is released")
+
+
+def test_second_gateway_on_the_same_port_is_refused(cluster: LocalCluster) -> None:
+    config_file = cluster.directory / "config" / "gateway-0.toml"
+    assert "already in use" in run_program("--config", config_file, program="stripecast-gateway", check=False).stderr

@@ -1,5 +1,6 @@
 """Role tokens, key rotation and TLS."""
 
+import json
 import socket
 import ssl
 import subprocess
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import run_program
@@ -57,12 +59,26 @@ def test_missing_altered_and_foreign_tokens_get_nothing(cluster: LocalCluster, t
         ("GET", "/v1/status"),
         ("GET", "/v1/titles"),
         ("POST", "/v1/streams"),
-        ("POST", cluster.gateway_url + "/v1/urls"),
+        ("POST", "/v1/urls"),
     ]
     for token in (None, unsigned_token, altered_token, foreign_token):
         for method, path in routes:
             response = cluster.request(method, path, role=None, token=token)
             assert (response.status, list(response.json)) == (401, ["error"])
+
+
+def test_gateway_keys_sign_only_backend_tokens(cluster: LocalCluster, tmp_path: Path) -> None:
+    gateway_key_file = cluster.directory / "config" / cluster.read_config("gateway-0")["key_file"]
+    assert "only for gateways" in run_program("token", "admin", "--key-file", gateway_key_file, check=False).stderr
+    relabelled_file = tmp_path / "keys.json"
+    relabelled_file.write_text(json.dumps(json.loads(gateway_key_file.read_text()) | {"is_for_gateways": False}))
+    token = run_program("token", "admin", "--key-file", relabelled_file).stdout.strip()
+    assert cluster.request("GET", "/v1/status", token=token).status == 401
+
+    config_file = tmp_path / "gateway.toml"
+    config_file.write_text(f"key_file = '{cluster.key_file}'")
+    result = run_program("--config", config_file, program="stripecast-gateway", check=False)
+    assert "a gateway must not hold it" in result.stderr
 
 
 @pytest.mark.sanitized
@@ -88,6 +104,7 @@ def test_key_rotation_ends_old_tokens_but_no_stream(
     cluster.kill_node(0, 5)
     cluster.up()  # The restarted node rejects the old ticket.
     cluster.run("ingest", film, "--title", "after rotation")
+    HlsClient(cluster, issue_url(cluster, "after rotation")).fetch_body("0/0/0.m4s")
     playback.wait_for_unit(playback.unit_indexes[-1] + 2)
     cluster.kill_node(0, 6)
     playback.assert_ends_without_stall(60)

@@ -49,7 +49,7 @@ def start_nginx(cluster: LocalCluster, directory: Path, cleanup: ExitStack) -> t
 
 
 def issue_viewer_urls(cluster: LocalCluster, viewer_count: int) -> list[dict[str, str]]:
-    url, token = f"{cluster.gateway_url}/v1/urls", cluster.issue_token("backend")
+    url, token = f"{cluster.headend_urls[0]}/v1/urls", cluster.issue_token("backend")
     titles = [f"film-{index % TITLE_COUNT}" for index in range(viewer_count)]
     return [
         {"title": title, "path": cluster.request("POST", url, {"title": title}, token=token).json["hls_path"]}

@@ -26,6 +26,7 @@ void EditKeyFile(const CommandContext& context, const std::function<void(KeyRing
   KeyRing keys = ReadKeyFile(key_file);
   edit(keys);
   WriteFileAtomically(key_file, keys.Serialize(), kSecretFileMode);
+  WriteGatewayKeyFile(key_file);
   PrintKeys(context, keys);
 }
 
@@ -33,6 +34,7 @@ struct GenerateKeysCommand {
   static void Run(CommandContext& context) {
     const KeyRing keys = KeyRing::Generate();
     CreateSecretFile(GetKeyFile(context), keys.Serialize());
+    WriteGatewayKeyFile(GetKeyFile(context));
     PrintKeys(context, keys);
   }
 };
@@ -126,7 +128,8 @@ struct IssueCertificateCommand {
 
 void AddCredentialCommands(CLI::App& app, CommandContext& context) {
   CLI::App& keys = AddCommandGroup(app, "keys", "Create the cluster's key file, or rotate its keys");
-  AddCommand<GenerateKeysCommand>(keys, context, "generate", "Write the key file of a new cluster to --key-file");
+  AddCommand<GenerateKeysCommand>(keys, context, "generate",
+                                  "Write a new cluster's --key-file, and the gateways' beside it");
   AddCommand<ListKeysCommand>(keys, context, "list", "Show the key ids");
   AddCommand<AddKeyCommand>(keys, context, "add", "Rotation step 1: add a key that verifies but does not sign");
   AddCommand<ActivateKeyCommand>(keys, context, "activate", "Rotation step 2: sign with a key that every server has");

@@ -24,15 +24,8 @@ struct UrlCommand {
     Json body = {{"account", account}};
     if (!title.empty()) body["title"] = title;
     if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
-    const HttpRequest request{.method = "POST",
-                              .target = "/v1/urls",
-                              .headers = {{"authorization", "Bearer " + session.GetToken()}},
-                              .body = SerializeJson(body)};
-    const auto response = session.SendHttpRequest(gateway, request, 20s);
-    if (!response) ThrowError("cannot reach the gateway {}: {}", gateway, response.error().message);
-    const ApiResult paths = DecodeApiResult(*response);
-    if (!paths) ThrowError("{}", paths.error().message);
-    const std::string url = JoinUrl(gateway, paths->at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));
+    const Json paths = session.CallApi({.method = "POST", .target = "/v1/urls", .body = body});
+    const std::string url = JoinUrl(gateway, paths.at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));
     context.PrintResult({{"url", url}}, url);
   }
 

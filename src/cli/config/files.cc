@@ -93,10 +93,21 @@ void CreateSecretFile(const std::filesystem::path& path, std::string_view data) 
   WriteFileAtomically(path, data, kSecretFileMode);
 }
 
-KeyRing ReadKeyFile(const std::filesystem::path& path) {
+KeyRing ReadKeyFile(const std::filesystem::path& path, KeyScope expected_scope) {
   auto keys = KeyRing::Parse(ReadSmallFile(path));
   if (!keys) ThrowError("{}: {}", path.string(), keys.error().message);
-  return std::move(*keys);
+  if (keys->scope == expected_scope) return std::move(*keys);
+  if (keys->scope == KeyScope::kGateway)
+    ThrowError("{} is only for gateways; use the cluster's key file", path.string());
+  ThrowError(
+      "{} can sign every credential, so a gateway must not hold it; use gateway-{}, which `stripecast keys` writes "
+      "with it",
+      path.string(), path.filename().string());
+}
+
+void WriteGatewayKeyFile(const std::filesystem::path& key_file) {
+  WriteFileAtomically(key_file.parent_path() / ("gateway-" + key_file.filename().string()),
+                      ReadKeyFile(key_file).DeriveGatewayRing().Serialize(), kSecretFileMode);
 }
 
 }  // namespace stripecast

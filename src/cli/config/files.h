@@ -65,6 +65,9 @@ void WriteFileAtomically(const std::filesystem::path& path, std::string_view dat
 // Writes a file of mode 0600, and refuses to replace one.
 void CreateSecretFile(const std::filesystem::path& path, std::string_view data);
 
-KeyRing ReadKeyFile(const std::filesystem::path& path);
+// Refuses a file of another scope than `expected_scope`.
+KeyRing ReadKeyFile(const std::filesystem::path& path, KeyScope expected_scope = KeyScope::kCluster);
+// Derives the gateways' file from the cluster's `key_file`, and writes it with the name prefix "gateway-".
+void WriteGatewayKeyFile(const std::filesystem::path& key_file);
 
 }  // namespace stripecast

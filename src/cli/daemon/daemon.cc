@@ -32,10 +32,10 @@ void EnableCrashStackTraces(const char* program_path) {
 
 }  // namespace
 
-Daemon::Daemon(const DaemonOptions& options)
+Daemon::Daemon(const DaemonOptions& options, KeyScope key_scope)
     : tls_(options.tls),
       key_file_(std::filesystem::absolute(options.key_file)),
-      keys_(ReadKeyFile(key_file_)),
+      keys_(ReadKeyFile(key_file_, key_scope)),
       system_(GetValueOrThrow(SystemRuntime::Create(options.tls))),
       reload_timer_(GetRuntime().loop.CreateTimer([this] { ReloadKeyFile(); })) {
   SetLogLevel(options.log_level);
@@ -67,7 +67,9 @@ Callback<Error> Daemon::MakeFatalErrorHandler() {
 
 void Daemon::ReloadKeyFile() {
   auto keys = std::make_shared<Result<KeyRing>>();
-  auto read_keys = [keys, path = key_file_] { *keys = CatchError([&] { return ReadKeyFile(path); }); };
+  auto read_keys = [keys, path = key_file_, scope = keys_.scope] {
+    *keys = CatchError([&] { return ReadKeyFile(path, scope); });
+  };
   GetRuntime().loop.RunOnWorker(std::move(read_keys), [this, keys] {
     ApplyKeys(std::move(*keys));
     reload_timer_->StartAfter(kKeyReloadInterval);

@@ -15,7 +15,7 @@ namespace stripecast {
 // The process around a server: its runtime, its signals, and keys that follow the key file.
 class Daemon {
  public:
-  explicit Daemon(const DaemonOptions& options);
+  Daemon(const DaemonOptions& options, KeyScope key_scope);
 
   [[nodiscard]] SystemRuntime& GetSystem() { return *system_; }
   [[nodiscard]] Runtime GetRuntime() { return system_->GetRuntime(); }
@@ -48,12 +48,14 @@ int RunDaemonMain(int argc, char** argv, const std::string& description,
 
 // As above, with the file read into ServerOptions. `serve` starts the server and calls Daemon::RunUntilStopped.
 template <typename ServerOptions>
-int RunDaemonMain(int argc, char** argv, const std::string& description, void (*serve)(Daemon&, ServerOptions)) {
-  return RunDaemonMain(argc, argv, description, [serve](const toml::table& table, bool is_check_only) {
+int RunDaemonMain(int argc, char** argv, const std::string& description, void (*serve)(Daemon&, ServerOptions),
+                  KeyScope key_scope = KeyScope::kCluster) {
+  return RunDaemonMain(argc, argv, description, [serve, key_scope](const toml::table& table, bool is_check_only) {
     DaemonConfig<ServerOptions> config;
+    if (key_scope == KeyScope::kGateway) config.daemon.key_file = "gateway-keys.json";
     TableReader::ReadTable(table, config);
     if (is_check_only) return;
-    Daemon daemon(config.daemon);
+    Daemon daemon(config.daemon, key_scope);
     serve(daemon, std::move(config.server));
   });
 }

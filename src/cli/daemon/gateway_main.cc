@@ -10,7 +10,7 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
   std::vector<std::unique_ptr<SystemRuntime>> systems;
   std::vector<Runtime> workers;
   while (workers.size() < options.worker_threads) {
-    systems.push_back(GetValueOrThrow(SystemRuntime::Create(daemon.GetTlsOptions())));
+    systems.push_back(GetValueOrThrow(SystemRuntime::Create(daemon.GetTlsOptions(), /*shares_ports=*/true)));
     workers.push_back(systems.back()->GetRuntime());
   }
   const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), daemon.GetKeys(), options, workers));
@@ -29,5 +29,5 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
 
 int main(int argc, char** argv) {
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast gateway for HLS and DASH players.",
-                                   stripecast::ServeGateway);
+                                   stripecast::ServeGateway, stripecast::KeyScope::kGateway);
 }

@@ -21,6 +21,7 @@ namespace {
 
 // Paths start in config/ or run/, so that the cluster directory can be moved.
 constexpr const char* kKeyFile = "../secrets/keys.json";
+constexpr const char* kGatewayKeyFile = "../secrets/gateway-keys.json";
 constexpr const char* kAuthorityFile = "../secrets/ca.crt";
 constexpr const char* kCertificateFile = "../secrets/localhost.crt";
 constexpr const char* kPrivateKeyFile = "../secrets/localhost.key";
@@ -89,6 +90,7 @@ class ConfigWriter {
       }
       CreateSecretFile(secrets_ / "keys.json", KeyRing::Generate().Serialize());
     }
+    WriteGatewayKeyFile(secrets_ / "keys.json");
     if (!std::filesystem::exists(secrets_ / "etcd-password")) {
       CreateSecretFile(secrets_ / "etcd-password", ComputeSha256(AsBytes(KeyRing::Generate().Serialize())));
     }
@@ -148,7 +150,8 @@ class ConfigWriter {
 
  private:
   [[nodiscard]] toml::table MakeDaemonConfig(ProcessKind kind, const std::string& name) const {
-    toml::table config{{"key_file", kKeyFile}, {"listen", ReserveAddress()}};
+    toml::table config{{"key_file", kind == ProcessKind::kGateway ? kGatewayKeyFile : kKeyFile},
+                       {"listen", ReserveAddress()}};
     if (topology_.has_tls) {
       config.insert("tls", toml::table{{"mode", "always"},
                                        {"ca_file", kAuthorityFile},

@@ -3,7 +3,7 @@
 #include "client/api/stream_api.h"
 #include "gateway/playback/playback_context.h"
 #include "gateway/playback/segment_feed.h"
-#include "gateway/playback/url_claims.pb.h"
+#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "headend/catalog/url_signing.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 
@@ -45,10 +46,11 @@ Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*
   return ConvertMessageToJson(SummarizeCatalog(context));
 }
 
-// Adds a GET route whose handler sees every change that was acknowledged before the request.
+// Adds a route whose handler sees every change that was acknowledged before the request.
 void AddReadRoute(const CatalogContext& context, const std::string& pattern,
-                  Result<Json> (*handler)(const CatalogContext&, const ApiCall&)) {
-  context.headend.api.AddRoute("GET", pattern, Role::kAny, [&context, handler](const ApiCall& call) {
+                  Result<Json> (*handler)(const CatalogContext&, const ApiCall&), const std::string& method = "GET",
+                  Role required_role = Role::kAny) {
+  context.headend.api.AddRoute(method, pattern, required_role, [&context, handler](const ApiCall& call) {
     context.store.Refresh([&context, handler, call](const Result<>& refreshed) {
       if (!refreshed) return call.Fail(ForwardError(refreshed));
       if (const auto complete = context.CheckComplete(); !complete) return call.Fail(ForwardError(complete));
@@ -78,6 +80,7 @@ void AddCatalogRoutes(const CatalogContext& context, CatalogRestorer& restorer) 
   AddReadRoute(context, "/v1/titles", HandleList);
   AddReadRoute(context, "/v1/titles/{name}", HandleLocate);
   AddReadRoute(context, "/v1/catalog", HandleSummary);
+  AddReadRoute(context, "/v1/urls", HandleSignUrls, "POST", Role::kBackend);
   JsonApi& api = context.headend.api;
   api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin, [&context](const ApiCall& call) {
     context.store.UpdateState([](proto::CatalogState& state) { state.set_is_rebalancing(true); },

@@ -1,11 +1,14 @@
 #pragma once
 
 #include "base/time.h"
-#include "gateway/playback/url_claims.pb.h"
 #include "protocol/key_ring.h"
+#include "protocol/url_claims.pb.h"
 
 // The tokens in the gateway's URLs. Each is one path segment.
 namespace stripecast {
+
+constexpr std::string_view kHlsFileName = "master.m3u8";
+constexpr std::string_view kDashFileName = "manifest.mpd";
 
 // `claims` is a LinkClaims or a PlaybackClaims.
 std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims);

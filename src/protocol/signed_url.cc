@@ -1,4 +1,4 @@
-#include "gateway/signed_url.h"
+#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {
@@ -9,7 +9,7 @@ int64_t GetExpiry(const proto::PlaybackClaims& claims) { return claims.link().ex
 template <typename Claims>
 Result<Claims> VerifyClaims(const KeyRing& keys, std::string_view token, WallTime now) {
   Claims claims;
-  const Result<std::string> payload = keys.Verify(claims.GetTypeName(), token);
+  const Result<std::string> payload = keys.Verify(claims.GetTypeName(), token, KeyScope::kGateway);
   if (!payload || !claims.ParseFromString(*payload))
     return MakeError(ErrorCode::kUnauthenticated, "the URL's signature is invalid");
   if (now >= WallTime(std::chrono::seconds(GetExpiry(claims)))) {
@@ -21,7 +21,7 @@ Result<Claims> VerifyClaims(const KeyRing& keys, std::string_view token, WallTim
 }  // namespace
 
 std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims) {
-  return keys.Sign(claims.GetTypeName(), claims.SerializeAsString());
+  return keys.Sign(claims.GetTypeName(), claims.SerializeAsString(), KeyScope::kGateway);
 }
 
 Result<proto::LinkClaims> VerifyLinkToken(const KeyRing& keys, std::string_view token, WallTime now) {

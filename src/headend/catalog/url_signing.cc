@@ -1,0 +1,49 @@
+#include "headend/catalog/url_signing.h"
+
+#include "protocol/signed_url.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kDefaultUrlLifetime = 24h;
+constexpr Duration kMaxUrlLifetime = std::chrono::days(30);
+
+Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop) {
+  const auto title = call.GetField<std::string>("title", "");
+  if (!title) return ForwardError(title);
+  if (title->empty() && call.body().contains("title")) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is empty; omit it to permit every title");
+  }
+  const auto account = call.GetField<std::string>("account", "");
+  if (!account) return ForwardError(account);
+  const auto lifetime_s = call.GetField<double>("expires_in_s", ToSeconds(kDefaultUrlLifetime));
+  if (!lifetime_s || *lifetime_s <= 0 || *lifetime_s > ToSeconds(kMaxUrlLifetime)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"expires_in_s\" must be a number above 0 and up to {}",
+                     ToSeconds(kMaxUrlLifetime));
+  }
+  const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
+  proto::LinkClaims link;
+  link.set_link_id(loop.GenerateRandom());
+  link.set_expiry_unix_s(std::chrono::ceil<std::chrono::seconds>(expiry_time.time_since_epoch()).count());
+  link.set_account(*account);
+  link.set_title(*title);
+  return link;
+}
+
+}  // namespace
+
+Result<Json> HandleSignUrls(const CatalogContext& context, const ApiCall& call) {
+  const Result<proto::LinkClaims> link = ParseLinkRequest(call, context.headend.runtime.loop);
+  if (!link) return ForwardError(link);
+  const std::string token = SignClaims(context.headend.keys, *link);
+  Json paths = {{"page_path", "/player/#" + token}, {"link_path", fmt::format("/links/{}/", token)}};
+  if (link->title().empty()) return paths;
+  const proto::TitleRecord* title = context.store.FindByName(link->title());
+  if (title == nullptr || FindCurrentVersion(*title) == nullptr) return MakeTitleNotFoundError(link->title());
+  paths["hls_path"] = fmt::format("/links/{}/{}", token, kHlsFileName);
+  paths["dash_path"] = fmt::format("/links/{}/{}", token, kDashFileName);
+  return paths;
+}
+
+}  // namespace stripecast
