@@ -86,9 +86,9 @@ void FaultInjector::WaitForRecovery(GroupIndex group, Duration delay, bool is_ou
     if (is_outage) --cluster_.outage_counts[group];
     done();
   };
-  Callback<> repair = [this, finish = std::move(finish)]() mutable {
-    library_.RepairTitles(
-        [this, finish = std::move(finish)]() mutable { Schedule(kViewerRecoveryTime, std::move(finish)); });
+  Callback<> repair = [this, group, finish = std::move(finish)]() mutable {
+    library_.RepairGroup(
+        group, [this, finish = std::move(finish)]() mutable { Schedule(kViewerRecoveryTime, std::move(finish)); });
   };
   Schedule(delay, [this, group, repair = std::move(repair)]() mutable {
     cluster_.WaitForGroupStatus(

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "client/api/catalog_api.h"
+#include "node/storage/replica_file.h"
+#include "protocol/slot_target.h"
 #include "tests/simulation/system/invariant.h"
 
 namespace stripecast {
@@ -13,7 +15,10 @@ IngestWorkload::Client::Client(SimulatedCluster& cluster, const std::string& hos
       titles(TitleClient::Create(process.runtime(), *headends, cluster.token())) {}
 
 IngestWorkload::IngestWorkload(SimulatedCluster& cluster)
-    : cluster_(cluster), world_(cluster.world()), reader_(cluster, "export") {
+    : cluster_(cluster),
+      world_(cluster.world()),
+      reader_(cluster, "export"),
+      nodes_(RpcClient::Create(reader_.process.runtime(), [&cluster] { return cluster.token(); })) {
   while (titles_.size() < cluster.group_count()) {
     StartIngest(std::nullopt);
     const bool is_saved = world_.RunUntil([&] { return saved_titles_.size() == titles_.size(); }, 30s);
@@ -26,15 +31,18 @@ void IngestWorkload::StartIngest(std::optional<Duration> crash_delay) {
   const SyntheticTitle& title = titles_[name] = SyntheticTitle::Generate(name, world_.random());
   spdlog::info("ingesting {} with {} units", name, title.units.size());
   TitleClient& client = *writers_.try_emplace(name, cluster_, "ingest").first->second.titles;
+  unfinished_names_.insert(name);
   client.IngestTitle({name, {[&title] { return title.CreateSource(); }}},
                      [this, &title](const Result<IngestResult>& result) {
                        spdlog::info("{}: {}", title.name, result ? "saved" : result.error().message);
                        if (result) saved_titles_.push_back(&title);
+                       unfinished_names_.erase(title.name);
                      });
   if (!crash_delay) return;
   world_.Schedule(*crash_delay, [this, name] {
     writers_.at(name).process.Kill();
     writers_.erase(name);
+    unfinished_names_.erase(name);
   });
 }
 
@@ -49,7 +57,42 @@ void IngestWorkload::DeleteTitle() {
   });
 }
 
-void IngestWorkload::RepairTitles(Callback<> done) { RepairTitlesAfter("", std::move(done)); }
+void IngestWorkload::RepairGroup(GroupIndex group, Callback<> done) {
+  const auto was_corrupted = [](SimulatedServer* node) { return node->host().file_system.was_corrupted(); };
+  if (std::ranges::none_of(cluster_.ListSlotHolders(group), was_corrupted))
+    return RepairTitlesAfter("", std::move(done));
+  // A replica cannot be scrubbed until its upload is complete.
+  if (!unfinished_names_.empty()) {
+    world_.Schedule(100ms, [=, this, done = std::move(done)]() mutable { RepairGroup(group, std::move(done)); });
+    return;
+  }
+  ScrubCorruptedDisks(group, [this, done = std::move(done)]() mutable { RepairTitlesAfter("", std::move(done)); });
+}
+
+// Unlike a verification by name, this covers titles that are not published yet, and deleted ones that still play.
+// Failures are ignored: an aborted upload cannot be repaired, and other damage violates a promise later.
+void IngestWorkload::ScrubCorruptedDisks(GroupIndex group, Callback<> done) {
+  const auto pending = std::make_shared<std::pair<int, Callback<>>>(1, std::move(done));
+  const auto finish_scrub = [pending](const Result<proto::ScrubResult>&) {
+    if (--pending->first == 0) pending->second();
+  };
+  const proto::GroupConfig& config = cluster_.GetGroupConfig(group);
+  for (int slot = 0; slot < config.slots_size(); ++slot) {
+    const SimulatedFileSystem& files = world_.GetHost(config.slots(slot).node_name()).file_system;
+    if (!files.was_corrupted()) continue;
+    const std::vector<FileInfo> entries = files.ListDirectory(kReplicaDirectory).value();
+    for (const FileInfo& entry : entries) {
+      const std::optional<ReplicaFile> file = ReplicaFile::ParseName(entry.name);
+      if (!file || file->kind != FileKind::kManifest) continue;
+      proto::ScrubReplicaRequest request;
+      *request.mutable_target() = GetSlotTarget(config, slot);
+      request.set_replica_id(std::to_underlying(file->key.id));
+      ++pending->first;
+      nodes_->Call<proto::ScrubResult>(GetSlotAddress(config, slot), request, 1min, finish_scrub);
+    }
+  }
+  finish_scrub({});
+}
 
 void IngestWorkload::RepairTitlesAfter(const std::string& name, Callback<> done) {
   const auto next = titles_.upper_bound(name);

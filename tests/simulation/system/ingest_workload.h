@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/ingest/title_client.h"
+#include "protocol/rpc.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 
@@ -18,8 +19,8 @@ class IngestWorkload {
   // Deletes a title, which may be playing, unless it is the only one.
   void DeleteTitle();
 
-  // Has the nodes check and repair every title, until none has a problem.
-  void RepairTitles(Callback<> done);
+  // Has the nodes repair the corruption in `group`, and then check every title until none has a problem.
+  void RepairGroup(GroupIndex group, Callback<> done);
   // Runs the simulation to check that every acknowledged title is listed and that every listed title reads back.
   void CheckDurability();
 
@@ -33,15 +34,18 @@ class IngestWorkload {
     std::unique_ptr<TitleClient> titles;
   };
 
+  void ScrubCorruptedDisks(GroupIndex group, Callback<> done);
   void RepairTitlesAfter(const std::string& name, Callback<> done);
 
   SimulatedCluster& cluster_;
   SimulatedWorld& world_;
   std::map<std::string, SyntheticTitle> titles_;
   std::vector<const SyntheticTitle*> saved_titles_;
-  std::set<std::string> deleted_names_;    // Of acknowledged deletions.
-  std::map<std::string, Client> writers_;  // By title.
+  std::set<std::string> deleted_names_;     // Of acknowledged deletions.
+  std::map<std::string, Client> writers_;   // By title.
+  std::set<std::string> unfinished_names_;  // Of the ingests that are running.
   Client reader_;
+  std::unique_ptr<RpcClient> nodes_;
 };
 
 }  // namespace stripecast

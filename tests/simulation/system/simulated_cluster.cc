@@ -69,10 +69,14 @@ std::vector<SimulatedServer*> SimulatedCluster::ListServers(std::string_view nam
 }
 
 std::vector<SimulatedServer*> SimulatedCluster::ListSlotHolders(GroupIndex group) {
-  ReadGroupConfigs();
   std::vector<SimulatedServer*> holders;
-  for (const auto& slot : group_configs_.at(group).slots()) holders.push_back(&servers_.at(slot.node_name()));
+  for (const auto& slot : GetGroupConfig(group).slots()) holders.push_back(&servers_.at(slot.node_name()));
   return holders;
+}
+
+const proto::GroupConfig& SimulatedCluster::GetGroupConfig(GroupIndex group) {
+  ReadGroupConfigs();
+  return group_configs_.at(group);
 }
 
 void SimulatedCluster::DrainGroup() {

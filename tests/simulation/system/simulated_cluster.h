@@ -45,6 +45,7 @@ class SimulatedCluster {
   // The names are "node-N" and "headend-N".
   std::vector<SimulatedServer*> ListServers(std::string_view name_prefix);
   std::vector<SimulatedServer*> ListSlotHolders(GroupIndex group);
+  const proto::GroupConfig& GetGroupConfig(GroupIndex group);
 
   // Moves the titles and positions of a random group to the others.
   void DrainGroup();

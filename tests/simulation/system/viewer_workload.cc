@@ -144,10 +144,6 @@ void ViewerWorkload::DisconnectNetwork() {
 }
 
 bool ViewerWorkload::IsInOutage() {
-  // A deleted title cannot be verified, so its corruption outlasts the episode and adds to the next fault.
-  const auto was_corrupted = [](SimulatedServer* node) { return node->host().file_system.was_corrupted(); };
-  if (title_->is_deleted && std::ranges::any_of(cluster_.ListSlotHolders(grant_.group.group()), was_corrupted))
-    return true;
   return process_.loop().Now() < network_recovery_time_ || cluster_.outage_counts[grant_.group.group()] > 0;
 }
 
