@@ -50,6 +50,20 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "no fencing of a replaced node",
+        "One sender",
+        "src/node/membership/membership.cc",
+        r"if \(!is_accepted\) return;",
+        "if (!is_accepted || (slot_ && !FindSlot(config, GetNodeId()))) return;",
+    ),
+    Mutation(
+        "no fencing of a delayed resume",
+        "Continuity|Position",
+        "src/headend/streams/stream_coordinator.cc",
+        r"expected_epoch < record\.viewer_epoch\(\)",
+        "false",
+    ),
+    Mutation(
         "no hold-down",
         "One sender",
         "src/client/viewer/hold_down_timer.h",

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "tests/simulation/system/fault_injector.h"
+#include "tests/simulation/system/fencing_check.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/viewer_workload.h"
@@ -63,6 +64,7 @@ void RunPhases(SimulatedWorld& world) {
   CheckInvariant(
       world.RunUntil([&] { return std::ranges::all_of(viewers, &ViewerWorkload::is_finished); }, kMaxRecoveryTime),
       "Liveness: a viewer cannot resume on a healthy cluster");
+  CheckReplacedNodesAreFenced(cluster, world.random().DrawElement(library.saved_titles())->name);
 
   for (GroupIndex group = 0; group < cluster.group_count(); ++group) {
     bool is_idle = false;

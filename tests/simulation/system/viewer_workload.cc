@@ -50,6 +50,17 @@ void ViewerWorkload::ResumeStream() {
   });
 }
 
+void ViewerWorkload::AbandonResume() {
+  spdlog::info("resuming stream {} on a device that will crash", FormatId(grant_.stream_id));
+  playback_.checker->ExpectFencing();
+  auto client = cluster_.CreateClient(process_);
+  StreamApi(*client).ResumeStream(grant_.stream_id, [](const AdmissionResult&) {});
+  process_.loop().PostAfter(random_.DrawDuration({}, 500ms), [this, client = std::move(client)]() mutable {
+    client.reset();
+    ResumeStream();
+  });
+}
+
 // The cluster always has capacity, so only an outage justifies a refusal.
 void ViewerWorkload::RetryAfterError(const Error& error, void (ViewerWorkload::*request)()) {
   spdlog::info("no grant: {}", error.message);
@@ -115,7 +126,7 @@ void ViewerWorkload::RunAction() {
   }
   if (random_.DrawBoolean(0.25)) {
     if (random_.DrawBoolean(0.7)) playback_.viewer.reset();
-    return ResumeStream();
+    return random_.DrawBoolean(0.3) ? AbandonResume() : ResumeStream();
   }
   if (random_.DrawBoolean(checker.is_paused() ? 0.8 : 0.25)) {
     checker.RecordPause(!checker.is_paused());

@@ -25,6 +25,8 @@ class ViewerWorkload {
   void CloseStream();
   void AdmitStream();
   void ResumeStream();
+  // Starts a resume on a device that crashes before it plays, and then resumes again.
+  void AbandonResume();
   void RetryAfterError(const Error& error, void (ViewerWorkload::*request)());
   void StartPlayback(const StreamGrant& grant, const std::set<UnitIndex>& allowed_units);
   void RenewGrant(const std::string& ticket, Completion<StreamGrant> done);
