@@ -66,7 +66,7 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
   if (push_.priority.work_class == WorkClass::kStartup) {
-    slice.set_backlog_ms(stream_.context.data_path.disk_scheduler().GetScheduledBacklog() / 1ms);
+    slice.set_backlog_ms(stream_.context.data_path.disk_scheduler().EstimateStartupBacklog() / 1ms);
   }
 
   EgressScheduler& egress = stream_.context.data_path.egress();

@@ -7,6 +7,10 @@ constexpr int kMaxActiveReadCount = 6;
 constexpr Duration kCpuOverloadTimerDelay = 15ms;
 constexpr Duration kCpuOverloadDuration = 100ms;
 constexpr Duration kDeferralInterval = 20ms;
+// A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
+constexpr Duration kSecondUnitLeadTime = 2s;
+// A longer backlog may, on another node or after a failover, age until such a unit no longer overtakes it.
+constexpr Duration kMaxOvertakenBacklog = 700ms;
 
 }  // namespace
 
@@ -48,6 +52,11 @@ void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_
 
 void DiskScheduler::RecordTimerDelay(Duration delay) {
   if (delay > kCpuOverloadTimerDelay) cpu_overload_end_time_ = loop_.Now() + kCpuOverloadDuration;
+}
+
+Duration DiskScheduler::EstimateStartupBacklog() const {
+  return std::max(queue_.GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),
+                  GetScheduledBacklog() - kMaxOvertakenBacklog);
 }
 
 void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {

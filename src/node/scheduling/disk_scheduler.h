@@ -38,6 +38,8 @@ class DiskScheduler {
   [[nodiscard]] Duration GetScheduledBacklog() const {
     return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
   }
+  // Returns how long the second unit of a stream that starts now may have to wait here.
+  [[nodiscard]] Duration EstimateStartupBacklog() const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] double GetDeviceReadByteCount() const { return device_read_bytes_.Value(); }
 
