@@ -37,6 +37,13 @@ GroupChange TakeGroup(const ClusterState& state, const proto::GroupConfig& confi
   return change;
 }
 
+// A report from before a loss of etcd names its version, but has no configuration if this head-end knew that version.
+bool IsLaterVersionReported(const ClusterState& state, const proto::GroupConfig& config, TimePoint now) {
+  return std::ranges::any_of(state.GetGroupReports(config, now), [&](const proto::NodeReport* report) {
+    return report->config_version() > config.version();
+  });
+}
+
 }  // namespace
 
 std::map<GroupIndex, std::string> AssignOwners(const std::map<GroupIndex, std::string>& current,
@@ -114,7 +121,7 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     const bool is_lost =
         recorded == nullptr ||
         (recorded->group_id() == group_id ? recorded->version() < config->version() : recorded->slots().empty());
-    if (!is_lost || !state.CanReachMajority(*config, now)) continue;
+    if (!is_lost || !state.CanReachMajority(*config, now) || IsLaterVersionReported(state, *config, now)) continue;
     GroupChange& change = changes.emplace_back(*config, "group_adopted",
                                                fmt::format("restored from version {} on its nodes", config->version()));
     change.config.set_is_adopted(true);
