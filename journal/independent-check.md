@@ -58,7 +58,6 @@ demuxer's libavformat callbacks. The muxing code was not read.
   viewers continue in phase. To reproduce: two full groups, kill `node:0.1` at 15 s, partition `node:0.5` from 20 to 40 s.
   At light load (`double_failure.json`) no stall begins later, but the last one still ends 9 s after the restart.
 - A group whose owner dies while etcd is down admits and resumes no one until etcd returns (37 s in the run), although
-  other head-ends are up. The checker counts that as head-end downtime.
-- A resume that never ran before its client crashed, and runs after another client's, still evicts that viewer.
-- A group of three with a stale disk and a dead peer at once can return an older position.
+  other head-ends are up. The checker counts that as head-end downtime. [positions.md](positions.md) has the reason, and
+  the fixes of two other findings: a delayed resume of a crashed client, and a stale disk in a group of three.
 - A damaged `identity.json` stops the node until an operator removes the file. Its data is kept.

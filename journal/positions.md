@@ -37,5 +37,47 @@ both attempts ran, and the second evicted the viewer that the first had started.
 2. Fence at once, and put a client id and sequence number in the request and the ticket. A repetition returns the same
    epoch, and a lower sequence is rejected. No position or eviction failure in 120 seeds. Chosen.
 
-What remains: only the latest request is remembered. A delayed attempt of one client that runs after another client's
-resume counts as a new resume.
+A list of the last eight requests came next. It could not reject a request that had never run: one that a paused head-end
+held while its client crashed and another resumed.
+
+3. A deadline in the request. It would compare clocks between machines.
+4. Drop a request whose connection has closed. A client that loses power closes nothing.
+5. Make the resume conditional on the viewer epoch from a lookup just before. A delayed request then fails whenever any
+   other has started a viewer, and only a client that is still waiting looks up and tries again. It replaces the list, and
+   costs one more quorum read for each resume. Chosen.
+
+## A stale disk in a group of three
+
+A position is on nodes A and B. B dies, and A returns with an old disk. A and C cannot tell this from a power loss after
+which B stays down, so no rule gives an answer in one case and an error in the other.
+
+| Option | Result |
+|---|---|
+| Count after copying from one peer (the earlier design) | An older position |
+| Wait for both peers | No wrong answer, but the owner cannot recover reservations, so the group admits no one |
+| Answer after one peer, and mark each record that no viewer or admission has written since the start | Only resumes of idle streams fail. Chosen |
+
+Recovery of reservations ignores the mark, because polling adopts any stream that it has missed. Once a spare replaces B,
+both copies are gone and the older position is all there is; refusing it for good would also refuse every position after an
+ordinary power loss with one dead node.
+
+Larger groups had a related gap: a node stopped copying after a read quorum of peers, which could include a second stale
+disk and omit the only current one. It now counts from then on, but finishes the other copies.
+
+## No resume without an owner
+
+If a group's owner fails while etcd is down, the group resumes no one until etcd is back. Two designs would avoid that, and
+neither was built:
+
+- Any head-end reissues the ticket of a stream that has a reservation, in the dead owner's term. Nothing would fence two
+  such head-ends from each other: one that pauses between its read and its write would later restore an old position.
+- Head-ends elect an owner through the nodes, with a ballot below the term. To be safe, a node must sync each ballot before
+  it answers and recover it after a stale disk, and the deposed owner's replica pins must be invalidated. That is a second
+  consensus protocol, for a failure of two etcd members and a head-end at once.
+
+The error is `unavailable`, which clients retry, and the reservation's clock stops. docs/positions.md states the limit.
+
+## The cost of a report
+
+At 12,000 viewers, reports took about 4% of all CPU time: three tree lookups, a copy of the ticket, and a copy of each
+record for the commit. An attachment now holds its record, which a report changes in place and a commit serializes in place.
