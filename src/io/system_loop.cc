@@ -9,7 +9,7 @@ constexpr size_t kMaxWorkerCount = 256;
 constexpr Duration kMaxTaskBatchDuration = 2ms;
 
 constexpr size_t kMinBatchingSocketCount = 500;
-const double kMaxWakeupsPerSecond = getenv("WK") ? atof(getenv("WK")) : 277;  // Not in step with the kernel's tick, which samples CPU time.
+constexpr double kMaxWakeupsPerSecond = 173;  // Not in step with the kernel's tick, which samples CPU time.
 constexpr double kMaxWakeupBurst = 50;
 
 uint64_t GenerateSeed() {

@@ -7,6 +7,7 @@ constexpr int kMaxActiveReadCount = 6;
 constexpr Duration kCpuOverloadTimerDelay = 15ms;
 constexpr Duration kCpuOverloadDuration = 100ms;
 constexpr Duration kDeferralInterval = 20ms;
+constexpr Duration kCatchUpBacklog = 1200ms;
 // A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
 constexpr Duration kSecondUnitLeadTime = 2s;
 // A longer backlog may, on another node or after a failover, age until such a unit no longer overtakes it.
@@ -71,7 +72,10 @@ void DiskScheduler::StartOperations() {
   while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount) {
     const TimePoint now = loop_.Now();
     const WorkQueue::Job* const job = queue_.SelectJob(now);
-    if (egress_.IsSaturated(job->priority)) return;
+    if (egress_.IsSaturated(job->priority)) {
+      if (GetScheduledBacklog() > kCatchUpBacklog) egress_.BeginCatchUp();
+      return;
+    }
     if (now < cpu_overload_end_time_ && queue_.IsDeferrable(*job, now)) {
       return deferral_timer_->StartAfter(kDeferralInterval);
     }

@@ -53,7 +53,7 @@ class DiskScheduler {
 
   EventLoop& loop_;
   Disk& disk_;
-  const EgressScheduler& egress_;
+  EgressScheduler& egress_;
   double bytes_per_second_;
   WorkQueue queue_;
   std::map<uint64_t, std::unique_ptr<Operation>> operations_;  // By sequence.

@@ -10,6 +10,10 @@ namespace {
 // How far the scheduler may run ahead of the link. It must stay below the queue of a switch port or shaper,
 // and above the usual lateness of a timer.
 constexpr double kBurstSeconds = 0.016;
+// Whatever runs ahead waits in that queue, in front of the first units of seeks. Only a node that is catching up
+// therefore uses this part of the burst. See journal/startup-latency.md.
+constexpr double kCatchUpBurstSeconds = 0.006;
+constexpr Duration kCatchUpDuration = 100ms;
 // The time that one slice may occupy the link, and the pause between sends on a saturated link.
 constexpr double kSliceSeconds = 0.004;
 constexpr Duration kSaturatedBacklog = 25ms;
@@ -67,6 +71,8 @@ bool EgressScheduler::IsSaturated(const Priority& priority) const {
   return queue_.GetBacklog(priority) >= kSaturatedBacklog;
 }
 
+void EgressScheduler::BeginCatchUp() { catch_up_end_time_ = loop_.Now() + kCatchUpDuration; }
+
 void EgressScheduler::SendBatch() {
   SendSlices();
   on_progress_();
@@ -76,8 +82,9 @@ void EgressScheduler::SendSlices() {
   // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
   const TimePoint now = loop_.Now();
   while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
-    if (link_bytes_.GetBalance(now) <= 0) {
-      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(bytes_per_second_ * kSliceSeconds, now));
+    const double min_balance = now < catch_up_end_time_ ? 0 : bytes_per_second_ * kCatchUpBurstSeconds;
+    if (link_bytes_.GetBalance(now) <= min_balance) {
+      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(min_balance + (bytes_per_second_ * kSliceSeconds), now));
     }
     auto& transfer = static_cast<Transfer&>(*job);
     if (transfer.options_.channel != nullptr && transfer.options_.channel->IsBlocked()) {

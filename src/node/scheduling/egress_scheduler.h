@@ -52,6 +52,8 @@ class EgressScheduler {
 
   // Returns whether the data that is ready and goes before `priority` keeps the link busy until a disk read completes.
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;
+  // For a short time, runs further ahead of the link, so that a late timer leaves it idle less often.
+  void BeginCatchUp();
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
 
@@ -67,6 +69,7 @@ class EgressScheduler {
   EventLoop& loop_;
   double bytes_per_second_;
   TokenBucket link_bytes_;
+  TimePoint catch_up_end_time_;
   WorkQueue queue_;
   std::multimap<const Channel*, Transfer*> blocked_transfers_;
   std::unique_ptr<Timer> pacing_timer_;
