@@ -57,8 +57,9 @@ void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuf
   common_task.set_work_class(std::to_underlying(request.priority.work_class));
   common_task.set_time_to_deadline_us((request.priority.deadline - kPartialLeadTime - loop_.Now()).count());
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
-  const auto tasks =
-      PlanChain(request.replica->map, request.pieces, {*own_slot, hop.id, request.is_collector}, common_task);
+  ChainShape shape{.last_slot = *own_slot, .is_collector = request.is_collector};
+  if (request.priority.work_class < WorkClass::kRebuild) shape.rotation = hop.id;
+  const auto tasks = PlanChain(request.replica->map, request.pieces, shape, common_task);
 
   proto::ChainMessage message;
   message.set_chain_id(hop.id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "layout/stripe_map.h"
@@ -10,7 +11,8 @@ namespace stripecast {
 
 struct ChainShape {
   SlotIndex last_slot = 0;  // It gets a task even if it holds no piece.
-  uint64_t rotation = 0;    // Selects the first hop.
+  // Selects the first hop. Without it the hops follow the slots' cyclic order, which gives each link a single sender.
+  std::optional<uint64_t> rotation;
   bool is_collector = false;
 };
 
