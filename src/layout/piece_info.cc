@@ -4,6 +4,10 @@
 
 namespace stripecast {
 
+StripeIndex GetPieceStripe(const StripeMap& map, PieceId piece) {
+  return piece.is_parity ? piece.index : map.GetStripe(piece.index);
+}
+
 uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId piece) {
   const UnitRange units = map.GetCoveredUnits(piece);
   return *std::max_element(manifest.unit_lengths.begin() + units.begin, manifest.unit_lengths.begin() + units.end);

@@ -5,6 +5,8 @@
 
 namespace stripecast {
 
+StripeIndex GetPieceStripe(const StripeMap& map, PieceId piece);
+
 // A parity has the length of the longest unit that it covers; shorter units are padded with zeros.
 uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId piece);
 

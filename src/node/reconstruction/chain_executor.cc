@@ -1,5 +1,6 @@
 #include "node/reconstruction/chain_executor.h"
 
+#include "layout/piece_info.h"
 #include "node/reconstruction/chain_plan.h"
 #include "protocol/error_info.h"
 
@@ -57,6 +58,7 @@ void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuf
   common_task.set_work_class(std::to_underlying(request.priority.work_class));
   common_task.set_time_to_deadline_us((request.priority.deadline - kPartialLeadTime - loop_.Now()).count());
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
+  common_task.mutable_batch_parts()->Add(request.batch_parts.begin(), request.batch_parts.end());
   ChainShape shape{.last_slot = *own_slot, .is_collector = request.is_collector};
   if (request.priority.work_class < WorkClass::kRebuild) shape.rotation = hop.id;
   const auto tasks = PlanChain(request.replica->map, request.pieces, shape, common_task);
@@ -149,11 +151,21 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
     if (!replica->map.IsValidPiece(piece)) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the replica has no piece {}", code)});
     }
+    const auto part = FindBatchPart(hop.task, GetPieceStripe(replica->map, piece));
+    if (!part && !hop.task.batch_parts().empty()) {
+      return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the batch has no part for piece {}", code)});
+    }
     const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity && piece.index >= first_unplayed_unit;
     piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime,
-                       [this, &hop](Result<ChecksummedBuffer> data) {
+                       [this, &hop, part](Result<ChecksummedBuffer> data) {
                          if (!data) return FailHop(hop, {ErrorCode::kDataLoss, data.error().message});
-                         hop.partial->AddLocalPiece(std::exchange(*data, {}));
+                         if (part) {
+                           const ByteSpan bytes = data->buffer.span();
+                           hop.partial->AddLocalPieceAt(part->offset,
+                                                        bytes.first(std::min(bytes.size(), part->length)));
+                         } else {
+                           hop.partial->AddLocalPiece(std::exchange(*data, {}));
+                         }
                          AdvanceHop(hop);
                        });
   }

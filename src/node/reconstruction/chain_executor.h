@@ -28,6 +28,7 @@ class ChainExecutor : private PeerLinks::Observer {
     UnitIndex first_unplayed_unit = 0;  // See HopTask.
     // Every input goes directly to this node: the baseline of journal/reconstruction-topology.md.
     bool is_collector = false;
+    std::vector<proto::BatchPart> batch_parts;  // See HopTask.
   };
 
   ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,

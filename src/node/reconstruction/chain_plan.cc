@@ -28,4 +28,13 @@ std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<co
   return tasks;
 }
 
+std::optional<ByteRange> FindBatchPart(const proto::HopTask& task, StripeIndex stripe) {
+  size_t offset = 0;
+  for (const proto::BatchPart& part : task.batch_parts()) {
+    if (part.stripe() == stripe && offset + part.length() <= task.length()) return ByteRange{offset, part.length()};
+    offset += part.length();
+  }
+  return std::nullopt;
+}
+
 }  // namespace stripecast

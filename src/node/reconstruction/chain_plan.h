@@ -20,4 +20,12 @@ struct ChainShape {
 std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<const PieceId> pieces, ChainShape shape,
                                               const proto::HopTask& common_task);
 
+struct ByteRange {
+  size_t offset = 0;
+  size_t length = 0;
+};
+
+// Returns the range of the task's result that belongs to `stripe`, or nothing if no valid batch part names it.
+std::optional<ByteRange> FindBatchPart(const proto::HopTask& task, StripeIndex stripe);
+
 }  // namespace stripecast

@@ -2,6 +2,7 @@
 
 #include "layout/piece_info.h"
 #include "layout/reconstruction_plan.h"
+#include "protocol/replica_reader.h"
 
 namespace stripecast {
 
@@ -21,20 +22,22 @@ void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass p
                      });
 }
 
-void DataPath::ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
-                                Completion<Buffer> done) {
+void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
+                                 Completion<Buffer> done) {
+  ChainExecutor::Request request{.replica = replica, .priority = GetPriority(priority)};
+  for (const PieceId piece : pieces) {
+    std::ranges::copy(PlanPieceReconstruction(replica->map, piece), std::back_inserter(request.pieces));
+    proto::BatchPart& part = request.batch_parts.emplace_back();
+    part.set_stripe(GetPieceStripe(replica->map, piece));
+    part.set_length(GetPieceLength(replica->manifest, replica->map, piece));
+    request.length += part.length();
+  }
+  if (pieces.size() == 1) request.batch_parts.clear();  // Saves each hop a copy.
   chain_executor_.ComputeXor(
-      {.replica = replica,
-       .pieces = PlanPieceReconstruction(replica->map, piece),
-       .length = GetPieceLength(replica->manifest, replica->map, piece),
-       .priority = GetPriority(priority)},
-      [replica, piece, done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
+      request, [replica, pieces = std::move(pieces), done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
         if (!data) return done(ForwardError(data));
-        if (data->checksum != GetPieceChecksum(replica->manifest, replica->map, piece)) {
-          return done(MakeError(ErrorCode::kDataLoss,
-                                "reconstructed piece {} of replica {} does not match its manifest", piece.Encode(),
-                                FormatId(replica->id)));
-        }
+        const auto verified = VerifyPieces(replica->manifest, replica->map, pieces, data->buffer.span());
+        if (!verified) return done(ForwardError(verified));
         done(std::move(data->buffer));
       });
 }

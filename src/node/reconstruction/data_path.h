@@ -16,8 +16,8 @@ class DataPath final : public BackgroundIo {
   ChainExecutor& chain_executor() { return chain_executor_; }
 
   void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
-  void ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
-                        Completion<Buffer> done) override;
+  void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
+                         Completion<Buffer> done) override;
   void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
 

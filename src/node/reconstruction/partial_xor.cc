@@ -24,6 +24,16 @@ void PartialXor::AddLocalPiece(const ChecksummedBuffer& piece) {
   local_sum_ = std::move(sum);
 }
 
+void PartialXor::AddLocalPieceAt(size_t offset, ByteSpan piece) {
+  if (local_sum_.empty()) {
+    local_sum_ = Buffer::Allocate(length_);
+    std::ranges::fill(local_sum_.mutable_span(), uint8_t{0});
+  }
+  const MutableByteSpan part = local_sum_.mutable_span().subspan(offset, piece.size());
+  XorBytes(part, piece, part);
+  if (--missing_piece_count_ == 0) local_checksum_ = ComputeChecksum(local_sum_.span());
+}
+
 Result<> PartialXor::AddUpstreamSlice(PartialSlice slice) {
   const auto upstream = upstreams_.find(slice.sender);
   if (upstream == upstreams_.end() || slice.offset != upstream->second.received_length || slice.data.empty() ||

@@ -24,6 +24,8 @@ class PartialXor {
 
   // Adds a verified piece of any length.
   void AddLocalPiece(const ChecksummedBuffer& piece);
+  // Likewise for one part of a batch. `piece` must end within the output. Do not mix the two methods.
+  void AddLocalPieceAt(size_t offset, ByteSpan piece);
   // Fails if the slice is not the next one of an upstream slot.
   Result<> AddUpstreamSlice(PartialSlice slice);
 

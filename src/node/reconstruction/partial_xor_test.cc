@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "layout/reconstruction_plan.h"
 #include "node/reconstruction/chain_plan.h"
 
 namespace stripecast {
@@ -49,6 +50,16 @@ TEST(PartialXorTest, CombinesInputsOfAnyLengthAndTheirChecksums) {
   }));
 }
 
+TEST(PartialXorTest, PlacesThePiecesOfABatchAtTheirOffsets) {
+  PartialXor partial(6, 2, {});
+  partial.AddLocalPieceAt(4, AsBytes("c"));
+  EXPECT_TRUE(partial.Advance().empty());
+  partial.AddLocalPieceAt(1, AsBytes("ab"));
+  const std::string expected("\0ab\0c\0", 6);
+  EXPECT_EQ(AsText(partial.Advance()), expected);
+  EXPECT_EQ(partial.GetExpectedChecksum(), ComputeChecksum(AsBytes(expected)));
+}
+
 TEST(PartialXorTest, RejectsSlicesOutOfOrderOrFromAnotherSlot) {
   const std::vector<SlotIndex> upstream_slots{1};
   PartialXor partial(10, 0, upstream_slots);
@@ -71,6 +82,29 @@ TEST(ChainPlanTest, OnlyACollectorHasSeveralInputs) {
   }
   EXPECT_EQ(input_count, 6);
   EXPECT_EQ(PlanChain(map, pieces, {last_slot, 4, true}, {}).at(last_slot).upstream_slots_size(), 6);
+}
+
+TEST(ChainPlanTest, WithoutARotationEachSlotSendsToTheNext) {
+  const StripeMap map{.group_size = 8, .seed = 3, .unit_count = 70};
+  for (const PieceId piece : map.ListPieces(3, 0)) {
+    auto tasks = PlanChain(map, PlanPieceReconstruction(map, piece), {.last_slot = 3}, {});
+    tasks.erase(3);
+    EXPECT_EQ(tasks.size(), 7);
+    for (const auto& [slot, task] : tasks) EXPECT_EQ(task.downstream_slot(), (slot + 1) % 8);
+  }
+}
+
+TEST(ChainPlanTest, FindsOnlyBatchPartsWithinTheResult) {
+  proto::HopTask task;
+  task.set_length(25);
+  for (const StripeIndex stripe : {4, 5, 6}) {
+    proto::BatchPart& part = *task.add_batch_parts();
+    part.set_stripe(stripe);
+    part.set_length(10);
+  }
+  EXPECT_EQ(FindBatchPart(task, 5).value().offset, 10);
+  EXPECT_FALSE(FindBatchPart(task, 6));
+  EXPECT_FALSE(FindBatchPart(task, 7));
 }
 
 }  // namespace

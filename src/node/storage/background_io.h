@@ -18,10 +18,11 @@ class BackgroundIo {
   // Reads and verifies a piece on this node. A failure is also reported to ReplicaStore::ReportDamage.
   virtual void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) = 0;
 
-  // Computes and verifies any piece of a replica of this group without using the piece's own slot. `replica` need not
-  // be stored here. Fails with kDataLoss if an input is corrupt or missing, and otherwise with kUnavailable.
-  virtual void ReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority,
-                                Completion<Buffer> done) = 0;
+  // Computes, verifies and concatenates pieces of different stripes in one chain, without using the pieces' own slots.
+  // `replica` belongs to this group, but need not be stored here. Fails with kDataLoss if an input is corrupt or
+  // missing, and otherwise with kUnavailable.
+  virtual void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
+                                 Completion<Buffer> done) = 0;
 
   // Each runs `on_granted` when the caller may send, or write to disk, `byte_count` bytes.
   virtual void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) = 0;

@@ -7,19 +7,19 @@ namespace stripecast {
 namespace {
 
 // Small pieces are fetched and written in batches.
-constexpr size_t kMinBatchBytes = size_t{256} << 10;
-constexpr size_t kMaxBatchPieceCount = 32;
+constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+constexpr size_t kMaxBatchPieceCount = 64;
 
 // The window holds what the link carries in kWindowDuration, but between these numbers of batches and at most these
 // bytes.
 constexpr Duration kWindowDuration = 400ms;
 constexpr size_t kMinWindowBatchCount = 4;
-constexpr size_t kMaxWindowPieceCount = 256;
+constexpr size_t kMaxWindowPieceCount = 2048;
 constexpr size_t kMaxWindowBytes = size_t{64} << 20;
 
 size_t ComputeWindowBytes(const NodeOptions& options) {
   const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
-  return std::clamp(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMinBatchBytes,
+  return std::clamp(static_cast<size_t>(link_bytes_per_second * ToSeconds(kWindowDuration)), kMaxBatchBytes,
                     kMaxWindowBytes);
 }
 
@@ -73,12 +73,13 @@ Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level) {
 std::vector<LayerBuilder::Batch> LayerBuilder::SplitIntoBatches(const ReplicaLayout& replica, uint32_t layer) {
   std::vector<Batch> batches;
   for (const PieceId piece : replica.map.ListPieces(replica.key.slot, layer)) {
-    if (batches.empty() || batches.back().length >= kMinBatchBytes ||
+    const size_t length = GetPieceLength(replica.manifest, replica.map, piece);
+    if (batches.empty() || batches.back().length + length > kMaxBatchBytes ||
         batches.back().pieces.size() == kMaxBatchPieceCount) {
       batches.push_back({.offset = replica.GetPieceOffset(piece)});
     }
     batches.back().pieces.push_back(piece);
-    batches.back().length += GetPieceLength(replica.manifest, replica.map, piece);
+    batches.back().length += length;
   }
   return batches;
 }
@@ -95,7 +96,7 @@ Task<> LayerBuilder::TransferBatch(const Batch& batch, const PieceSource& source
                                    [[maybe_unused]] Permit permit) {
   const auto pieces = co_await source(batch.pieces);
   if (!pieces) co_return ForwardError(pieces);
-  auto written = co_await writer.WriteRange(batch.offset, Buffer::Concatenate(*pieces));
+  auto written = co_await writer.WriteRange(batch.offset, *pieces);
   if (written) on_written_(batch.length);
   co_return written;
 }

@@ -61,7 +61,8 @@ Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId 
     auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, background_io_, replica, piece, priority);
     if (bytes) co_return bytes;
   }
-  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPiece, background_io_, replica, piece, priority);
+  const std::vector<PieceId> pieces{piece};
+  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io_, replica, pieces, priority);
 }
 
 }  // namespace stripecast

@@ -1,21 +1,41 @@
 #include "node/storage/piece_source.h"
 
+#include "layout/piece_info.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {
+namespace {
 
-PieceSource CreatePiecewiseSource(std::function<Task<Buffer>(PieceId)> fetch_piece) {
-  return [fetch_piece = std::move(fetch_piece)](const std::vector<PieceId>& pieces) {
-    std::vector<Task<Buffer>> tasks;
-    for (const PieceId piece : pieces) tasks.push_back(fetch_piece(piece));
-    return CollectResults(std::move(tasks));
+Task<Buffer> ConcatenatePieces(Task<std::vector<Buffer>> read) {
+  const auto pieces = co_await read;
+  if (!pieces) co_return ForwardError(pieces);
+  co_return Buffer::Concatenate(*pieces);
+}
+
+Task<Buffer> ZeroFillIfLost(Task<Buffer> reconstruction, size_t length) {
+  auto bytes = co_await reconstruction;
+  if (bytes || bytes.error().code != ErrorCode::kDataLoss) co_return bytes;
+  Buffer zeros = Buffer::Allocate(length);
+  std::ranges::fill(zeros.mutable_span(), 0);
+  co_return zeros;
+}
+
+}  // namespace
+
+PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority) {
+  return [&background_io, replica = std::move(replica), priority](const std::vector<PieceId>& pieces) {
+    return CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io, replica, pieces, priority);
   };
 }
 
-PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority) {
-  return CreatePiecewiseSource([&background_io, replica = std::move(replica), priority](PieceId piece) {
-    return CallAsync<Buffer>(&BackgroundIo::ReconstructPiece, background_io, replica, piece, priority);
-  });
+PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica) {
+  return [source = std::move(source), replica = std::move(replica)](const std::vector<PieceId>& pieces) {
+    std::vector<Task<Buffer>> tasks;
+    for (const PieceId piece : pieces) {
+      tasks.push_back(ZeroFillIfLost(source({piece}), GetPieceLength(replica->manifest, replica->map, piece)));
+    }
+    return ConcatenatePieces(CollectResults(std::move(tasks)));
+  };
 }
 
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,
@@ -23,7 +43,7 @@ PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica
   const auto reader = std::make_shared<ReplicaReader>(context.runtime.loop, context.rpc_client, location,
                                                       priority == BackgroundClass::kRebuild);
   return [reader, replica = std::move(replica)](const std::vector<PieceId>& pieces) {
-    return reader->ReadPieces(replica->manifest, pieces);
+    return ConcatenatePieces(reader->ReadPieces(replica->manifest, pieces));
   };
 }
 

@@ -8,14 +8,15 @@
 
 namespace stripecast {
 
-// Returns verified pieces of one replica from other nodes. It must outlive its tasks.
-using PieceSource = std::function<Task<std::vector<Buffer>>(const std::vector<PieceId>&)>;
-
-// Calls `fetch_piece` for all pieces at once.
-PieceSource CreatePiecewiseSource(std::function<Task<Buffer>(PieceId)> fetch_piece);
+// Returns verified pieces of one slot and layer of a replica from other nodes, concatenated. It must outlive its tasks.
+using PieceSource = std::function<Task<Buffer>(const std::vector<PieceId>&)>;
 
 // Computes pieces from the other slots of this group.
 PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority);
+
+// Asks `source` for each piece separately, and substitutes zeros for those that are lost. Those fail verification, so
+// they are never sent.
+PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica);
 
 // Reads pieces from `location`, which has the rendition and the group size of `replica`. Its seed may differ, because
 // the contents of a piece do not depend on its slot.

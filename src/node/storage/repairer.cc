@@ -78,21 +78,21 @@ Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
   const auto priority = damaged_count <= kMaxUrgentPieceCount ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
   const std::vector<PieceId> pieces{piece};
   const PieceSource chain = CreateChainSource(background_io_, *replica, priority);
-  auto buffers = co_await chain(pieces);
-  if (!buffers) {
+  auto bytes = co_await chain(pieces);
+  if (!bytes) {
     const auto alternates = co_await store_.LocateAlternates(id);
     for (const proto::ReplicaLocation& location : *alternates) {
       const PieceSource alternate = CreateRemoteSource(store_.context(), *replica, location, priority);
-      if (!buffers) buffers = co_await alternate(pieces);
+      if (!bytes) bytes = co_await alternate(pieces);
     }
   }
-  if (!buffers) co_return ForwardError(buffers);
+  if (!bytes) co_return ForwardError(bytes);
 
-  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, buffers->front().size(), priority);
+  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, bytes->size(), priority);
   const auto location = store_.LocatePiece(**replica, piece);
   if (!location) co_return ForwardError(location);
   const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);
-  auto written = co_await store_.directory().WriteFile(file, location->offset, buffers->front());
+  auto written = co_await store_.directory().WriteFile(file, location->offset, *bytes);
   if (written) written = co_await CallAsync(&Disk::SyncFile, store_.context().disk, location->path);
   co_return written;
 }

@@ -1,6 +1,5 @@
 #include "node/storage/replica_restorer.h"
 
-#include "layout/piece_info.h"
 #include "protocol/rpc_tasks.h"
 #include "protocol/slot_target.h"
 
@@ -9,19 +8,6 @@ namespace {
 
 constexpr Duration kProbeTimeout = 3s;
 constexpr BackgroundClass kPriority = BackgroundClass::kRebuild;
-
-// Substitutes zeros for a piece that is lost. They fail verification, so they are never sent.
-Task<Buffer> ReconstructOrZeroFill(BackgroundIo& background_io, ReplicaHandle replica, PieceId piece) {
-  auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPiece, background_io, replica, piece, kPriority);
-  if (bytes || bytes.error().code != ErrorCode::kDataLoss) co_return bytes;
-  Buffer zeros = Buffer::Allocate(GetPieceLength(replica->manifest, replica->map, piece));
-  std::ranges::fill(zeros.mutable_span(), 0);
-  co_return zeros;
-}
-
-PieceSource CreateZeroFillingSource(BackgroundIo& background_io, const ReplicaHandle& replica) {
-  return CreatePiecewiseSource(std::bind_front(ReconstructOrZeroFill, std::ref(background_io), replica));
-}
 
 }  // namespace
 
@@ -56,7 +42,7 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   }
   if (!peer_status || built.error().code != ErrorCode::kDataLoss) co_return built;
 
-  const PieceSource zero_filling_chain = CreateZeroFillingSource(background_io_, replica);
+  const PieceSource zero_filling_chain = CreateZeroFillingSource(chain, replica);
   built = co_await store_.SetDamageFlag(replica->key, true);
   if (built) built = co_await builder_.BuildLayer(replica, 0, zero_filling_chain);
   co_return built;
