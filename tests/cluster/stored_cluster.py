@@ -1,0 +1,111 @@
+"""Stores a small cluster that every later version must open; see docs/formats/compatibility.md."""
+
+import argparse
+import hashlib
+import json
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.cluster.backend import Backend
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.polling import wait_until
+from tests.cluster.programs import REPOSITORY
+from tests.cluster.title_replicas import count_replica_files, list_replicas
+
+MIRROR_LEVEL = 2
+# The nodes dial their stored addresses until they learn the new ones. No test listens on this host.
+STORED_HOST = "127.83.67.1"
+
+
+@dataclass
+class ExpectedState:
+    unix_time_s: int
+    sha256_by_title: dict[str, str]
+    deleted_replica_id: str  # One node was down when its tombstone was written, and still has its files.
+    stream_id: str  # Of the title "mirrored".
+    playing_unit: int
+    unit_count: int
+
+
+def ingest_film(cluster: LocalCluster, file_name: str, duration_s: int) -> str:
+    """Returns the SHA-256 of the generated film."""
+    path = cluster.directory / file_name
+    subprocess.run([REPOSITORY / "scripts/generate-film", path, str(duration_s), "0.01", "0", "32x18"], check=True)
+    cluster.run("ingest", path)
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+def build_mirror_layers(cluster: LocalCluster, title: str) -> None:
+    """Raises the demand for `title` until it has MIRROR_LEVEL layers."""
+    backend = Backend(cluster)
+    stream_ids: list[str] = []
+
+    def add_demand() -> bool:
+        if (response := backend.admit(title=title, start_s=len(stream_ids) % 14)).status == 200:
+            stream_ids.append(response.json["stream_id"])
+        return bool(list_replicas(cluster, title)[0]["mirror_level"] >= MIRROR_LEVEL)
+
+    wait_until(add_demand, f"{title} has {MIRROR_LEVEL} mirror layers", 120)
+    for stream_id in stream_ids:
+        backend.call("DELETE", stream_id)
+
+
+def populate_cluster(cluster: LocalCluster) -> ExpectedState:
+    sha256_by_title = {
+        "mirrored": ingest_film(cluster, "mirrored.mp4", 18),
+        "plain": ingest_film(cluster, "plain.ts", 4),
+    }
+    ingest_film(cluster, "deleted.mp4", 2)
+    build_mirror_layers(cluster, "mirrored")
+
+    playback = cluster.play("mirrored")
+    playback.wait_for_unit(3)
+    time.sleep(1)  # Half of the unit.
+    playback.kill()
+
+    (deleted_replica,) = list_replicas(cluster, "deleted")
+    cluster.kill_node(0, 0)
+    cluster.run("delete", "deleted")
+    wait_until(lambda: count_replica_files(cluster, deleted_replica) == 2, "only the dead node has the title's files")
+    unit_count = next(title["unit_count"] for title in cluster.run_json("titles") if title["name"] == "mirrored")
+    return ExpectedState(
+        int(time.time()),
+        sha256_by_title,
+        deleted_replica["replica_id"],
+        playback.stream_id,
+        playback.unit_indexes[-1],
+        unit_count,
+    )
+
+
+def store_cluster(cluster: LocalCluster, archive_path: Path) -> None:
+    try:
+        cluster.up({"headend.catalog.max_storage_overhead": 1.6}, spares=0, gateways=0, link_mbit=1)
+        cluster.down()
+        for path in (cluster.directory / "config").iterdir():
+            path.write_text(path.read_text().replace("127.0.0.1", STORED_HOST))
+        cluster.up()
+        expected = populate_cluster(cluster)
+    finally:
+        cluster.down()
+    (cluster.directory / "expected.json").write_text(json.dumps(vars(expected)))
+    members = ["cluster.toml", "data", "expected.json", "secrets"]
+    flags = ["--create", "--xz", "--sparse", "--sort=name", "--numeric-owner", "--owner=0", "--group=0"]
+    subprocess.run(["tar", *flags, "--file", archive_path, "--directory", cluster.directory, *members], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("archive", type=Path, help="the .tar.xz file to create")
+    archive_path = parser.parse_args().archive
+    if archive_path.exists():
+        parser.error(f"{archive_path} exists, and a stored cluster is never replaced")
+    with tempfile.TemporaryDirectory() as directory:
+        store_cluster(LocalCluster(Path(directory, "cluster")), archive_path)
+
+
+if __name__ == "__main__":
+    main()
