@@ -28,7 +28,7 @@ FIRST_COUNTS = {
     "nginx": {"kill": 660, "cut": 660, "pause": 720},
 }
 COUNT_STEP = 20
-TRIAL_COUNT = 3
+SEEDS = (1, 2, 3)
 COLUMN_DIGITS = {
     "viewers_mean": 0,
     "link_efficiency": 3,
@@ -44,28 +44,28 @@ class CapacitySearch:
         self._system = system
         self._fault = fault
         self._job_limit = job_limit
-        self._reports: dict[tuple[int, int], Report] = {}
+        self._reports: dict[int, list[Report]] = {}
 
     async def measure_capacity(self) -> str:
-        """Raises the count while the first seed passes, then lowers it until all seeds pass. Returns a table row."""
-        count, seeds = FIRST_COUNTS[self._system][self._fault], range(1, TRIAL_COUNT + 1)
-        while await self._passes_trials(count, seeds[:1]) and not self._reports[count, 1]["refusal_count"]:
+        """Raises the count while all seeds pass, then lowers it until they do. Returns a table row."""
+        count = FIRST_COUNTS[self._system][self._fault]
+        while await self._passes_trials(count) and not self._reports[count][0]["refusal_count"]:
             count += COUNT_STEP
-        while count and not await self._passes_trials(count, seeds):
+        while count and not await self._passes_trials(count):
             count -= min(COUNT_STEP, math.ceil(count / 2))
         cells = [self._system, self._fault, str(count)]
         for key, digits in COLUMN_DIGITS.items():
-            cells.append(" / ".join(f"{self._reports[count, seed][key]:.{digits}f}" for seed in seeds if count))
+            cells.append(" / ".join(f"{report[key]:.{digits}f}" for report in self._reports.get(count, [])))
         return f"| {' | '.join(cells)} |"
 
-    async def _passes_trials(self, count: int, seeds: range) -> bool:
-        async def passes_trial(seed: int) -> bool:
-            if (count, seed) not in self._reports:
-                async with self._job_limit:
-                    self._reports[count, seed] = await self._run_trial(count, seed)
-            return bool(self._reports[count, seed]["passed"])
+    async def _passes_trials(self, count: int) -> bool:
+        async def run_limited_trial(seed: int) -> Report:
+            async with self._job_limit:
+                return await self._run_trial(count, seed)
 
-        return await passes_trial(seeds[0]) and all(await asyncio.gather(*map(passes_trial, seeds[1:])))
+        if count not in self._reports:
+            self._reports[count] = await asyncio.gather(*map(run_limited_trial, SEEDS))
+        return all(report["passed"] for report in self._reports[count])
 
     async def _run_trial(self, count: int, seed: int) -> Report:
         """Reuses the report of an earlier invocation if the output directory has it."""
