@@ -13,6 +13,7 @@ include(cmake/dependencies.cmake)
 option(BUILD_TESTING "Build the unit tests, the simulator and the fuzz targets" ON)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
+  include(GoogleTest)
   enable_testing()
 endif()
 

@@ -31,8 +31,9 @@ function(stripecast_add_library name)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
     target_link_libraries(${name}_test PRIVATE stripecast_${name} ${ARG_TEST_DEPENDS} GTest::gmock_main rapidcheck)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
-    set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    # One process for each case, so that the cases of a slow program run in parallel.
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 60 PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
   endif()
 endfunction()
 

@@ -51,8 +51,13 @@ class IngestRun {
   std::unique_ptr<TitleClient> client_;
 };
 
-TEST(IngestTest, PowerLossAtAnyTimeLeavesTheTitleAbsentOrComplete) {
-  for (int event_count = 0;; event_count += 10) {
+// The power is cut after every 10th event; the parameter selects a share of these runs.
+constexpr int kShardCount = 8;
+using IngestPowerLossTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(Shards, IngestPowerLossTest, testing::Range(0, kShardCount));
+
+TEST_P(IngestPowerLossTest, LeavesTheTitleAbsentOrComplete) {
+  for (int event_count = 10 * GetParam();; event_count += 10 * kShardCount) {
     SCOPED_TRACE(event_count);
     IngestRun run;
     run.StartIngest();
