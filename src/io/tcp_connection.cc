@@ -66,9 +66,7 @@ class TcpConnection final : public Connection {
 
 }  // namespace
 
-Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family) {
-  const int descriptor = socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return MakeSocketError();
+void SetTcpOptions(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof value);
   };
@@ -78,6 +76,12 @@ Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_fami
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+}
+
+Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family) {
+  const int descriptor = socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return MakeSocketError();
+  SetTcpOptions(descriptor);
   return std::make_unique<Socket>(loop, descriptor);
 }
 

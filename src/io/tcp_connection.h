@@ -5,7 +5,11 @@
 
 namespace stripecast {
 
-// Opens a socket with the options that every connection has. Accepted sockets inherit them from the listening socket.
+// Sets the options that every connection has; call before it is established. Accepted sockets inherit them from the
+// listening socket.
+void SetTcpOptions(int descriptor);
+
+// Opens a socket with those options.
 Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family);
 
 // Wraps a connected socket.
