@@ -17,3 +17,25 @@ receiver's heap still growing.
 One run each at 7.7 Gbit/s, where only the fault counts are comparable: glibc's defaults 43,000 a second, mimalloc 2.0
 75,000, jemalloc 5.3 16,000, tuned glibc 3,700. Both other allocators ran with their defaults. The setting costs up to
 32 MiB of retained memory for each arena, and applies only once a process has allocated a buffer of 256 KiB.
+
+## Collapses at full size
+
+`node_loss.json` and `capacity.json` sometimes stalled thousands of viewers during the ramp, before any fault, with all cores
+busy. I suspected a regression from larger slices. The same programs then passed `node_loss.json` on an idle host, and collapsed
+in six of six one-group runs that were confined to five cores each. There, 68% of all samples were the kernel zeroing new huge pages,
+58 points of them in the load processes.
+
+The virtual machine returns free 2 MiB blocks to its host after 2 s, so the first write to one is a series of faults in the
+hypervisor. Writing 128 MiB six times took 0.62 to 0.78 ms for each MB in small pages, which come from fragments that were
+never returned, and 57, 8.6, 0.09, 0.13, 0.16 and 0.11 ms in huge pages. `glibc.malloc.hugetlb=1`, adopted for a 10% gain, had
+made every growth of the heap take the slow kind. The prefix XORs of 2,000 viewers grow it by over 2 GB. A blocked viewer then
+leaves units unfinished in the nodes, whose heaps grow too, so the overload sustains itself.
+
+| Option | Result |
+|---|---|
+| Huge pages for the whole heap, on demand | 2,023 to 2,086 viewers stalled in each of six runs |
+| A fixed reserve of huge pages, made resident before the start; small pages beyond it (chosen) | No stall in the next nine runs of that workload |
+
+A node reserves what its link sends in 0.5 s, at most 128 MiB. A load process reserves 2.8 s of media for each viewer, as a real
+viewer has its own memory; that took 25 s for 2.8 GB, which the ramp had been paying. `cluster up` reserves nothing, so that
+it starts at once.

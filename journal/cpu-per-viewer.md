@@ -58,6 +58,50 @@ only one or two of the four load processes, while the nodes' links were half idl
 saturated their cores. With sixteen processes and the same workload it passes. A separate model review
 found the scenario as strict as before.
 
+## Three variants at once
+
+Runs in sequence differ by more than most changes gain. The following ran three at a time, each on five cores of one host:
+one group, 2,000 viewers, 2,500 Mbit/s links. "Degraded" is 1,950 viewers on 1,400 Mbit/s links with a node dead. The figure is
+busy cores, so lower is better. One variant differed by up to 5% between runs.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| 131 wakeups a second instead of 277 | 2.54, 2.46; degraded 2.85 | 2.34, 2.31; degraded 2.71 | At 173, so that a 10 ms burst covers the interval |
+| 67 instead of 131 | 2.38 | 2.36, and twice the seek wait | |
+| A receive buffer that starts at 1 MiB | 2.54 | 2.59 | |
+| Timers in a B-tree, and position reports applied in place | 2.32 | 2.38 | Yes: user code fell from 22 to 17% of the samples, although the total hides it |
+| One slice for each unit | 2.23 | 2.22 | |
+| Chain slices of 252 KiB instead of 63 | degraded 2.71 | degraded 2.91 | |
+| A burst of 5 ms, which fits the shaper's own and needs none of its timers | degraded 2.90 | 2.58, but it carried 7% fewer viewers and 15 stalled | |
+| CRC on a mapping and `sendfile` | 2.23; degraded 2.90 | 2.00; degraded 2.58 | No |
+
+`sendfile` gains 10 to 11%. It sends whatever the page cache holds when the packet leaves, which need not be what was verified. A
+file lease would close that gap, but a paused node would then block any writer for 45 s. `vmsplice` from private memory cannot tell
+when a local receiver has read the pages. Neither works with TLS, the default between machines, so both copies stay.
+
+The event loop moved from Asio to libev, because Asio calls `epoll_ctl` for every wait and `timerfd_settime` for every earlier
+timer. A node now makes 143 `epoll_ctl` calls for 700 reads a second. The run that should have measured this change alone
+collapsed in all three variants ([buffer-allocation.md](buffer-allocation.md)); by the earlier profile it is worth about 3%.
+
+## The limit
+
+Shares of all busy samples, healthy, after those changes:
+
+| Work | Share |
+|---|---|
+| Three copies: page cache to node, node to socket, socket to viewer | 24% |
+| Allocating and zeroing socket pages (`init_on_alloc`) | 5% |
+| Two CRCs and the viewer's prefix XOR | 7% |
+| TCP, routing, veth and shapers: 50 packets for each unit, 8 of them for position reports | about 30% |
+| Node and viewer code; no function above 0.6% | 17% |
+| Idle transitions, head-end, etcd, runner and the rest | about 17% |
+
+The probe does one copy, two CRCs and the data packets, on four connections whose state stays in the cache. Each of our
+connections is used once in 4 s, so nearly every access to its state misses the cache and the TLB: one 60-byte report costs the
+sender 46 microseconds.
+
 ## Not tried
 
-A plain epoll loop in place of Asio (6 to 32% in the probe), fewer position reports, and larger offloaded segments.
+- Three position reports for each unit instead of four would save about 3%, and remove the margin for a failure that nobody has noticed yet.
+- Sharing connections among the viewers of a load process would help most, but real viewers are separate devices.
+- Offloaded segments above 64 KiB need a newer kernel than Debian 12's, and the probe does not use them.

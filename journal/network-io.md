@@ -6,6 +6,8 @@ At the peak, 48 node processes send 48 Gbit/s, and CPU time for each byte is a h
 Boost.Asio had two known costs: `async_wait` calls `epoll_ctl` every time, and each change of the earliest timer calls
 `timerfd_settime`.
 
+The loop now runs on libev ([cpu-per-viewer.md](cpu-per-viewer.md)); the "Asio" rows below are the product's runtime of that time.
+
 ## Method
 
 `tools/bench/measure-transport` runs pairs of `transport-probe` processes across tbf-shaped veth links (MTU 1500). A
