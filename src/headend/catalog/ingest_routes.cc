@@ -64,22 +64,27 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, MarkerSender& marker_s
 }
 
 void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler) {
-  context_.headend.api.AddRoute(method, "/v1/titles/{name}" + suffix, role, [this, handler](const ApiCall& call) {
-    const std::string name = call.GetParameter("name");
-    if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
-    const auto response = std::make_shared<Json>();
-    const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
-      const Result<> complete = context_.CheckComplete();
-      Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
-      if (!result) return ForwardError(result);
-      *response = std::move(*result);
-      return {};
-    };
-    context_.store.UpdateTitle(name, edit, [this, name, call, response](const Result<>& result) {
-      if (!result) return call.Fail(ForwardError(result));
-      AnnounceChange(name, [call, response](const Result<>&) { call.Reply(std::move(*response)); });
-    });
-  });
+  const bool is_publication = suffix.ends_with("/publish");
+  context_.headend.api.AddRoute(
+      method, "/v1/titles/{name}" + suffix, role, [this, handler, is_publication](const ApiCall& call) {
+        const std::string name = call.GetParameter("name");
+        if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
+        const auto response = std::make_shared<Json>();
+        const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
+          const Result<> complete = context_.CheckComplete();
+          Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
+          if (!result) return ForwardError(result);
+          *response = std::move(*result);
+          return {};
+        };
+        context_.store.UpdateTitle(name, edit, [this, name, call, response, is_publication](const Result<>& result) {
+          if (!result) return call.Fail(ForwardError(result));
+          AnnounceChange(name, [call, response, is_publication](const Result<>& announced) {
+            if (is_publication && !announced) return call.Fail(ForwardError(announced));
+            call.Reply(std::move(*response));
+          });
+        });
+      });
 }
 
 void IngestRoutes::AnnounceChange(const std::string& name, Completion<> done) {

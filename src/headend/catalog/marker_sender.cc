@@ -1,5 +1,7 @@
 #include "headend/catalog/marker_sender.h"
 
+#include "protocol/quorum.h"
+
 namespace stripecast {
 namespace {
 
@@ -14,6 +16,23 @@ bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, Sl
     missing_slots &= ~group.suspected_slots;
   }
   return missing_slots == 0;
+}
+
+// Waits for every node of `group`, and fails unless `min_node_count` of them have stored the markers.
+void PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request,
+                uint32_t min_node_count, Completion<> done) {
+  const auto on_reply = JoinCompletions(group.slots_size(), std::move(done));
+  const auto possible_count = std::make_shared<uint32_t>(group.slots_size());
+  for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
+    *request.mutable_target() = GetSlotTarget(group, slot);
+    client.Call<proto::Empty>(GetSlotAddress(group, slot), request, kAttemptTimeout,
+                              [=, index = group.group()](const Result<proto::Empty>& reply) {
+                                if (reply || --*possible_count >= min_node_count) return on_reply({});
+                                on_reply(MakeError(ErrorCode::kUnavailable,
+                                                   "fewer than {} nodes of group {} have the title's commit marker: {}",
+                                                   min_node_count, index, reply.error().message));
+                              });
+  }
 }
 
 }  // namespace
@@ -51,15 +70,25 @@ void MarkerSender::SendPendingMarkers() {
 
 void MarkerSender::SendTitleMarkers(const proto::TitleRecord& title, Completion<> done) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
+  std::set<GroupIndex> serving_groups;
   for (const auto& replica : title.replicas()) {
-    if (replica.pending_marker_revision() != 0 && context_.cluster.FindGroup(replica.info().group()) != nullptr) {
-      *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
+    if (replica.pending_marker_revision() == 0) continue;
+    *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
+    if (replica.state() == proto::REPLICA_STATE_SERVING && replica.version() == title.current_version()) {
+      serving_groups.insert(replica.info().group());
     }
   }
   if (requests.empty()) return done({});
   const auto on_sent = JoinCompletions(requests.size(), std::move(done));
-  for (auto& [group, request] : requests) {
-    context_.CallAllSlots(context_.cluster.FindGroup(group)->config, std::move(request), kAttemptTimeout, on_sent);
+  for (auto& [index, request] : requests) {
+    const GroupView* group = context_.cluster.FindGroup(index);
+    const bool is_required = serving_groups.contains(index);
+    if (group == nullptr) {
+      on_sent(is_required ? MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", index) : Result<>());
+      continue;
+    }
+    PutMarkers(context_.headend.rpc_client, group->config, std::move(request),
+               is_required ? GetWriteQuorum(group->config.slots_size()) : 0, on_sent);
   }
 }
 

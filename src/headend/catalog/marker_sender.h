@@ -16,8 +16,8 @@ class MarkerSender {
   // Sends each node of the owned groups the pending markers that it has not acknowledged. Call it periodically.
   void SendPendingMarkers();
 
-  // Makes one attempt to send the pending markers of one title, in any group. A change that is acknowledged after it
-  // survives the loss of etcd.
+  // Makes one attempt to send the pending markers of one title, in any group. It fails unless a write quorum
+  // has those of the current version, which then survives the loss of etcd.
   void SendTitleMarkers(const proto::TitleRecord& title, Completion<> done);
 
  private:

@@ -82,6 +82,21 @@ TEST_P(IngestPowerLossTest, LeavesTheTitleAbsentOrComplete) {
   }
 }
 
+TEST(IngestTest, IsAcknowledgedOnlyAfterNodesHaveTheCommitMarker) {
+  IngestRun run;
+  run.StartIngest();
+  ASSERT_TRUE(run.world.RunUntil([&] { return run.CountReplicaFiles() > 0; }));
+  for (SimulatedServer* headend : run.cluster.ListServers("headend")) {
+    for (SimulatedServer* node : run.cluster.ListServers("node"))
+      headend->host().blocked_destinations.insert(node->host().name);
+  }
+  run.world.RunFor(4s);
+  EXPECT_FALSE(run.result);
+  for (SimulatedServer* headend : run.cluster.ListServers("headend")) headend->host().blocked_destinations.clear();
+  ASSERT_TRUE(run.world.RunUntil([&] { return run.result.has_value(); }));
+  EXPECT_TRUE(*run.result);
+}
+
 TEST(IngestTest, AFullDiskFailsTheIngestAndLeavesNoFiles) {
   IngestRun run;
   for (SimulatedServer* node : run.cluster.ListServers("node")) {
