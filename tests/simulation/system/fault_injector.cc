@@ -44,6 +44,7 @@ Duration FaultInjector::InjectFault(SimulatedServer& server, std::span<const Ser
   const ServerFault& fault = random_.DrawElement(faults);
   const Duration duration = DrawFaultDuration();
   spdlog::info("fault: {} on {} for {} s", fault.name, server.host().name, ToSeconds(duration));
+  cluster_.fault_end_times[server.host().name] = world_.Now() + duration;
   Schedule(duration, fault.inject(world_, server));
   return duration;
 }
@@ -116,6 +117,7 @@ void FaultInjector::CutAllPower() {
   spdlog::info("fault: power loss on all servers for up to {} s", ToSeconds(duration));
   for (SimulatedServer* server : cluster_.ListServers("")) {
     server->CutPower();
+    cluster_.fault_end_times[server->host().name] = world_.Now() + duration;
     Schedule(random_.DrawDuration({}, duration), [server] { server->Start(); });
   }
   for (GroupIndex group = 0; group < cluster_.group_count(); ++group) {

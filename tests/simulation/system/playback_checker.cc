@@ -15,10 +15,12 @@ constexpr Duration kMaxTimeInFlight = 5s;
 }  // namespace
 
 PlaybackChecker::PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
-                                 std::function<bool()> is_in_outage)
+                                 std::function<bool()> is_in_outage,
+                                 std::function<Duration(SlotIndex)> get_healthy_duration)
     : loop_(loop),
       title_(title),
       is_in_outage_(std::move(is_in_outage)),
+      get_healthy_duration_(std::move(get_healthy_duration)),
       progress_timer_(loop.CreateTimer([this] { CheckProgress(); })) {
   RecordSeek(start_unit);
   progress_timer_->StartAfter(1s);
@@ -81,11 +83,18 @@ void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
   const auto previous = exclusion_times_.find(slot);
   CheckInvariant(previous == exclusion_times_.end() || loop_.Now() - previous->second >= kMinExclusionInterval,
                  "One sender: slot {} is excluded twice within {} s", slot, ToSeconds(kMinExclusionInterval));
+  // A connection that an earlier fault has broken may be noticed only now. That is a second fault, which ends a
+  // hold-down.
+  const TimePoint last_check_time = previous == exclusion_times_.end() ? start_time_ : previous->second;
+  if (last_return_.second == loop_.Now() && get_healthy_duration_(slot) < loop_.Now() - last_check_time) {
+    exclusion_times_.erase(last_return_.first);
+  }
   exclusion_times_[slot] = loop_.Now();
 }
 
 void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
   spdlog::info("slot {} returned", slot);
+  last_return_ = {slot, loop_.Now()};
   schedule_change_time_ = loop_.Now();
 }
 

@@ -12,8 +12,9 @@ namespace stripecast {
 class PlaybackChecker final : public ViewerObserver {
  public:
   // `is_in_outage` returns whether the stream's faults exceed those under which it is promised to play.
+  // `get_healthy_duration` returns the time since the end of the last fault of a slot's holder.
   PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
-                  std::function<bool()> is_in_outage);
+                  std::function<bool()> is_in_outage, std::function<Duration(SlotIndex)> get_healthy_duration);
 
   void RecordSeek(UnitIndex unit);
   void RecordPause(bool is_paused);
@@ -42,11 +43,14 @@ class PlaybackChecker final : public ViewerObserver {
   EventLoop& loop_;
   const SyntheticTitle& title_;
   std::function<bool()> is_in_outage_;
+  std::function<Duration(SlotIndex)> get_healthy_duration_;
+  TimePoint start_time_ = loop_.Now();
   UnitIndex position_ = 0;
   std::optional<TimePoint> play_time_;  // When the unit at position_ started to play.
   std::set<UnitIndex> resume_units_;
   std::set<UnitIndex> received_units_;
   std::map<SlotIndex, TimePoint> exclusion_times_;
+  std::pair<SlotIndex, TimePoint> last_return_;
   TimePoint schedule_change_time_;
   bool is_paused_ = false;
   bool has_paused_ = false;

@@ -57,6 +57,7 @@ class SimulatedCluster {
 
   // For each group, the number of current faults that parity does not cover. While it is 0, no stream may stall.
   std::map<GroupIndex, int> outage_counts;
+  std::map<std::string, TimePoint> fault_end_times;  // Of each host's latest fault.
 
  private:
   void AddServer(const std::string& name, SimulatedServer::Program program);

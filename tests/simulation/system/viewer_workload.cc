@@ -82,8 +82,9 @@ void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<Unit
   CheckInvariant(allowed_units.contains(unit), "Position: the stream starts at unit {}; expected one of {}", unit,
                  fmt::join(allowed_units, ", "));
   grant_ = grant;
-  playback_.checker =
-      std::make_unique<PlaybackChecker>(process_.loop(), *title_, unit, [this] { return IsInOutage(); });
+  playback_.checker = std::make_unique<PlaybackChecker>(
+      process_.loop(), *title_, unit, [this] { return IsInOutage(); },
+      std::bind_front(&ViewerWorkload::GetHealthyDuration, this));
   playback_.viewer = Viewer::Start(process_.runtime(), grant, std::bind_front(&ViewerWorkload::RenewGrant, this), {},
                                    *playback_.checker);
   ScheduleAction();
@@ -152,6 +153,11 @@ void ViewerWorkload::DisconnectNetwork() {
   network_recovery_time_ = std::max(network_recovery_time_, process_.loop().Now() + (2 * duration) + 10s);
   cluster_.world().Schedule(duration,
                             PartitionHost(process_.host(), ListHosts(cluster_.world(), ""), Direction::kBoth));
+}
+
+Duration ViewerWorkload::GetHealthyDuration(SlotIndex slot) {
+  const std::string& name = cluster_.ListSlotHolders(grant_.group.group()).at(slot)->host().name;
+  return cluster_.world().Now() - cluster_.fault_end_times[name];
 }
 
 bool ViewerWorkload::IsInOutage() {

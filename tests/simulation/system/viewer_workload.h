@@ -35,6 +35,7 @@ class ViewerWorkload {
   void RunAction();
   void Seek(const Playback& playback);
   void DisconnectNetwork();
+  Duration GetHealthyDuration(SlotIndex slot);
   bool IsInOutage();
 
   SimulatedCluster& cluster_;
