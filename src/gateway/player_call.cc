@@ -23,12 +23,12 @@ Json PlayerCall::ParseBody() const {
   return Json::parse(state_->request.body.substr(0, kMaxBodySize), nullptr, /*allow_exceptions=*/false);
 }
 
-void PlayerCall::Reply(std::string content_type, Buffer body) const {
-  SendResponse({.headers = {{"content-type", std::move(content_type)}}, .body = std::move(body)});
+void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {
+  SendResponse({.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)});
 }
 
 void PlayerCall::ReplyText(std::string content_type, std::string_view text) const {
-  Reply(std::move(content_type), Buffer::CopyFrom(AsBytes(text)));
+  Reply(std::move(content_type), {Buffer::CopyFrom(AsBytes(text))});
 }
 
 void PlayerCall::ReplyJson(const Json& body) const { ReplyText("application/json", SerializeJson(body)); }
@@ -43,7 +43,8 @@ void PlayerCall::SendResponse(HttpResponse response) const {
   response.headers["access-control-expose-headers"] = "retry-after";
   response.headers["cache-control"] = "no-store";  // A cached response would hide the player's progress.
   response.headers["x-content-type-options"] = "nosniff";
-  state_->counters.sent_bytes.Increment(static_cast<double>(response.body.size()));
+  for (const Buffer& part : response.body_parts)
+    state_->counters.sent_bytes.Increment(static_cast<double>(part.size()));
   state_->server_loop.Post(std::bind_front(std::move(state_->responder), std::move(response)));
 }
 

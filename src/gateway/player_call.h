@@ -24,7 +24,7 @@ class PlayerCall {
   // Returns a value that has no members unless the body is a small JSON object.
   [[nodiscard]] Json ParseBody() const;
 
-  void Reply(std::string content_type, Buffer body) const;
+  void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
   void ReplyText(std::string content_type, std::string_view text) const;
   void ReplyJson(const Json& body) const;
   void Fail(const ApiError& error) const;

@@ -1,6 +1,7 @@
 #include "media/media_file.h"
 
 #include "media/input/declared_length.h"
+#include "media/input/last_frame_check.h"
 #include "media/mp4_container.h"
 #include "media/remux_container.h"
 #include "media/tracks/description_builder.h"
@@ -106,6 +107,9 @@ Result<std::unique_ptr<Container>> OpenContainer(const InputFile& file) {
     const AVProgram* program = (*demuxer)->FindProgram(selection->stream_indexes.front());
     if (program == nullptr) return MakeError(ErrorCode::kInvalidArgument, "the MPEG-TS file has no program map table");
     return OpenTsContainer(file, std::move(*selection), program->pmt_pid);
+  }
+  if ((*demuxer)->HasFormat("mpeg,mpegvideo,h264,hevc,m4v,nut")) {
+    if (const Result<> checked = CheckLastFrames(file); !checked) return ForwardError(checked);
   }
   demuxer->reset();  // Frees its sample index before the remuxer builds another.
   return OpenRemuxContainer(file, std::move(*selection));

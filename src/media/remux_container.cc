@@ -38,8 +38,6 @@ class RemuxContainer : public Container {
     for (size_t track = 0; track < movie.tracks.size(); ++track) {
       queues_.emplace_back(*demuxer_->streams()[selection_.stream_indexes[track]], movie.tracks[track].timescale);
     }
-    // libavformat can derive missing presentation times only for codecs with one level of reordering.
-    if (!HasNalUnits(selection_.description.tracks(0).codec_name())) demuxer_->context().flags |= AVFMT_FLAG_GENPTS;
   }
 
   const proto::MediaDescription& GetDescription() const override { return selection_.description; }
@@ -80,6 +78,9 @@ class RemuxContainer : public Container {
   Result<Summary> FinishReading() override {
     hash_thread_.join();
     if (!source_sha256_) return ForwardError(source_sha256_);
+    for (const AVStream* late_stream : demuxer_->streams().subspan(probed_stream_count_)) {
+      selection_.omitted_streams.push_back(DescribeStream(*late_stream));
+    }
     return Summary{{.source_sha256 = *source_sha256_,
                     .init_segment = GetDescription().movie_header(),
                     .warnings = selection_.FormatWarnings("is left out")},
@@ -108,7 +109,8 @@ class RemuxContainer : public Container {
       subtitle_reader_.AddPacket(**packet);
       const std::vector<int>& indexes = selection_.stream_indexes;
       const auto index = std::ranges::find(indexes, (*packet)->stream_index);
-      if (index != indexes.end()) queues_[index - indexes.begin()].AddPacket(std::move(*packet));
+      if (index == indexes.end()) continue;
+      if (Result<> added = queues_[index - indexes.begin()].AddPacket(std::move(*packet)); !added) return added;
     }
     return {};
   }
@@ -120,6 +122,7 @@ class RemuxContainer : public Container {
   }
 
   std::unique_ptr<Demuxer> demuxer_;
+  size_t probed_stream_count_ = demuxer_->streams().size();
   TrackSelection selection_;
   SubtitleReader subtitle_reader_;
   std::deque<FrameQueue> queues_;

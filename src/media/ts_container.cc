@@ -53,7 +53,7 @@ class TsContainer : public Container {
       offset_ += stride_;
       if (point) return point;
     }
-    if (const Result<> checked = CheckLastFrames(); !checked) return ForwardError(checked);
+    if (const Result<> checked = CheckFileEnd(); !checked) return ForwardError(checked);
     return std::nullopt;
   }
 
@@ -74,15 +74,14 @@ class TsContainer : public Container {
     size_t occurrence_count = 0;
   };
 
-  [[nodiscard]] Result<> CheckLastFrames() const {
+  [[nodiscard]] Result<> CheckFileEnd() const {
     for (const auto& [pid, missing_size] : missing_pes_sizes_) {
       if (missing_size == 0) continue;
       return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of PID {} lacks {} bytes",
                        pid, missing_size);
     }
     // A muxer pads the last packet of a frame, unless the frame happens to fill it.
-    return is_video_packet_full_ ? CheckLastFrame(file_, selection_.stream_indexes.front(), keyframe_offset_)
-                                 : Result<>();
+    return is_video_packet_full_ ? CheckLastFrames(file_) : Result<>();
   }
 
   std::optional<CutPoint> ScanPacket(const TsPacket& packet) {
@@ -126,7 +125,6 @@ class TsContainer : public Container {
         DetectKeyframe(GetDescription().tracks(0).codec_name(), AsBytes(frame_header_), is_random_access_);
     if (!is_keyframe && frame_header_.size() < kMaxFrameHeaderSize) return std::nullopt;
     video_point_->kind = CutPoint::GetVideoKind(is_keyframe.value_or(false));
-    if (is_keyframe == true) keyframe_offset_ = video_point_->offset;
     return std::exchange(video_point_, std::nullopt);
   }
 
@@ -146,7 +144,6 @@ class TsContainer : public Container {
   bool is_random_access_ = false;
   std::string frame_header_;
   bool is_video_packet_full_ = false;
-  uint64_t keyframe_offset_ = 0;
 };
 
 }  // namespace

@@ -25,6 +25,7 @@ UNCHANGED_SAMPLES = {
     "hevc-eac3.ts": f"{HEVC} -c:a eac3",
     "constant-rate-mpeg2.ts": "-c:v mpeg2video -g 12 -bf 2 -c:a mp2 -muxrate 2M",
     "open-gop-mp3.ts": f"{H264} -x264-params open-gop=1:b-adapt=0 -c:a libmp3lame",
+    "opus.ts": f"{H264} -c:a libopus",
     "long-gop.ts": f"{H264} -g 250 {AAC}",
     "audio-tail.ts": f"{H264} {AAC} -vf trim=duration=2",
     "fragmented.mp4": f"{FRAGMENTED}+default_base_moof {TWO_LANGUAGES}",
@@ -61,6 +62,8 @@ REMUXED_SAMPLES = {
     "mpeg4-mp3.avi": "-c:v mpeg4 -bf 2 -c:a libmp3lame",
     "h264-pcm.avi": f"{H264} -c:a pcm_s16le",
     "program-stream.mpg": "-c:v mpeg2video -bf 2 -c:a mp2",
+    "timestamp-wrap.mpg": "-c:v mpeg2video -bf 2 -c:a ac3 -output_ts_offset 95440",
+    "packed-b-frames.avi": "-c:v libxvid -bf 2 -c:a ac3",
     "flash.flv": f"{H264} {AAC}",
     "broadcast.mxf": "-c:v mpeg2video -bf 2 -c:a pcm_s16le",
 }

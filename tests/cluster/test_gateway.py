@@ -119,6 +119,13 @@ def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalClus
     assert labels == ["'<Режија>' #EXT&", "fra", "srp"]
 
 
+def test_playlists_and_init_segments_follow_rfc_8216(cluster: LocalCluster, tmp_path: Path) -> None:
+    arguments = SAMPLES["variable-rate.mkv"] + " -c:a pcm_s16le -metadata:s:a 'title=Cafe\u0301\u0085noir'"
+    client = HlsClient(cluster, ingest_film(cluster, encode_media(tmp_path / "film.mkv", arguments, 10)))
+    assert 'NAME="Caf\u00e9 noir"' in client.master_playlist and "FRAME-RATE=25.000" in client.master_playlist
+    assert b"iso6" in client.fetch_body("0/0/init.mp4").partition(b"moov")[0]
+
+
 def test_playlists_state_the_longest_segment_of_any_rendition(cluster: LocalCluster, tmp_path: Path) -> None:
     encodes = [encode_media(tmp_path / f"{size}.mp4", f"{H264} -an -g {size}") for size in (50, 125)]
     client = HlsClient(cluster, ingest_film(cluster, *encodes))

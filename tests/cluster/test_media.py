@@ -1,7 +1,9 @@
 """Real video files go through ingest, and come back intact from export and over HLS."""
 
+import json
 import subprocess
 import sys
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_samples import (
     AAC,
     H264,
+    HEVC,
     SAMPLES,
     UNCHANGED_SAMPLES,
     WITH_SUBTITLES,
@@ -87,6 +90,51 @@ def test_truncated_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> N
     indexed.write_bytes(indexed.read_bytes().rpartition(b"moof")[0][:-4])
     assert_refused(cluster, indexed, "last indexed fragment")
     assert cluster.run_json("titles") == []
+
+
+def read_frame_sizes(path: Path) -> dict[tuple[int, int], int]:
+    """Returns the size of each frame by its stream and its index in that stream."""
+    command = ["ffprobe", "-v", "quiet", "-show_packets", "-of", "json", str(path)]
+    streams = defaultdict(list)
+    for packet in json.loads(subprocess.check_output(command))["packets"]:
+        streams[packet["stream_index"]].append(int(packet["size"]))
+    return {(stream, index): size for stream, sizes in streams.items() for index, size in enumerate(sizes)}
+
+
+@pytest.mark.parametrize(
+    "name, arguments, packet_size",
+    [
+        pytest.param("hevc.ts", f"{HEVC} {AAC}", 188, marks=pytest.mark.sanitized),
+        ("h264.ts", f"{H264} {AAC} -x264-params open-gop=1:b-adapt=0", 188),
+        ("mpeg2.vob", "-c:v mpeg2video -bf 2 -c:a ac3", 2048),
+        ("raw.h264", f"{H264} -an", 1),
+        ("h264.asf", f"{H264} {AAC}", 1),
+    ],
+)
+def test_cut_between_packets_is_refused_exactly_if_a_frame_is_incomplete(
+    cluster: LocalCluster, tmp_path: Path, name: str, arguments: str, packet_size: int
+) -> None:
+    path = encode_media(tmp_path / name, arguments, 3)
+    content, complete_sizes = path.read_bytes(), read_frame_sizes(path)
+    for percentage in range(100, 40, -5):
+        path.write_bytes(content[: len(content) * percentage // 100 // packet_size * packet_size])
+        # ffprobe counts the first byte of an HEVC start code with the previous frame.
+        if all(size + 1 >= complete_sizes[frame] for frame, size in read_frame_sizes(path).items()):
+            cluster.run("ingest", path, "--title", percentage)
+        else:
+            assert_refused(cluster, path, "truncated")
+
+
+def test_configuration_change_is_kept_for_video_and_refused_for_audio(cluster: LocalCluster, tmp_path: Path) -> None:
+    first, smaller, resampled = (
+        encode_media(tmp_path / "part.flv", f"{H264} {AAC} -bf 0 {arguments}", 2).read_bytes()
+        for arguments in ("", "-output_ts_offset 2.06 -s 160x90", "-output_ts_offset 2.06 -ar 44100")
+    )
+    source, flv_header_size = tmp_path / "joined.flv", 13
+    source.write_bytes(first + smaller[flv_header_size:])
+    assert find_mismatches(cluster, source) == []
+    source.write_bytes(first + resampled[flv_header_size:])
+    assert_refused(cluster, source, "changes its configuration")
 
 
 def test_unusable_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:

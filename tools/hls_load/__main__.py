@@ -89,7 +89,7 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     ]
     time.sleep(options.phase_s)
     worker_pids = [int(pid) for pid in subprocess.check_output(["pgrep", "-P", str(nginx_pid)]).split()]
-    processes = {"gateways": gateway_pids, "nginx": worker_pids}
+    processes = {"gateways": gateway_pids, "nginx": worker_pids, "clients": [client.pid for client in clients]}
     cores = {"healthy": measure_cores(processes, options.phase_s)}
     cluster.kill_node(0, 3)
     cores["node_dead"] = measure_cores(processes, options.phase_s)

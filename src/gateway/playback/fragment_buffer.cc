@@ -2,7 +2,7 @@
 
 namespace stripecast {
 
-void FragmentBuffer::AddUnit(UnitIndex unit, std::vector<Buffer> fragments) {
+void FragmentBuffer::AddUnit(UnitIndex unit, std::vector<BufferList> fragments) {
   for (size_t track = 0; track < tracks_.size(); ++track) tracks_[track].try_emplace(unit, std::move(fragments[track]));
 }
 
@@ -17,11 +17,13 @@ std::optional<UnitIndex> FragmentBuffer::FindMissingUnit(TrackIndex track, const
   return std::nullopt;
 }
 
-Buffer FragmentBuffer::JoinSegment(TrackIndex track, const Segment& segment) const {
-  std::vector<Buffer> fragments;
-  for (UnitIndex unit = segment.first_unit; unit <= segment.last_unit; ++unit)
-    fragments.push_back(tracks_[track].at(unit));
-  return Buffer::Concatenate(fragments);
+BufferList FragmentBuffer::GetSegment(TrackIndex track, const Segment& segment) const {
+  BufferList parts;
+  for (UnitIndex unit = segment.first_unit; unit <= segment.last_unit; ++unit) {
+    const BufferList& fragment = tracks_[track].at(unit);
+    parts.insert(parts.end(), fragment.begin(), fragment.end());
+  }
+  return parts;
 }
 
 }  // namespace stripecast

@@ -63,7 +63,7 @@ void Playback::LoadRendition(RenditionIndex index, Callback<Retryable<const Rend
 
 // If the rendition that supplies the video has the same audio, one stream serves both.
 void Playback::FetchSegment(RenditionIndex index, TrackIndex track, const Segment& segment,
-                            Callback<Retryable<Buffer>> done) {
+                            Callback<Retryable<BufferList>> done) {
   if (!player_state_) player_state_ = PlayerState::kPlaying;
   if (track == kVideoTrack) {
     video_rendition_ = index;

@@ -26,7 +26,8 @@ class Playback {
   // Fails with kNotFound if the title has no such rendition.
   void LoadRendition(RenditionIndex index, Callback<Retryable<const Rendition*>> done);
   // Requires a successful LoadRendition.
-  void FetchSegment(RenditionIndex index, TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done);
+  void FetchSegment(RenditionIndex index, TrackIndex track, const Segment& segment,
+                    Callback<Retryable<BufferList>> done);
   // Completes with the stream that holds the position.
   void ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<StreamId>> done);
 

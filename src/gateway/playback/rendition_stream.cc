@@ -35,7 +35,7 @@ void RenditionStream::LoadRendition(Callback<Retryable<>> done) {
   OpenStream(std::move(done));
 }
 
-void RenditionStream::FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done) {
+void RenditionStream::FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<BufferList>> done) {
   OpenStream([this, track, segment, done = std::move(done)](const Retryable<>& opened) mutable {
     if (!opened) return done(std::unexpected(opened.error()));
     feed_->FetchSegment(track, segment, std::move(done));

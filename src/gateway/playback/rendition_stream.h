@@ -18,7 +18,7 @@ class RenditionStream : private StreamObserver {
   void AdoptAdmission(const Admission& admission, Quota::Reservation link_reservation);
   // Makes rendition() available.
   void LoadRendition(Callback<Retryable<>> done);
-  void FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done);
+  void FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<BufferList>> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk.
   void StorePosition(Duration presentation_time, bool is_playing, Callback<Retryable<>> done);
   // Releases the reservations and keeps the position.

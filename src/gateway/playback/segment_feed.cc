@@ -31,7 +31,7 @@ SegmentFeed::~SegmentFeed() {
   for (Request& request : requests_) request.done(MakeUnavailableError("the stream has ended on this gateway"));
 }
 
-void SegmentFeed::FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done) {
+void SegmentFeed::FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<BufferList>> done) {
   if (requests_.size() >= kMaxRequestCount) return done(MakeUnavailableError("too many requests are waiting"));
   if (!IsSequential(track, segment)) SeekToSegment(segment);
   requested_end_unit_ = std::max(requested_end_unit_, segment.last_unit + 1);
@@ -45,7 +45,7 @@ void SegmentFeed::RecordPlayerTime(Duration media_time) {
 }
 
 Result<> SegmentFeed::AddUnit(const ReceivedUnit& unit) {
-  Result<std::vector<Buffer>> fragments = extractor_.ExtractTracks(unit.index, unit.data.span());
+  Result<std::vector<BufferList>> fragments = extractor_.ExtractTracks(unit.index, unit.data);
   if (!fragments) return ForwardError(fragments);
   buffer_.AddUnit(unit.index, std::move(*fragments));
   next_received_unit_ = unit.index + 1;
@@ -83,7 +83,7 @@ void SegmentFeed::CompleteRequests() {
   UnitIndex served_video_unit = 0;
   requests_.remove_if([&](Request& request) {
     if (!buffer_.FindMissingUnit(request.track, request.segment)) {
-      request.done(buffer_.JoinSegment(request.track, request.segment));
+      request.done(buffer_.GetSegment(request.track, request.segment));
       if (request.track == kVideoTrack) served_video_unit = request.segment.first_unit;
     } else if (!IsSequential(request.track, request.segment)) {
       request.done(MakeUnavailableError("the player has requested another position"));

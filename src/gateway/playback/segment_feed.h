@@ -19,7 +19,7 @@ class SegmentFeed {
   ~SegmentFeed();
 
   // `done` may run inside this call, and must not destroy the feed.
-  void FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<Buffer>> done);
+  void FetchSegment(TrackIndex track, const Segment& segment, Callback<Retryable<BufferList>> done);
   // The playhead catches up with `media_time`, as is needed after a seek within the player's buffer.
   void RecordPlayerTime(Duration media_time);
   Result<> AddUnit(const ReceivedUnit& unit);
@@ -29,7 +29,7 @@ class SegmentFeed {
     TrackIndex track = 0;
     Segment segment;
     TimePoint expiry_time;
-    Callback<Retryable<Buffer>> done;
+    Callback<Retryable<BufferList>> done;
   };
 
   [[nodiscard]] bool IsSequential(TrackIndex track, const Segment& segment) const;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -26,18 +27,19 @@ std::string FormatSegmentTimeline(const std::vector<Segment>& segments) {
 }
 
 std::string FormatRepresentation(const Presentation& presentation, RenditionIndex index, TrackIndex track,
-                                 std::string_view attributes) {
+                                 std::string_view attributes, std::string_view children = "") {
   const Rendition& rendition = *presentation.renditions[index];
   const MovieTrack& movie_track = rendition.media->GetMovieTrack(track);
   return fmt::format(R"(<Representation id="{0}-{1}" bandwidth="{2}" codecs="{3}" {4}>
-<SegmentTemplate timescale="{5}" startNumber="0" initialization="{0}/{1}/init.mp4" media="{0}/{1}/$Number$.m4s">
+{7}<SegmentTemplate timescale="{5}" startNumber="0" initialization="{0}/{1}/init.mp4" media="{0}/{1}/$Number$.m4s">
 <SegmentTimeline>
 {6}</SegmentTimeline>
 </SegmentTemplate>
 </Representation>
 )",
                      index, track, rendition.tracks[track].peak_bits_per_second, GetCodecString(movie_track),
-                     attributes, movie_track.timescale, FormatSegmentTimeline(rendition.tracks[track].segments));
+                     attributes, movie_track.timescale, FormatSegmentTimeline(rendition.tracks[track].segments),
+                     children);
 }
 
 std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
@@ -66,7 +68,11 @@ std::string FormatLabelAndRole(const TrackChoice& choice, std::string_view role)
 }
 
 std::string FormatVideoSet(const Presentation& presentation) {
-  std::string children = FormatProtection(*presentation.renditions.front()->media, kVideoTrack);
+  std::vector<std::string> protections;
+  for (const auto& rendition : presentation.renditions)
+    protections.push_back(FormatProtection(*rendition->media, kVideoTrack));
+  const bool has_one_key = std::ranges::count(protections, protections.front()) == std::ssize(protections);
+  std::string children = has_one_key ? protections.front() : "";
   for (RenditionIndex index = 0; index < presentation.renditions.size(); ++index) {
     const RenditionMedia& media = *presentation.renditions[index]->media;
     const int64_t millihertz = std::lround(GetMeanFrameRate(media) * 1000);
@@ -74,7 +80,8 @@ std::string FormatVideoSet(const Presentation& presentation) {
     const std::string attributes =
         fmt::format(R"(width="{}" height="{}" frameRate="{}/{}")", media.GetTrack(kVideoTrack).width(),
                     media.GetTrack(kVideoTrack).height(), millihertz / divisor, 1000 / divisor);
-    children += FormatRepresentation(presentation, index, kVideoTrack, attributes);
+    children +=
+        FormatRepresentation(presentation, index, kVideoTrack, attributes, has_one_key ? "" : protections[index]);
   }
   return FormatAdaptationSet("video/mp4", "", children);
 }

@@ -43,7 +43,7 @@ std::string FormatVariants(const Presentation& presentation, std::string_view ba
         "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS=\"{}{}\",RESOLUTION={}x{},FRAME-RATE={:.3f}{}\n",
         video.peak_bits_per_second + audio_peak_bitrate, video.mean_bits_per_second + audio_mean_bitrate,
         GetCodecString(media.GetMovieTrack(kVideoTrack)), fmt::join(audio_codecs, ""),
-        media.GetTrack(kVideoTrack).width(), media.GetTrack(kVideoTrack).height(), GetMeanFrameRate(media), groups);
+        media.GetTrack(kVideoTrack).width(), media.GetTrack(kVideoTrack).height(), GetPeakFrameRate(media), groups);
     text += fmt::format("{}{}/{}/playlist.m3u8\n", base_url, index, kVideoTrack);
   }
   return text;

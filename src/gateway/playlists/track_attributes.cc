@@ -1,13 +1,12 @@
 #include "gateway/playlists/track_attributes.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <unicode/locid.h>
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 
 #include <algorithm>
 #include <numeric>
-
-#include "protocol/api_error.h"
 
 namespace stripecast {
 namespace {
@@ -18,10 +17,21 @@ std::string ConvertToLanguageTag(const std::string& language) {
   return language.empty() ? "" : icu::Locale::createCanonical(language.c_str()).toLanguageTag<std::string>(status);
 }
 
+// Returns `text` as valid UTF-8 in normalization form C, without what HLS and XML forbid in a quoted string.
+std::string SanitizeName(const std::string& text) {
+  const auto decoded = icu::UnicodeString::fromUTF8(text);
+  icu::UnicodeString name;
+  for (const char16_t character : std::u16string_view(decoded.getBuffer(), decoded.length())) {
+    const bool is_forbidden = u_charType(character) == U_CONTROL_CHAR || character >= 0xfffe;
+    name.append(is_forbidden ? u' ' : character == u'"' ? u'\'' : character);
+  }
+  UErrorCode status = U_ZERO_ERROR;
+  std::string sanitized;
+  return icu::Normalizer2::getNFCInstance(status)->normalize(name, status).toUTF8String(sanitized);
+}
+
 void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
-  auto name = Json::parse(SerializeJson(label.name())).get<std::string>();  // Replaces invalid UTF-8.
-  std::ranges::replace_if(name, absl::ascii_iscntrl, ' ');
-  std::ranges::replace(name, '"', '\'');  // HLS has no escape for it.
+  std::string name = SanitizeName(label.name());
   if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
   while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
   choices.push_back({index, name, ConvertToLanguageTag(label.language())});
@@ -66,6 +76,19 @@ double GetMeanFrameRate(const RenditionMedia& media) {
          static_cast<double>(ticks);
 }
 
+double GetPeakFrameRate(const RenditionMedia& media) {
+  const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
+  const double timescale = media.GetMovieTrack(kVideoTrack).timescale;
+  double peak_rate = GetMeanFrameRate(media);
+  for (int unit = 0; unit + 1 < track.sample_counts_size(); ++unit) {
+    const double seconds = static_cast<double>(track.decode_times(unit + 1) - track.decode_times(unit)) / timescale;
+    // A unit that has less than a frame more than expected differs only by the rounding of timestamps.
+    if (seconds > 0 && track.sample_counts(unit) > peak_rate * seconds + 1)
+      peak_rate = track.sample_counts(unit) / seconds;
+  }
+  return peak_rate;
+}
+
 std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media) {
   std::vector<ProtectionSystem> systems;
   for (const Box& box : ParseBoxes(FindBox(AsBytes(media.description().movie_header()), {"moov"}))) {
@@ -86,6 +109,7 @@ std::string FormatUuid(ByteSpan bytes) {
 std::string WriteWebVtt(const proto::SubtitleTrack& track) {
   std::string text = "WEBVTT\n";
   for (const proto::SubtitleCue& cue : track.cues()) {
+    if (cue.end_us() / 1000 <= cue.start_us() / 1000) continue;  // WebVTT forbids it.
     text += fmt::format("\n{} --> {}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()), cue.text());
   }
   return text;

@@ -20,6 +20,7 @@ std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation);
 std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation);
 
 double GetMeanFrameRate(const RenditionMedia& media);
+double GetPeakFrameRate(const RenditionMedia& media);
 
 // One `pssh` box of the movie header.
 struct ProtectionSystem {

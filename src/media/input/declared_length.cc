@@ -8,6 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr uint32_t kEbmlHeaderId = 0x1a45dfa3;
+constexpr uint32_t kAsfHeaderId = 0x3026b275;
 constexpr uint32_t kSegmentId = 0x18538067;
 
 size_t GetEbmlFieldSize(const ByteReader& reader) {
@@ -48,13 +49,26 @@ Result<> CheckRiffLength(const InputFile& file) {
   return {};
 }
 
+// The header and the data are the first two objects. Each starts with a 16-byte id and its size.
+Result<> CheckAsfLength(const InputFile& file) {
+  uint64_t offset = 0;
+  for (const std::string_view name : {"ASF header", "ASF data object"}) {
+    const Result<Buffer> size_field = file.ReadRange(offset + 16, 8);
+    if (!size_field) return ForwardError(size_field);
+    offset += std::byteswap(ByteReader(size_field->span()).ReadInteger(8));
+    if (offset > file.size()) return MakeTruncationError(file, name, offset);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> CheckDeclaredLength(const InputFile& file) {
   const Result<Buffer> signature = file.ReadRange(0, 4);
   if (!signature) return ForwardError(signature);
-  return ByteReader(signature->span()).ReadUint32() == kEbmlHeaderId ? CheckMatroskaLength(file)
-                                                                     : CheckRiffLength(file);
+  const uint32_t id = ByteReader(signature->span()).ReadUint32();
+  if (id == kEbmlHeaderId) return CheckMatroskaLength(file);
+  return id == kAsfHeaderId ? CheckAsfLength(file) : CheckRiffLength(file);
 }
 
 }  // namespace stripecast

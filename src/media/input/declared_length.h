@@ -4,7 +4,7 @@
 
 namespace stripecast {
 
-// Fails if `file` is Matroska or AVI and is shorter than its headers declare, which libavformat only logs.
+// Fails if `file` is Matroska, AVI or ASF and is shorter than its headers declare, which libavformat only logs.
 Result<> CheckDeclaredLength(const InputFile& file);
 
 }  // namespace stripecast

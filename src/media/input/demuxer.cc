@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <mutex>
+#include <utility>
 
 namespace stripecast {
 namespace {
@@ -12,6 +13,9 @@ constexpr const char* kAllowedFormats =
     "mov,matroska,mpegts,mpeg,mpegvideo,avi,flv,asf,ogg,mxf,nut,ivf,dv,h264,hevc,m4v,"
     "aac,ac3,eac3,dts,mp3,flac,wav";
 constexpr int kInputBufferSize = 32 << 10;
+// By default, libavformat does not describe a stream that starts after 5 s or 5 MB.
+constexpr int64_t kMaxProbeDurationUs = 60'000'000;
+constexpr int64_t kMaxProbeSize = 32 << 20;
 constexpr int64_t kDurationToleranceUs = 2'000'000;
 
 std::string GetMetadata(const AVStream& stream, const char* key) {
@@ -28,6 +32,8 @@ Demuxer::Demuxer(InputFile file, uint64_t max_length)
                                 ReadInput, nullptr, SeekInput)),
       context_(avformat_alloc_context()) {
   context_->pb = input_;
+  context_->max_analyze_duration = kMaxProbeDurationUs;
+  context_->probesize = kMaxProbeSize;
   context_->format_whitelist = av_strdup(kAllowedFormats);
   context_->protocol_whitelist = av_strdup("none");
 }
@@ -50,6 +56,11 @@ Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, uint64_t m
                      FormatLibavError(status));
   }
   if (const Result<> checked = demuxer->CheckIndex(); !checked) return ForwardError(checked);
+  // libavformat makes the timestamps before a wrap negative, which in MP4 would hide their frames.
+  if (const int64_t start_time = demuxer->context_->start_time;
+      demuxer->HasFormat("mpeg") && start_time != AV_NOPTS_VALUE) {
+    demuxer->time_offset_us_ = std::max<int64_t>(0, -start_time);
+  }
   return demuxer;
 }
 
@@ -78,17 +89,25 @@ Result<Packet> Demuxer::ReadPacket() {
     if (const Result<> checked = CheckDuration(); !checked) return ForwardError(checked);
     return nullptr;
   }
-  // In MPEG-TS the flag also marks a continuity counter jump, which every splice has.
-  if (status < 0 || ((packet->flags & AV_PKT_FLAG_CORRUPT) != 0 && !HasFormat("mpegts"))) {
+  if (status < 0 || IsIncomplete(*packet)) {
     return MakeError(ErrorCode::kInvalidArgument, "the file is truncated or corrupt near byte {}: {}",
                      avio_tell(input_), status < 0 ? FormatLibavError(status) : "a packet is incomplete");
   }
+  const AVRational time_base = streams()[packet->stream_index]->time_base;
+  for (int64_t* time : {&packet->pts, &packet->dts}) {
+    if (*time != AV_NOPTS_VALUE) *time += av_rescale_q(time_offset_us_, {1, AV_TIME_BASE}, time_base);
+  }
   if (const int64_t time = std::max(packet->pts, packet->dts); time != AV_NOPTS_VALUE) {
-    const AVRational time_base = streams()[packet->stream_index]->time_base;
     end_time_us_ =
         std::max(end_time_us_, av_rescale_q(av_sat_add64(time, packet->duration), time_base, {1, AV_TIME_BASE}));
   }
   return packet;
+}
+
+bool Demuxer::IsIncomplete(const AVPacket& packet) const {
+  if (HasFormat("dv")) return std::cmp_greater(packet.pos + packet.size, length_);
+  // In MPEG-TS the flag also marks a continuity counter jump, which every splice has.
+  return (packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !HasFormat("mpegts");
 }
 
 Result<> Demuxer::CheckIndex() const {

@@ -9,6 +9,7 @@
 
 extern "C" {
 #include <libavformat/avformat.h>
+#include <libavutil/avstring.h>
 }
 
 namespace stripecast {
@@ -27,8 +28,10 @@ class Demuxer {
 
   [[nodiscard]] AVFormatContext& context() { return *context_; }
   [[nodiscard]] std::span<AVStream*> streams() const { return {context_->streams, context_->nb_streams}; }
-  // `name` is one of libavformat's, such as "mov" or "mpegts".
-  [[nodiscard]] bool HasFormat(const char* name) const { return context_->iformat == av_find_input_format(name); }
+  // `names` lists libavformat's names, such as "mov" or "mpeg,mpegts".
+  [[nodiscard]] bool HasFormat(const char* names) const {
+    return av_match_list(context_->iformat->name, names, ',') > 0;
+  }
 
   // Returns null if the stream belongs to no program.
   [[nodiscard]] const AVProgram* FindProgram(int stream_index) const {
@@ -41,6 +44,7 @@ class Demuxer {
  private:
   static int ReadInput(void* opaque, uint8_t* destination, int size);
   static int64_t SeekInput(void* opaque, int64_t offset, int whence);
+  [[nodiscard]] bool IsIncomplete(const AVPacket& packet) const;
   [[nodiscard]] Result<> CheckIndex() const;
   [[nodiscard]] Result<> CheckDuration() const;
 
@@ -49,6 +53,7 @@ class Demuxer {
   uint64_t offset_ = 0;
   AVIOContext* input_ = nullptr;
   AVFormatContext* context_ = nullptr;
+  int64_t time_offset_us_ = 0;
   int64_t end_time_us_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/mp4/sample_entry.h"
 #include "media/ts/elementary_stream.h"
 
 namespace stripecast {
@@ -10,6 +11,14 @@ namespace {
 constexpr size_t kFrameOverhead = 512;
 // Matroska and FLV round timestamps to 1 ms. Audio that is this close to the end of the previous frame has no gap.
 constexpr Duration kAudioRoundingError = 2ms;
+// DivX and Xvid pack a B-frame with the frame before it, and fill its own packet with an uncoded frame.
+constexpr int kMaxUncodedFrameSize = 8;
+
+void ReplacePacketData(AVPacket& packet, std::string_view data) {
+  av_packet_unref(&packet);
+  if (av_new_packet(&packet, static_cast<int>(data.size())) < 0) throw std::bad_alloc();
+  std::copy_n(AsBytes(data).data(), data.size(), packet.data);
+}
 
 uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
 
@@ -17,13 +26,29 @@ uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 
 
 FrameQueue::FrameQueue(const AVStream& stream, uint32_t timescale) : stream_(stream), timescale_(timescale) {}
 
-void FrameQueue::AddPacket(Packet packet) {
-  if (packet->size == 0) return;
+Result<> FrameQueue::AddPacket(Packet packet) {
+  if (Result<> updated = UpdateConfiguration(*packet); !updated || packet->size == 0) return updated;
   const bool is_hidden = (packet->flags & AV_PKT_FLAG_DISCARD) != 0 && packet->pts > 0;
   hidden_packets_.push_back(std::move(packet));
-  if (is_hidden) return;
+  if (is_hidden) return {};
   for (Packet& needed_packet : hidden_packets_) AppendFrame(std::move(needed_packet));
   hidden_packets_.clear();
+  return {};
+}
+
+Result<> FrameQueue::UpdateConfiguration(const AVPacket& packet) {
+  const AVCodecParameters& codec = *stream_.codecpar;
+  size_t size = 0;
+  const uint8_t* configuration = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
+  const bool is_initial =
+      std::ranges::equal(ByteSpan(configuration, size), ByteSpan(codec.extradata, codec.extradata_size));
+  if (size == 0 || (is_initial && parameter_sets_.empty())) return {};
+  if (!HasNalUnits(avcodec_get_name(codec.codec_id))) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} changes its configuration near byte {}; encode it again",
+                     DescribeStream(stream_), packet.pos);
+  }
+  parameter_sets_ = ExtractParameterSets({configuration, size}, codec.codec_id == AV_CODEC_ID_HEVC);
+  return {};
 }
 
 void FrameQueue::AppendFrame(Packet packet) {
@@ -46,7 +71,11 @@ void FrameQueue::AppendFrame(Packet packet) {
     first_composition_offset_ = sample.composition_offset;
   }
   Frame& frame = frames_.emplace_back(Frame{std::move(packet), decode_time, sample});
-  if (order_parser_) AddUnorderedFrame(frame);
+  if (order_parser_) {
+    AddUnorderedFrame(frame);
+  } else if (stream_.codecpar->video_delay > 0 && !HasNalUnits(avcodec_get_name(stream_.codecpar->codec_id))) {
+    DelayReferenceFrame(frame);
+  }
   ConvertBitstream(*frame.packet);
   frame.sample.size = frame.packet->size;
   memory_size_ += frame.sample.size + kFrameOverhead;
@@ -63,9 +92,9 @@ void FrameQueue::ConvertBitstream(AVPacket& packet) const {
              ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) <= 1) {  // A start code.
     std::string converted;
     AppendLengthPrefixedFrame(data, converted);
-    av_packet_unref(&packet);
-    av_new_packet(&packet, static_cast<int>(converted.size()));
-    std::ranges::copy(AsBytes(converted), packet.data);
+    ReplacePacketData(packet, converted);
+  } else if (!parameter_sets_.empty() && (packet.flags & AV_PKT_FLAG_KEY) != 0) {
+    ReplacePacketData(packet, parameter_sets_ + std::string(AsText(data)));
   }
 }
 
@@ -110,6 +139,14 @@ void FrameQueue::AddUnorderedFrame(Frame& frame) {
   if (picture_order == 0) ++order_reset_count_;
   unordered_frames_.emplace(std::pair(order_reset_count_, picture_order), &frame);
   if (std::ssize(unordered_frames_) > stream_.codecpar->video_delay) PresentFirstUnorderedFrame(frame.decode_time);
+}
+
+// In codecs with one level of reordering, a reference frame is presented when the next one is decoded.
+void FrameQueue::DelayReferenceFrame(Frame& frame) {
+  const AVPacket& packet = *frame.packet;
+  if ((packet.pts != AV_NOPTS_VALUE && packet.pts == packet.dts) || packet.size <= kMaxUncodedFrameSize) return;
+  if (!unordered_frames_.empty()) PresentFirstUnorderedFrame(frame.decode_time);
+  if (packet.pts == AV_NOPTS_VALUE) unordered_frames_.emplace(std::pair(0, 0), &frame);
 }
 
 void FrameQueue::PresentFirstUnorderedFrame(int64_t presentation_time) {

@@ -23,7 +23,8 @@ class FrameQueue {
   // `stream` must outlive the queue.
   FrameQueue(const AVStream& stream, uint32_t timescale);
 
-  void AddPacket(Packet packet);
+  // Fails if the codec configuration changes, except for H.264 and HEVC.
+  Result<> AddPacket(Packet packet);
   // Ends the stream, and drops the final frames that its edit list hides.
   void FinishStream();
 
@@ -38,25 +39,28 @@ class FrameQueue {
   Frame TakeFrame();
 
  private:
+  Result<> UpdateConfiguration(const AVPacket& packet);
   void AppendFrame(Packet packet);
   void ConvertBitstream(AVPacket& packet) const;
   [[nodiscard]] int64_t RescaleTime(int64_t time) const;
   [[nodiscard]] int64_t GetNominalDuration(const AVPacket& packet) const;
   int64_t ChooseDecodeTime(const AVPacket& packet, int64_t duration);
   void AddUnorderedFrame(Frame& frame);
+  void DelayReferenceFrame(Frame& frame);
   void PresentFirstUnorderedFrame(int64_t presentation_time);
 
   const AVStream& stream_;
   uint32_t timescale_;
   std::deque<Frame> frames_;
   std::vector<Packet> hidden_packets_;
+  std::string parameter_sets_;  // Once they have changed, they precede each keyframe.
   size_t memory_size_ = 0;
   bool is_finished_ = false;
   int64_t min_decode_time_ = 0;
   int64_t first_composition_offset_ = 0;
   int64_t discontinuity_offset_ = 0;
 
-  // AVI and raw streams have no presentation times. These derive them from picture order counts, as a decoder does.
+  // AVI, MPEG-PS and raw streams lack presentation times. These derive them as a decoder does.
   std::optional<FrameParser> order_parser_;
   int order_reset_count_ = 0;
   std::multimap<std::pair<int, int>, Frame*> unordered_frames_;

@@ -4,8 +4,8 @@
 
 namespace stripecast {
 
-// Decodes the video stream `stream_index` of the MPEG-TS `file` from `keyframe_offset`, and fails if its last frame is
-// incomplete. Video packets in MPEG-TS declare no length, so only a decoder can tell.
-Result<> CheckLastFrame(const InputFile& file, int stream_index, uint64_t keyframe_offset);
+// Fails if `file` ends inside the last frame of a video or audio stream. It is for formats whose frames declare no
+// length, such as MPEG-TS and MPEG-PS, where only a decoder can tell. See journal/media-splitting.md.
+Result<> CheckLastFrames(const InputFile& file);
 
 }  // namespace stripecast

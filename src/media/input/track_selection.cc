@@ -89,8 +89,10 @@ Result<TrackSelection> SelectTracksAndBuildHeader(Demuxer& demuxer) {
   if (!tracks->front().first_packet) return MakeError(ErrorCode::kInvalidArgument, "the video stream has no frames");
   const bool has_audio_packet = std::any_of(tracks->begin() + 1, tracks->end(),
                                             [](const HeaderTrack& track) { return track.first_packet != nullptr; });
-  const auto is_unusable = [](const HeaderTrack& track) { return !track.first_packet || !MuxMovieHeader({&track, 1}); };
-  tracks->erase(std::remove_if(tracks->begin() + 1, tracks->end(), is_unusable), tracks->end());
+  // MP4 and QuickTime hold different codecs, so each track is tested together with those before it.
+  for (auto track = tracks->begin() + 1; track != tracks->end();) {
+    track = track->first_packet && MuxMovieHeader({tracks->begin(), track + 1}) ? track + 1 : tracks->erase(track);
+  }
   const std::optional<std::string> header = MuxMovieHeader(*tracks);
   if (!header) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -99,10 +101,10 @@ Result<TrackSelection> SelectTracksAndBuildHeader(Demuxer& demuxer) {
   }
 
   if (tracks->size() == 1 && has_audio_packet && !demuxer.HasFormat("mpegts")) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "{} cannot be stored in MP4, and the title would have no sound; encode it again, as AAC for example",
-        DescribeStream(*streams->back()));
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} cannot be stored in MP4 with the video, and the title would have no sound; encode it again, "
+                     "as AAC for example",
+                     DescribeStream(*streams->back()));
   }
 
   streams->clear();

@@ -58,7 +58,7 @@ size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
 
 }  // namespace
 
-Buffer WriteMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments, ByteSpan prefix) {
+std::string WriteFragmentHeader(uint32_t sequence_number, std::span<const TrackFragment> fragments) {
   BoxWriter writer;
   writer.BeginBox("moof");
   writer.BeginFullBox("mfhd", 0, 0);
@@ -75,13 +75,18 @@ Buffer WriteMovieFragment(uint32_t sequence_number, std::span<const TrackFragmen
   }
   writer.WriteInteger(end_offset - writer.size(), 4);
   writer.WriteBytes(AsBytes("mdat"));
+  return writer.bytes();
+}
 
-  Buffer output = Buffer::Allocate(prefix.size() + end_offset);
+Buffer WriteMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments, ByteSpan prefix) {
+  const std::string header = WriteFragmentHeader(sequence_number, fragments);
+  std::vector<ByteSpan> parts = {prefix, AsBytes(header)};
+  for (const TrackFragment& fragment : fragments) parts.insert(parts.end(), fragment.data.begin(), fragment.data.end());
+  size_t size = 0;
+  for (const ByteSpan part : parts) size += part.size();
+  Buffer output = Buffer::Allocate(size);
   uint8_t* destination = output.mutable_span().data();
-  const auto append_bytes = [&](ByteSpan bytes) { destination = std::copy_n(bytes.data(), bytes.size(), destination); };
-  append_bytes(prefix);
-  append_bytes(AsBytes(writer.bytes()));
-  for (const TrackFragment& fragment : fragments) std::ranges::for_each(fragment.data, append_bytes);
+  for (const ByteSpan part : parts) destination = std::copy_n(part.data(), part.size(), destination);
   return output;
 }
 

@@ -6,8 +6,11 @@
 
 namespace stripecast {
 
-// Returns `prefix`, then a `moof` and an `mdat` box that hold `fragments`. Offsets are relative to the `moof` box. Each
-// fragment must have a decode time.
+// Returns a `moof` box for `fragments` and the header of the `mdat` box, which their data completes. Offsets are
+// relative to the `moof` box. Each fragment must have a decode time.
+std::string WriteFragmentHeader(uint32_t sequence_number, std::span<const TrackFragment> fragments);
+
+// Returns `prefix`, that header and the data.
 Buffer WriteMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments, ByteSpan prefix = {});
 
 }  // namespace stripecast

@@ -94,6 +94,18 @@ void WriteEmptySampleTable(ByteSpan sample_table, BoxWriter& writer) {
   writer.EndBox();
 }
 
+// Copies an `mvhd` or `tkhd` box, in which `duration_offset` bytes separate the modification time and the duration.
+void WriteWithZeroDuration(const Box& box, size_t duration_offset, BoxWriter& writer) {
+  ByteReader version(box.payload);
+  const size_t field_size = ReadTimeFieldSize(version);
+  ByteReader reader(box.payload);
+  writer.BeginBox(box.type);
+  writer.WriteBytes(reader.ReadBytes(4 + 2 * field_size + duration_offset));
+  writer.WriteInteger(0, field_size);
+  writer.WriteBytes(reader.SkipBytes(field_size).remainder());
+  writer.EndBox();
+}
+
 void WriteTrackBox(const Box& box, size_t depth, std::optional<int64_t> media_time, BoxWriter& writer) {
   constexpr std::array<std::string_view, 3> kSampleTableAncestors = {"trak", "mdia", "minf"};
   if (depth < kSampleTableAncestors.size() && box.type == kSampleTableAncestors[depth]) {
@@ -102,24 +114,34 @@ void WriteTrackBox(const Box& box, size_t depth, std::optional<int64_t> media_ti
     writer.EndBox();
   } else if (box.type == "stbl") {
     WriteEmptySampleTable(box.payload, writer);
+  } else if (box.type == "tkhd") {
+    WriteWithZeroDuration(box, 8, writer);
+    if (media_time > 0) WriteEditList(*media_time, writer);
   } else if (box.type != "tref" && !(box.type == "edts" && media_time)) {
     writer.WriteBytes(box.bytes);
-    if (box.type == "tkhd" && media_time > 0) WriteEditList(*media_time, writer);
   }
 }
 
 void WriteMovieBox(const Box& box, const TrackEdits& edits, BoxWriter& writer) {
   if (box.type == "moov" || box.type == "mvex") {
     writer.BeginBox(box.type);
-    for (const Box& child : ParseBoxes(box.payload)) {
+    std::vector<Box> children = ParseBoxes(box.payload);
+    std::ranges::stable_partition(children, [](const Box& child) { return child.type != "mvex"; });
+    for (const Box& child : children) {
       if (child.type != "moov" && child.type != box.type) WriteMovieBox(child, edits, writer);
     }
     writer.EndBox();
   } else if (box.type == "trak") {
     const auto edit = edits.find(ReadFieldAfterTimes(FindBox(box.payload, {"tkhd"})));
     if (edit != edits.end()) WriteTrackBox(box, 0, edit->second, writer);
-  } else if (box.type == "ftyp" || box.type == "mvhd" || box.type == "pssh" ||
-             (box.type == "trex" && edits.contains(ReadExtendedTrackId(box)))) {
+  } else if (box.type == "ftyp") {
+    writer.BeginBox(box.type);
+    writer.WriteBytes(box.payload);
+    if (!AsText(box.payload).contains("iso6")) writer.WriteBytes(AsBytes("iso6"));
+    writer.EndBox();
+  } else if (box.type == "mvhd") {
+    WriteWithZeroDuration(box, 4, writer);
+  } else if (box.type == "pssh" || (box.type == "trex" && edits.contains(ReadExtendedTrackId(box)))) {
     writer.WriteBytes(box.bytes);
   }
 }

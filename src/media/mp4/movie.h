@@ -52,7 +52,8 @@ struct Movie {
 using TrackEdits = std::map<uint32_t, std::optional<int64_t>>;
 
 // Returns the `ftyp` and `moov` boxes of `header` with only the tracks in `edits` and with no samples. An `hev1` entry
-// that holds its parameter sets becomes `hvc1`, which Apple's players require.
+// that holds its parameter sets becomes `hvc1`, which Apple's players require. As RFC 8216 requires, the brands
+// include `iso6`, the durations are zero and `mvex` follows the tracks.
 std::string WriteInitSegment(ByteSpan header, const TrackEdits& edits);
 
 }  // namespace stripecast

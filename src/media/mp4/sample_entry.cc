@@ -92,6 +92,22 @@ std::string GetCodecString(const MovieTrack& track) {
   return type + FormatParameters(children);
 }
 
+std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc) {
+  ByteReader reader(configuration);
+  const size_t length_size = (reader.SkipBytes(is_hevc ? 21 : 4).ReadInteger(1) & 3) + 1;
+  const uint64_t array_count = is_hevc ? reader.ReadInteger(1) : 2;
+  BoxWriter writer;
+  for (uint64_t array = 0; array < array_count; ++array) {
+    uint64_t count = is_hevc ? reader.SkipBytes(1).ReadInteger(2) : reader.ReadInteger(1) & (array == 0 ? 0x1f : 0xff);
+    for (; count > 0 && !reader.has_failed(); --count) {
+      const ByteSpan parameter_set = reader.ReadBytes(reader.ReadInteger(2));
+      writer.WriteInteger(parameter_set.size(), length_size);
+      writer.WriteBytes(parameter_set);
+    }
+  }
+  return writer.bytes();
+}
+
 TrackProtection GetProtection(const MovieTrack& track) {
   const ByteSpan info = FindBox(GetChildBoxes(track.sample_entry, track.is_video()), {"sinf"});
   return {.scheme = AsText(ByteReader(FindBox(info, {"schm"})).SkipBytes(4).ReadBytes(4)),

@@ -12,6 +12,9 @@ std::string GetCodecString(const MovieTrack& track);
 // Returns the type that `entry` has in init segments and codec strings.
 std::string_view GetPreferredEntryType(const Box& entry);
 
+// Returns the parameter sets in the payload of an `avcC` or `hvcC` box, in the form that they have inside a sample.
+std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc);
+
 // Common Encryption signalling.
 struct TrackProtection {
   std::string_view scheme;  // Such as "cenc" or "cbcs".

@@ -6,6 +6,40 @@
 #include "media/ts/ts_packet.h"
 
 namespace stripecast {
+namespace {
+
+// Returns the fragments of `track` among those of `unit`, with the decode times of the description.
+std::vector<TrackFragment> SelectFragments(const std::vector<TrackFragment>& unit_fragments,
+                                           const proto::MediaTrack& track, int unit) {
+  std::vector<TrackFragment> fragments;
+  int64_t missing_sample_count = track.sample_counts(unit);
+  for (const TrackFragment& fragment : unit_fragments) {
+    if (fragment.track_id != track.track_id()) continue;
+    missing_sample_count -= std::ssize(fragment.samples);
+    fragments.push_back(fragment);
+  }
+  int64_t decode_time = track.decode_times(unit) + missing_sample_count * track.frame_duration();
+  const int64_t shift = fragments.empty() ? 0 : decode_time - fragments.front().decode_time.value_or(decode_time);
+  for (TrackFragment& fragment : fragments) {
+    fragment.decode_time = fragment.decode_time ? *fragment.decode_time + shift : decode_time;
+    decode_time = *fragment.decode_time + fragment.GetDuration();
+  }
+  return fragments;
+}
+
+// The data of `fragments` must be inside `unit_data`.
+BufferList SliceMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments,
+                              const Buffer& unit_data) {
+  BufferList parts = {Buffer::CopyFrom(AsBytes(WriteFragmentHeader(sequence_number, fragments)))};
+  for (const TrackFragment& fragment : fragments) {
+    for (const ByteSpan bytes : fragment.data) {
+      parts.push_back(unit_data.Slice(bytes.data() - unit_data.span().data(), bytes.size()));
+    }
+  }
+  return parts;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<const RenditionMedia>> RenditionMedia::Parse(const std::string& bytes, UnitIndex unit_count) {
   auto media = std::make_unique<RenditionMedia>();
@@ -49,26 +83,17 @@ std::string RenditionMedia::WriteTrackInitSegment(TrackIndex track) const {
 TrackExtractor::TrackExtractor(const RenditionMedia& media)
     : media_(media), demuxer_(UnitDemuxer::Create(media.description(), media.movie())) {}
 
-Result<std::vector<Buffer>> TrackExtractor::ExtractTracks(UnitIndex unit, ByteSpan unit_data) {
+Result<std::vector<BufferList>> TrackExtractor::ExtractTracks(UnitIndex unit, const Buffer& unit_data) {
   const int index = static_cast<int>(unit);
-  const auto unit_fragments = demuxer_->DemuxUnit(unit_data, media_.description().unit_offsets(index));
+  const auto unit_fragments = demuxer_->DemuxUnit(unit_data.span(), media_.description().unit_offsets(index));
   if (!unit_fragments) return ForwardError(unit_fragments);
-  std::vector<Buffer> outputs;
-  for (const proto::MediaTrack& track : media_.description().tracks()) {
-    std::vector<TrackFragment> fragments;
-    int64_t missing_sample_count = track.sample_counts(index);
-    for (const TrackFragment& fragment : *unit_fragments) {
-      if (fragment.track_id != track.track_id()) continue;
-      missing_sample_count -= std::ssize(fragment.samples);
-      fragments.push_back(fragment);
-    }
-    int64_t decode_time = track.decode_times(index) + missing_sample_count * track.frame_duration();
-    const int64_t shift = fragments.empty() ? 0 : decode_time - fragments.front().decode_time.value_or(decode_time);
-    for (TrackFragment& fragment : fragments) {
-      fragment.decode_time = fragment.decode_time ? *fragment.decode_time + shift : decode_time;
-      decode_time = *fragment.decode_time + fragment.GetDuration();
-    }
-    outputs.push_back(fragments.empty() ? Buffer() : WriteMovieFragment(unit + 1, fragments));
+  std::vector<BufferList> outputs(media_.track_count());
+  for (TrackIndex track = 0; track < outputs.size(); ++track) {
+    const std::vector<TrackFragment> fragments = SelectFragments(*unit_fragments, media_.GetTrack(track), index);
+    if (fragments.empty()) continue;
+    outputs[track] = track == kVideoTrack && media_.description().ts_stride() == 0
+                         ? SliceMovieFragment(unit + 1, fragments, unit_data)
+                         : BufferList{WriteMovieFragment(unit + 1, fragments)};
   }
   return outputs;
 }

@@ -33,14 +33,18 @@ class RenditionMedia {
   Movie movie_;  // Refers to `description_`.
 };
 
-// Converts the units of a rendition to one movie fragment for each track, with one copy of the samples.
+// Bytes in several parts, which are not joined because that would copy them.
+using BufferList = std::vector<Buffer>;
+
+// Converts the units of a rendition to one movie fragment for each track.
 class TrackExtractor {
  public:
   // `media` must outlive the extractor.
   explicit TrackExtractor(const RenditionMedia& media);
 
-  // Returns a buffer for each track, which is empty if the unit has no sample of that track.
-  Result<std::vector<Buffer>> ExtractTracks(UnitIndex unit, ByteSpan unit_data);
+  // Returns a fragment for each track, which is empty if the unit has no sample of that track. MP4 video shares the
+  // memory of `unit_data`. Audio is copied, so that keeping it does not keep the whole unit.
+  Result<std::vector<BufferList>> ExtractTracks(UnitIndex unit, const Buffer& unit_data);
 
  private:
   const RenditionMedia& media_;

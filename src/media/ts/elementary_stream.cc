@@ -53,7 +53,7 @@ std::optional<bool> DetectMpegKeyframe(ByteSpan bytes, bool is_mpeg4) {
 bool HasNalUnits(std::string_view codec_name) { return codec_name == "h264" || codec_name == "hevc"; }
 
 bool IsSelfFramingAudio(std::string_view codec_name) {
-  constexpr std::string_view kCodecNames[] = {"aac", "ac3", "eac3", "dts", "mp2", "mp3"};
+  constexpr std::string_view kCodecNames[] = {"aac", "ac3", "eac3", "dts", "mp2", "mp3", "opus"};
   return std::ranges::count(kCodecNames, codec_name) > 0;
 }
 
