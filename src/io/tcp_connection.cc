@@ -73,6 +73,8 @@ void SetTcpOptions(int descriptor) {
   SetCongestionControl(descriptor, "cubic");
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+  // The last packets of a unit and short messages are retransmitted without exponential backoff.
+  set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);

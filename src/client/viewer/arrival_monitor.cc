@@ -8,10 +8,16 @@ namespace {
 constexpr Duration kChainTime = 400ms;
 // Below the nodes' slack guard, so that a burst of seeks, which may use slack down to the guard, causes no failover.
 constexpr Duration kLastResortSlack = 1100ms;
-constexpr int kSlowTransferFactor = 3;
-// Other slots' units explain a delay of at most this time plus this many transfers.
-constexpr Duration kMinCompetingTime = 1s;
-constexpr int kMaxCompetingTransferCount = 8;
+// Bytes that have arrived explain this multiple of the time that the downlink needs for them.
+constexpr double kDownlinkTolerance = 1.5;
+// With the silence timeout, this covers three consecutive retransmission timeouts of TCP.
+constexpr Duration kRetransmissionTime = 1s;
+// Waiting for a retransmission leaves this slack, plus the time of one transfer.
+constexpr Duration kMinRetransmissionSlack = 1700ms;
+// A failover costs the transfers of the following unit, of a part of the lost one, and of its reconstruction.
+constexpr uint32_t kFailoverTransferCount = 4;
+// The nodes' slack guard covers a transfer of this duration.
+constexpr Duration kGuardedTransferTime = 500ms;
 // A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
 constexpr Duration kAnnouncementMargin = 300ms;
 // Other nodes may have a longer queue than the one that sent the last unit.
@@ -34,29 +40,48 @@ void ArrivalMonitor::RecordTransfer(size_t length, Duration duration) {
   samples_[sample_count_++ % samples_.size()] = sample;
 }
 
-TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const {
-  if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
-  return std::max(GetExclusiveWaitStart(slots, slot), slots[slot].silent_since) + GetSilenceTimeout();
+void ArrivalMonitor::RecordProgress(TimePoint now) {
+  progress_time_ = now;
+  received_length_ = 0;
 }
 
-TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t length,
+void ArrivalMonitor::SetBitrate(double bytes_per_second) {
+  if (bytes_per_second > 0) max_seconds_per_byte_ = 2 / bytes_per_second;
+}
+
+TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const {
+  if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
+  const TimePoint timeout =
+      std::max(GetExclusiveWaitStart(slots, slot), slots[slot].silent_since) + GetSilenceTimeout();
+  return std::clamp(slots[slot].deadline - kMinRetransmissionSlack - EstimateTransferTime(0), timeout,
+                    timeout + kRetransmissionTime);
+}
+
+TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t remaining_length,
                                       TimePoint deadline) const {
-  // Before the first sample, a slow transfer may as well be due to the downlink.
-  if (slots[slot].owed_since == TimePoint::max() || (sample_count_ == 0 && length > 0)) return TimePoint::max();
-  const Duration transfer_time = EstimateTransferTime(length);
-  TimePoint wait_start = GetExclusiveWaitStart(slots, slot);
-  if (sample_count_ > 0) {
-    wait_start = std::min(wait_start, slots[slot].owed_since + kMinCompetingTime +
-                                          (kMaxCompetingTransferCount * EstimateTransferTime(0)));
-  }
-  return std::max({deadline - kLastResortSlack - transfer_time, slots[slot].announced_time + kAnnouncementMargin,
-                   wait_start + GetSilenceTimeout() + (kSlowTransferFactor * transfer_time)});
+  if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
+  size_t received_length = received_length_;
+  for (const SlotActivity& activity : slots) received_length += activity.partial_slice_length;
+  // The slower samples may have shared the downlink, or have come from the slow node.
+  double seconds_per_byte =
+      sample_count_ == 0 ? 1 : std::ranges::min(samples_, {}, &Sample::seconds_per_byte).seconds_per_byte;
+  if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, max_seconds_per_byte_);
+  const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
+  return std::max({deadline - kLastResortSlack - EstimateTransferTime(remaining_length),
+                   slots[slot].announced_time + kAnnouncementMargin,
+                   std::max(slots[slot].owed_since, progress_time_) + GetSilenceTimeout() + busy_time});
+}
+
+Duration ArrivalMonitor::GetTransferMargin() const {
+  // The following unit may share the downlink.
+  return std::max((2 * EstimateTransferTime(0)) - kGuardedTransferTime, Duration::zero());
 }
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
   // However short it is, another slot's transfer restarts the silence timeout.
   return GetSilenceTimeout() + kChainTime +
-         std::max<Duration>(2 * hop_count * EstimateTransferTime(0), silence_timeout_) +
+         std::max<Duration>(std::max(kFailoverTransferCount, 2 * hop_count) * EstimateTransferTime(0),
+                            silence_timeout_) +
          (kBacklogFactor * sender_backlog_);
 }
 
@@ -65,7 +90,7 @@ Duration ArrivalMonitor::GetSilenceTimeout() const {
 }
 
 Duration ArrivalMonitor::EstimateTransferTime(size_t length) const {
-  if (length == 0) length = std::ranges::max(samples_, {}, &Sample::length).length;
+  if (length == 0) length = std::max(following_unit_length_, std::ranges::max(samples_, {}, &Sample::length).length);
   auto sorted = samples_;
   std::ranges::sort(sorted, {}, &Sample::seconds_per_byte);
   return FromSeconds(sorted[sorted.size() / 2].seconds_per_byte * static_cast<double>(length));

@@ -14,6 +14,8 @@ struct SlotActivity {
   TimePoint last_payload_time;
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
   TimePoint announced_time;                 // The end of the last non-zero delay that it announced.
+  size_t partial_slice_length = 0;          // What has arrived of an incomplete slice.
+  TimePoint deadline;                       // Of its first missing unit, while the stream plays.
 };
 
 // Judges whether a missing unit is the fault of its sender. A node that is working on a unit keeps announcing it, so
@@ -26,19 +28,31 @@ class ArrivalMonitor {
   // `handshake_time` is that of the fastest subscription: two or three round trips.
   void set_handshake_time(Duration handshake_time) { handshake_time_ = handshake_time; }
   void set_sender_backlog(Duration backlog) { sender_backlog_ = backlog; }
+  void set_following_unit_length(size_t length) { following_unit_length_ = length; }
   void RecordTransfer(size_t length, Duration duration);
+  // Call for each complete slice, whether or not it is of use.
+  void RecordPayload(size_t length) { received_length_ += length; }
+  // Call when the first missing unit has arrived.
+  void RecordProgress(TimePoint now);
+  // Until RecordLateSender, the downlink is assumed to carry half of `bytes_per_second`, whatever the samples say: the
+  // first of them may come from a slow node.
+  void SetBitrate(double bytes_per_second);
+  void RecordLateSender() { has_had_late_sender_ = true; }
 
-  // Returns the time from which `slot` counts as silent if nothing more arrives.
+  // Returns the time from which `slot` counts as silent if nothing more arrives. The group reports a dead node
+  // sooner, so while the slack allows it, this leaves time for TCP to recover from repeated loss on one connection.
   [[nodiscard]] TimePoint GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const;
 
   // The last resort against a slow node that its group does not suspect. Returns the time from which `slot` counts as
-  // too slow for a unit of `length` bytes (0 if unknown): when only a reconstruction can still meet `deadline`, and the
-  // downlink could long since have carried the unit.
-  [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t length,
+  // too slow for the `remaining_length` bytes (0 if unknown) of the first missing unit: when only a reconstruction can
+  // still meet `deadline`, and the downlink does not explain the delay.
+  [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t remaining_length,
                                       TimePoint deadline) const;
 
   // See StreamSession::GetFailoverBudget.
   [[nodiscard]] Duration GetFailoverBudget(uint32_t hop_count) const;
+  // See proto::Schedule::transfer_margin_ms.
+  [[nodiscard]] Duration GetTransferMargin() const;
 
  private:
   struct Sample {
@@ -47,11 +61,17 @@ class ArrivalMonitor {
   };
 
   [[nodiscard]] Duration GetSilenceTimeout() const;
+  // A `length` of 0 stands for the longest unit that is known.
   [[nodiscard]] Duration EstimateTransferTime(size_t length) const;
 
   Duration silence_timeout_;
   Duration handshake_time_{};
   Duration sender_backlog_{};
+  size_t following_unit_length_ = 0;
+  TimePoint progress_time_;
+  size_t received_length_ = 0;  // Since progress_time_.
+  double max_seconds_per_byte_ = 1;
+  bool has_had_late_sender_ = false;
   std::array<Sample, 3> samples_;
   size_t sample_count_ = 0;
 };

@@ -25,15 +25,47 @@ TEST_F(ArrivalMonitorTest, AnnouncementsAndABusyDownlinkPostponeSilence) {
   EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 2500ms);
 }
 
-TEST_F(ArrivalMonitorTest, AFastViewerGivesUpOnASlowNodeBeforeTheDeadline) {
-  monitor_.RecordTransfer(1000, 100ms);
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 1000, kRelease + 4s), kRelease + 2800ms);
+TEST_F(ArrivalMonitorTest, RetransmissionsGetTimeOnlyWhileSlackRemains) {
+  monitor_.RecordTransfer(1000, 300ms);
+  slots_[0].deadline = kRelease + 4s;
+  EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 1500ms);
+  slots_[0].deadline = kRelease + 3s;
+  EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 1s);
+  slots_[0].deadline = kRelease + 2s;
+  EXPECT_EQ(monitor_.GetSilenceTime(slots_, 0), kRelease + 500ms);
 }
 
-TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotBlameTheNode) {
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 1000, kRelease + 4s), TimePoint::max());
+TEST_F(ArrivalMonitorTest, AFastViewerExcludesASlowNodeBeforeTheDeadline) {
+  monitor_.RecordTransfer(1000, 100ms);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 0, kRelease + 4s), kRelease + 2800ms);
+}
+
+TEST_F(ArrivalMonitorTest, ALaterUnitExplainsOnlyItsOwnTransferTime) {
+  monitor_.RecordTransfer(1024, 250ms);
+  monitor_.RecordPayload(1024);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 0, kRelease + 2s), kRelease + 875ms);
+}
+
+TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotExcludeANodeThatFillsItsDownlink) {
+  monitor_.SetBitrate(500);
   monitor_.RecordTransfer(1000, 4s);
-  EXPECT_GT(monitor_.GetLateTime(slots_, 0, 1000, kRelease + 4s), kRelease + 12s);
+  slots_[0].partial_slice_length = 900;
+  EXPECT_GT(monitor_.GetLateTime(slots_, 0, 100, kRelease + 2s), kRelease + 5s);
+}
+
+TEST_F(ArrivalMonitorTest, ANewViewerExcludesOnlyTheFirstSenderThatIsFarBelowTheBitrate) {
+  monitor_.SetBitrate(500);
+  slots_[0].partial_slice_length = 100;
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 900, kRelease + 3s), kRelease + 1900ms);
+  monitor_.RecordLateSender();
+  EXPECT_GT(monitor_.GetLateTime(slots_, 0, 900, kRelease + 3s), kRelease + 60s);
+}
+
+TEST_F(ArrivalMonitorTest, TheFailoverBudgetCoversALongerFollowingUnit) {
+  monitor_.RecordTransfer(1000, 100ms);
+  EXPECT_LT(monitor_.GetFailoverBudget(1), 2s);
+  monitor_.set_following_unit_length(6000);
+  EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
 }
 
 }  // namespace

@@ -13,14 +13,14 @@ constexpr Duration kMaxScheduleDelay = 4s;
 
 }  // namespace
 
-SlotMask FailoverController::Reset(SlotMask unavailable_slots) {
+SlotMask FailoverController::Reset(SlotMask unavailable_slots, bool is_new_group) {
   notification_times_.fill(session_.loop.Now());
-  failover_policy_ = {};
+  if (is_new_group) failover_policy_ = {};
   failover_policy_.Update(unavailable_slots, /*has_reconstruction_failed=*/false, session_.loop.Now());
   const std::optional<SlotIndex> slot = failover_policy_.excluded_slot();
   if (!slot) return 0;
   session_.state.ExcludeSlot(*slot);
-  return GetSlotBit(*slot);
+  return GetSlotBit(*slot) & unavailable_slots;
 }
 
 void FailoverController::BeginScheduleChange() {
@@ -106,6 +106,9 @@ std::vector<SlotActivity> FailoverController::GetSlotActivities() const {
     const SlotIndex sender = session_.state.planner().PlanUnit(unit).sender;
     if (HasSlot(session_.links.failed_slots(), sender)) continue;
     TimePoint& owed_since = activities[sender].owed_since;
+    if (owed_since == TimePoint::max() && session_.state.schedule().state() == proto::Schedule::PLAYING) {
+      activities[sender].deadline = session_.state.GetDeadline(unit);
+    }
     owed_since = std::min(owed_since, std::max(release_time, notification_times_[sender]));
   }
   return activities;
@@ -116,8 +119,11 @@ TimePoint FailoverController::GetLateTime(std::span<const SlotActivity> activiti
   if (session_.links.GetFaultySlots() != 0 || unit >= session_.state.timeline().unit_count()) return TimePoint::max();
   const UnitPlan plan = session_.state.planner().PlanUnit(unit);
   const auto transfer = session_.assembler.transfers().find(unit);
-  const size_t length = transfer == session_.assembler.transfers().end() ? 0 : transfer->second.data.size();
-  return session_.arrival_monitor.GetLateTime(activities, plan.sender, length, session_.state.GetDeadline(unit));
+  const size_t remaining_length = transfer == session_.assembler.transfers().end()
+                                      ? 0
+                                      : transfer->second.data.size() - transfer->second.received_length;
+  return session_.arrival_monitor.GetLateTime(activities, plan.sender, remaining_length,
+                                              session_.state.GetDeadline(unit));
 }
 
 void FailoverController::OnTimerExpired() {
@@ -128,6 +134,7 @@ void FailoverController::OnTimerExpired() {
   }
   if (now >= GetLateTime(activities)) {
     const UnitPlan plan = session_.state.planner().PlanUnit(session_.assembler.next_unit());
+    session_.arrival_monitor.RecordLateSender();
     // Any hop of a reconstruction may be the slow one, so the slot in hold-down sends the unit itself.
     if (!plan.is_reconstructed) AvoidSlot(plan.sender, "too slow");
     UpdateExclusion(/*has_reconstruction_failed=*/plan.is_reconstructed);

@@ -19,7 +19,7 @@ class FailoverController {
     EventLoop& loop;
     StreamState& state;
     UnitAssembler& assembler;
-    const ArrivalMonitor& arrival_monitor;
+    ArrivalMonitor& arrival_monitor;
     GroupLinks& links;
     ScheduleReporter& reporter;
     GrantRenewal& renewal;
@@ -29,8 +29,8 @@ class FailoverController {
   explicit FailoverController(Session session)
       : session_(session), timer_(session.loop, [this] { OnTimerExpired(); }) {}
 
-  // Starts over with a new group, excludes one of `unavailable_slots`, and returns the mask of that slot.
-  SlotMask Reset(SlotMask unavailable_slots);
+  // Starts over with new connections, excludes one of `unavailable_slots`, and returns the mask of that slot.
+  SlotMask Reset(SlotMask unavailable_slots, bool is_new_group);
   // Call before each change of the schedule. All nodes are told after the current callback.
   void BeginScheduleChange();
   // Call after the faulty slots may have changed.

@@ -156,7 +156,8 @@ SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const TimePoint receive_time = link.channel->last_receive_time();
   return {.silent_since = std::max(receive_time, link.announced_time),
           .last_payload_time = link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time,
-          .announced_time = link.announced_time};
+          .announced_time = link.announced_time,
+          .partial_slice_length = link.channel->partial_payload_length()};
 }
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {

@@ -17,6 +17,7 @@ class ScheduleReporter {
                    Callback<> on_sent);
 
   void QueueForAll() { QueueReport(~SlotMask{0}); }
+  void QueueForSlot(SlotIndex slot) { QueueReport(GetSlotBit(slot)); }
   // Selects healthy nodes in rotation: a write quorum, and one more while a failure may still be unnoticed.
   void QueueForQuorum();
   // Sends the queued report, if any, now.

@@ -101,6 +101,7 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
 
 Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& slice, size_t length) {
   if (slice.generation() != state_.schedule().generation() || slice.unit() >= GetTimeline().unit_count()) return {};
+  arrival_monitor_.SetBitrate(slice.mean_bytes_per_second());
   return assembler_.BeginSlice(slot, slice, length, loop_.Now());
 }
 
@@ -137,10 +138,11 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
     return OnHealthChanged();
   }
 
+  const bool is_new_group = ticket->group() != state_.ticket().group();
   state_.SetReplica(*ticket, group_size, assembler_.next_unit());
   assembler_.Restart(assembler_.next_unit());
   timeline_request_count_ = 0;
-  links_.Connect(grant->group, failover_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1)),
+  links_.Connect(grant->group, failover_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
                  GetTimeline().unit_count() == 0 ? grant->deferrable_slots : 0);
   failover_.StartTimer();
 }
@@ -173,6 +175,7 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
 }
 
 void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload) {
+  arrival_monitor_.RecordPayload(payload.size());
   if (slice.generation() != state_.schedule().generation()) return;
   const TimePoint now = loop_.Now();
   const UnitAssembler::Transfer* const transfer = assembler_.FinishSlice(slice, payload, now);
@@ -183,8 +186,11 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   }
   if (!transfer->IsComplete()) return;
 
+  if (slice.needs_confirmation()) reporter_.QueueForSlot(slot);
   arrival_monitor_.set_sender_backlog(std::chrono::milliseconds(slice.backlog_ms()));
+  arrival_monitor_.set_following_unit_length(slice.following_unit_length());
   arrival_monitor_.RecordTransfer(transfer->data.size(), now - transfer->start_time);
+  state_.SetTransferMargin(arrival_monitor_.GetTransferMargin());
   // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
   const Duration playhead =
       std::min(state_.GetPlayhead(now), GetTimeline().GetStartTime(std::max(seek_target_, assembler_.next_unit())));
@@ -194,6 +200,7 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   while (!links_.is_closed()) {
     std::optional<ReceivedUnit> unit = assembler_.PopUnit();
     if (!unit) break;
+    arrival_monitor_.RecordProgress(now);
     unit->is_pre_roll = unit->index < seek_target_;
     observer_.OnUnitReceived(*unit);
   }

@@ -108,7 +108,8 @@ TimePoint StreamState::GetReleaseTime(UnitIndex unit) const {
 
 TimePoint StreamState::GetDeadline(UnitIndex unit) const {
   const Duration lead_time = std::max(planner_.GetDeadline(unit) - Duration(schedule_.playhead_us()), Duration::zero());
-  return playhead_time_ + (lead_time > Duration::zero() ? lead_time : kMaxAcceptableWait);
+  const bool is_waiting = lead_time == Duration::zero() || schedule_.state() == proto::Schedule::STARTING;
+  return playhead_time_ + lead_time + (is_waiting ? kMaxAcceptableWait : Duration::zero());
 }
 
 UnitIndex StreamState::FindUnreleasedUnit(TimePoint now) const {

@@ -27,6 +27,7 @@ class StreamState {
   // Returns true if this acknowledgement completes a quorum for the latest durable position.
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
 
+  void SetTransferMargin(Duration margin) { schedule_.set_transfer_margin_ms(margin / 1ms); }
   void ExcludeSlot(SlotIndex slot);
   // The excluded slot sends its own units again: all of them if `is_immediate`, otherwise those not yet released.
   void EndExclusion(bool is_immediate, TimePoint now);

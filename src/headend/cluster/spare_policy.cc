@@ -97,8 +97,9 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
     const bool has_more_data =
         !HasSlot(group.unreachable_slots, slot) &&
         report->status().storage().stored_bytes() > group.slots[slot].status.storage().stored_bytes();
-    const bool completes_sooner = assignment.needs_rebuild() && has_more_data &&
-                                  (!former.is_evicted() || HasOtherSlot(group.suspected_slots, slot));
+    const bool completes_sooner =
+        assignment.needs_rebuild() && has_more_data &&
+        ((!former.is_evicted() && !report->is_lagging()) || HasOtherSlot(group.suspected_slots, slot));
     const bool may_repair_damage = group.GetFaultySlots() == 0 && HasDamage(group, slot);
     const bool is_preferred = !former.is_damaged() && (completes_sooner || may_repair_damage);
     if (!is_preferred && !IsReplacementDue(group, slot)) continue;
@@ -127,10 +128,7 @@ std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int 
   if (HasOtherSlot(group.unrebuilt_slots, slot) || !IsReplacementDue(group, slot)) return std::nullopt;
   const Spare* spare = FindSpare(group, slot, spares_);
   if (spare == nullptr) return std::nullopt;
-  const bool is_lagging = std::ranges::any_of(state_.GetGroupReports(group.config, now_), [slot](const auto* report) {
-    return HasSlot(report->lagging_slots(), slot);
-  });
-  GroupChange change = PlanSpareAssignment(group, slot, *spare, is_lagging);
+  GroupChange change = PlanSpareAssignment(group, slot, *spare, /*is_eviction=*/false);
   spares_.erase(spares_.begin() + (spare - spares_.data()));
   return change;
 }

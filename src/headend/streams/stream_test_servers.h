@@ -35,8 +35,8 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   void AddObserver(Callback<>) override {}
-  void SetLateShare(double) override {}
-  [[nodiscard]] double GetPeerLateShare() const override { return 0; }
+  void SetLoad(NodeLoad) override {}
+  [[nodiscard]] std::optional<NodeLoad> GetPeerLoad() const override { return std::nullopt; }
   void SetLagging(bool) override {}
 
   const proto::GroupConfig& config;

@@ -1,27 +1,32 @@
 #include "node/delivery/load_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
-constexpr size_t kWindowSampleCount = 4;
-constexpr double kMinUnitCount = 8;
-constexpr double kMinOwnLateShare = 0.5;
-constexpr double kMaxPeerLateShare = 0.2;
+constexpr size_t kWindowIntervalCount = 4;
 constexpr double kFullSpeedShare = 0.7;
+constexpr Duration kMinDiskBusyTime = 100ms;
+constexpr double kMinCpuOverloadShare = 0.4;
+constexpr double kMinReadFailuresPerSecond = 7.5;
 constexpr double kMinReadFailureShare = 0.5;
 // An excluded node has no scheduled reads that could fail. This exceeds the default spare_delay_s.
 constexpr Duration kDiskFaultDuration = 30s;
 
 }  // namespace
 
-LoadMonitor::LoadMonitor(Runtime runtime, Membership& membership, DataPath& data_path)
+LoadMonitor::LoadMonitor(Runtime runtime, Membership& membership, ReplicaStore& store, DataPath& data_path,
+                         Callback<> on_lagging)
     : loop_(runtime.loop),
       membership_(membership),
       data_path_(data_path),
+      on_lagging_(std::move(on_lagging)),
       samples_{Sample{.time = loop_.Now()}},
+      probe_(store, data_path),
       late_units_(GetCounter(runtime.metrics, "late_units_total", "Scheduled units not sent promptly on release.")),
       missed_deadlines_(GetCounter(runtime.metrics, "missed_deadlines_total",
                                    "Units sent after their deadline, also to viewers with a slow downlink.")),
@@ -32,6 +37,7 @@ LoadMonitor::LoadMonitor(Runtime runtime, Membership& membership, DataPath& data
 void LoadMonitor::RecordOutcome(bool is_late) {
   ++current_.unit_count;
   if (is_late) late_units_.Increment();
+  detector_.RecordUnit(is_late, loop_.Now());
 }
 
 void LoadMonitor::RecordSlack(Duration slack) {
@@ -42,39 +48,74 @@ void LoadMonitor::RecordSlack(Duration slack) {
 void LoadMonitor::TakeSample() {
   timer_->StartAfter(kSampleInterval);
   current_.time = loop_.Now();
-  current_.late_count = late_units_.Value();
+  if (data_path_.disk_scheduler().cpu_overload_end_time() > current_.time) {
+    current_.cpu_overload_seconds += ToSeconds(current_.time - samples_.back().time);
+  }
   current_.egress_bytes = data_path_.egress().GetSentByteCount();
   current_.device_read_bytes = data_path_.disk_scheduler().GetDeviceReadByteCount();
   current_.chain_count = data_path_.chain_executor().GetCompletedChainCount();
-  const Sample first = samples_.front();
-  if (samples_.size() == kWindowSampleCount) samples_.pop_front();
+  if (samples_.size() > kWindowIntervalCount) samples_.pop_front();
   samples_.push_back(current_);
   current_.min_slack = Duration::max();
+  UpdateStatus();
+  UpdateDetector();
+  PublishHealth();
+}
 
-  const auto get_rate = [&](double Sample::* total) {
-    return (current_.*total - first.*total) / ToSeconds(current_.time - first.time);
-  };
+double LoadMonitor::GetRate(double Sample::* total) const {
+  return (current_.*total - samples_.front().*total) / ToSeconds(current_.time - samples_.front().time);
+}
+
+void LoadMonitor::UpdateStatus() {
   status_.Clear();
-  status_.set_egress_mbit(get_rate(&Sample::egress_bytes) * 8 / 1e6);
-  status_.set_reconstructions_per_second(get_rate(&Sample::chain_count));
+  status_.set_egress_mbit(GetRate(&Sample::egress_bytes) * 8 / 1e6);
+  status_.set_reconstructions_per_second(GetRate(&Sample::chain_count));
   status_.set_active_chain_count(data_path_.chain_executor().active_hop_count());
   const Duration min_slack = std::ranges::min(samples_, {}, &Sample::min_slack).min_slack;
   if (min_slack != Duration::max()) status_.set_min_slack_s(ToSeconds(min_slack));
+}
 
-  const double unit_count = current_.unit_count - first.unit_count;
-  const double late_share = (current_.late_count - first.late_count) / std::max(1.0, unit_count);
-  const bool is_at_full_speed =
-      data_path_.disk_scheduler().cpu_overload_end_time() > first.time - kLateThreshold ||
-      get_rate(&Sample::egress_bytes) > kFullSpeedShare * data_path_.egress().bytes_per_second() ||
-      get_rate(&Sample::device_read_bytes) > kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
-  const double read_failure_count = current_.read_failure_count - first.read_failure_count;
-  if (read_failure_count >= std::max(kMinUnitCount, kMinReadFailureShare * unit_count)) {
+void LoadMonitor::UpdateDetector() {
+  const double full_link_rate = kFullSpeedShare * data_path_.egress().bytes_per_second();
+  const double full_disk_rate = kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
+  const SlotMask own_slot = membership_.GetSlot().transform(GetSlotBit).value_or(0);
+  const std::optional<NodeLoad> peer_load = membership_.GetPeerLoad();
+  const LagDetector::Conditions conditions{
+      .is_disk_busy = data_path_.disk_scheduler().GetBusyTime(current_.time) > kMinDiskBusyTime,
+      .is_at_full_speed =
+          GetRate(&Sample::egress_bytes) > full_link_rate || GetRate(&Sample::device_read_bytes) > full_disk_rate,
+      .is_cpu_overloaded = GetRate(&Sample::cpu_overload_seconds) > kMinCpuOverloadShare,
+      .is_suspected = (membership_.GetSuspectedSlots() & own_slot) != 0,
+      .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
+      .peer_load = peer_load.value_or(NodeLoad{})};
+  detector_.Update(conditions, current_.time);
+
+  // While its viewers exclude another slot, they need all of this node.
+  const bool is_needed = conditions.is_peer_suspected && !conditions.is_suspected;
+  if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
+  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->egress_bytes_per_second}),
+               [this](bool has_passed) { detector_.RecordProbe(has_passed); });
+}
+
+void LoadMonitor::PublishHealth() {
+  if (GetRate(&Sample::read_failure_count) >=
+      std::max(kMinReadFailuresPerSecond, kMinReadFailureShare * GetRate(&Sample::unit_count))) {
     disk_fault_end_time_ = current_.time + kDiskFaultDuration;
   }
-  membership_.SetLateShare(late_share);
-  membership_.SetLagging(current_.time < disk_fault_end_time_ ||
-                         (unit_count >= kMinUnitCount && late_share > kMinOwnLateShare && !is_at_full_speed &&
-                          membership_.GetPeerLateShare() < kMaxPeerLateShare));
+  // A node that was replaced for its disk must not be reinstated merely because time has passed.
+  if (membership_.GetSlot()) has_disk_fault_ = current_.time < disk_fault_end_time_;
+  NodeLoad load = detector_.load();
+  load.egress_bytes_per_second = GetRate(&Sample::egress_bytes);
+  membership_.SetLoad(load);
+
+  const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
+  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+  membership_.SetLagging(is_lagging);
+  if (!is_lagging) return spdlog::info("this node no longer lags");
+  spdlog::warn(
+      "this node lags: {:.0f}% of its reads and {:.0f}% of its transfers are late, and {:.0f} reads a second fail",
+      100 * load.late_read_share, 100 * load.late_transfer_share, GetRate(&Sample::read_failure_count));
+  on_lagging_();
 }
 
 }  // namespace stripecast

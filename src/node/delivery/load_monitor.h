@@ -1,15 +1,14 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
-#include "node/reconstruction/data_path.h"
+#include "node/delivery/lag_detector.h"
+#include "node/delivery/throughput_probe.h"
 
 namespace stripecast {
 
-// Measures a node's delivery over the last second, and declares the node lagging when it is late although neither its
-// link nor its disk runs at the configured rate and its peers are on time. Viewers then exclude it early. A node that
-// is late at full speed is only overloaded: excluding it would add reconstruction traffic.
+// Measures a node's delivery over the last second, and tells its group when LagDetector finds it lagging. Viewers then
+// exclude it, and a spare replaces it if that lasts.
 //
 // A node that cannot read most of its units also counts as lagging: it reconstructs them without prefix XOR, which
 // costs its peers more than admission has reserved. Not thread-safe.
@@ -18,12 +17,15 @@ class LoadMonitor {
   // A scheduled unit is late if it has not left the node this long after its release.
   static constexpr Duration kLateThreshold = 600ms;
 
-  LoadMonitor(Runtime runtime, Membership& membership, DataPath& data_path);
+  // `on_lagging` runs each time the node starts to lag. The referents must outlive the monitor.
+  LoadMonitor(Runtime runtime, Membership& membership, ReplicaStore& store, DataPath& data_path, Callback<> on_lagging);
 
   // Called once for each scheduled unit that comes from the local disk.
   void RecordOutcome(bool is_late);
   // Called when such a unit is unreadable or corrupt.
   void RecordReadFailure() { ++current_.read_failure_count; }
+  // Called with the first slice of a scheduled unit; see LagDetector::SampleTransfer.
+  bool SampleTransfer(const Lifetime& transfer) { return detector_.SampleTransfer(transfer.GetToken(), loop_.Now()); }
   // Called when a scheduled unit has been sent, with the time to its deadline.
   void RecordSlack(Duration slack);
 
@@ -35,8 +37,8 @@ class LoadMonitor {
   struct Sample {
     TimePoint time;
     double unit_count = 0;
-    double late_count = 0;
     double read_failure_count = 0;
+    double cpu_overload_seconds = 0;
     double egress_bytes = 0;
     double device_read_bytes = 0;
     double chain_count = 0;
@@ -44,13 +46,22 @@ class LoadMonitor {
   };
 
   void TakeSample();
+  [[nodiscard]] double GetRate(double Sample::* total) const;
+  void UpdateStatus();
+  void UpdateDetector();
+  void PublishHealth();
 
   EventLoop& loop_;
   Membership& membership_;
   DataPath& data_path_;
+  Callback<> on_lagging_;
   Sample current_;
-  TimePoint disk_fault_end_time_;
   std::deque<Sample> samples_;
+  LagDetector detector_;
+  ThroughputProbe probe_;
+  TimePoint disk_fault_end_time_;
+  bool has_disk_fault_ = false;
+  bool is_lagging_ = false;
   proto::DeliveryStatus status_;
   prometheus::Counter& late_units_;
   prometheus::Counter& missed_deadlines_;

@@ -11,6 +11,7 @@ constexpr Duration kReleaseMargin = 20ms;
 constexpr int kDriftDivisor = 100;
 // A seek overtakes the starts that came up to this much earlier.
 constexpr Duration kStartDelay = 100ms;
+constexpr Duration kMaxTransferMargin = 1s;
 
 }  // namespace
 
@@ -47,8 +48,12 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
     if (schedule_.state() == proto::Schedule::STARTING) {
       push.priority = {WorkClass::kStartup, schedule_.generation() > 1 ? now : now + kStartDelay};
+    } else if (schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead) {
+      // After an outage, the units of all stalled viewers together would stall those that still play.
+      push.priority = {WorkClass::kStartup, now};
     } else {
-      push.priority = {WorkClass::kScheduled, now + planner_.GetDeadline(unit) - playhead};
+      const Duration margin = std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
+      push.priority = {WorkClass::kScheduled, now + planner_.GetDeadline(unit) - playhead - margin};
     }
     return push;
   }

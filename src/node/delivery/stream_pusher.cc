@@ -60,6 +60,7 @@ void StreamPusher::OnTimerExpired() {
     }
     if (stream_.channel.IsBlocked()) delay = Duration::zero();
     AnnounceDelay(stream_.channel, delay);
+    stream_.context.data_path.egress().RecordControlPacket(now);
     announcement_time_ = now + delay + kAnnouncementInterval;
   }
   StartPushes();

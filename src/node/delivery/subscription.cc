@@ -42,6 +42,7 @@ void Subscription::Reject(const Error& error) {
 void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   const TimePoint now = channel_.last_receive_time();
   message_budget_.Consume(1, now);
+  context_.data_path.egress().RecordControlPacket(now);
   if (message_budget_.GetBalance(now) < 0 || channel_.queued_byte_count() > kMaxOutputBacklog) {
     return Reject(
         {ErrorCode::kResourceExhausted,

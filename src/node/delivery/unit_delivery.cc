@@ -1,8 +1,16 @@
 #include "node/delivery/unit_delivery.h"
 
+#include <ranges>
+
 #include "protocol/error_info.h"
 
 namespace stripecast {
+namespace {
+
+// A unit with more bytes than this time at the mean bitrate may be late because of the downlink.
+constexpr double kMaxSampledSeconds = 2.4;
+
+}  // namespace
 
 UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished)
     : stream_(stream),
@@ -67,6 +75,11 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
   slice.set_xor_end(xor_units.end);
   if (push_.priority.work_class == WorkClass::kStartup) {
     slice.set_backlog_ms(stream_.context.data_path.disk_scheduler().EstimateStartupBacklog() / 1ms);
+    slice.set_mean_bytes_per_second(static_cast<float>(stream_.replica->bytes_per_second));
+    for (const uint32_t length :
+         stream_.replica->manifest.unit_lengths | std::views::drop(push_.unit + 1) | std::views::take(2)) {
+      slice.set_following_unit_length(std::max(slice.following_unit_length(), length));
+    }
   }
 
   EgressScheduler& egress = stream_.context.data_path.egress();
@@ -82,6 +95,10 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
   slice_message_.mutable_slice()->set_offset(offset);
+  if (offset == 0 && push_.priority.work_class == WorkClass::kScheduled &&
+      static_cast<double>(data_.size()) <= stream_.replica->bytes_per_second * kMaxSampledSeconds) {
+    slice_message_.mutable_slice()->set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
+  }
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));
   if (offset + length < data_.size()) return;
   if (push_.priority.work_class == WorkClass::kScheduled) {

@@ -4,7 +4,7 @@ namespace stripecast {
 
 ViewerService::ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store,
                              PositionService& positions, DataPath& data_path)
-    : load_monitor_(context.runtime, membership, data_path),
+    : load_monitor_(context.runtime, membership, store, data_path, [this] { RejectAll("this node lags"); }),
       rate_limiter_([&data_path] { return data_path.disk_scheduler().GetScheduledBacklog(); }),
       context_{context, membership, store, positions, data_path, load_monitor_, rate_limiter_},
       slot_(membership.GetSlot()),
@@ -51,22 +51,41 @@ void ViewerService::OnEnded(Subscription& subscription) {
   subscriptions_.erase(subscription.id());
 }
 
+void ViewerService::RejectAll(const std::string& reason) {
+  while (!subscriptions_.empty()) subscriptions_.begin()->second.Reject({ErrorCode::kUnavailable, reason});
+}
+
 void ViewerService::OnMembershipChanged() {
   const Membership& membership = context_.membership;
   if (std::exchange(slot_, membership.GetSlot()) != membership.GetSlot()) {
-    while (!subscriptions_.empty()) {
-      subscriptions_.begin()->second.Reject({ErrorCode::kUnavailable, "this node's slot has changed"});
-    }
+    RejectAll("this node's slot has changed");
   }
   if (!slot_) return;
 
-  proto::NodeMessage message;
-  message.mutable_view()->set_suspected_slots(membership.GetSuspectedSlots());
+  view_message_.mutable_view()->set_suspected_slots(membership.GetSuspectedSlots());
   const std::string config = membership.GetGroupConfig().SerializeAsString();
   if (std::exchange(announced_config_, config) != config) {
-    *message.mutable_view()->mutable_config() = membership.GetGroupConfig();
+    *view_message_.mutable_view()->mutable_config() = membership.GetGroupConfig();
   }
-  for (auto& [id, subscription] : subscriptions_) subscription.Notify(message);
+  broadcast_.emplace(BroadcastView());
+}
+
+Task<> ViewerService::BroadcastView() {
+  EgressScheduler& egress = context_.data_path.egress();
+  const Priority highest_priority{.work_class = WorkClass::kScheduled};
+  const size_t packet_length = view_message_.ByteSizeLong() + kControlPacketLength;
+  const uint64_t end_id = last_subscription_id_ + 1;
+  for (uint64_t next_id = 0; next_id < end_id && !subscriptions_.empty();) {
+    const size_t batch_length = egress.LimitSliceLength(packet_length * subscriptions_.size());
+    co_await CallAsync(&EgressScheduler::Acquire, egress, batch_length, highest_priority);
+    auto entry = subscriptions_.lower_bound(next_id);
+    for (size_t length = 0; length < batch_length && entry != subscriptions_.end(); length += packet_length) {
+      entry++->second.Notify(view_message_);
+    }
+    next_id = entry == subscriptions_.end() ? end_id : entry->first;
+  }
+  view_message_.mutable_view()->clear_config();
+  co_return {};
 }
 
 }  // namespace stripecast

@@ -8,7 +8,8 @@
 namespace stripecast {
 
 // Holds a node's subscriptions: at most one for each stream. It passes changes of the group on to the viewers, and ends
-// every subscription when the node loses its slot. Not thread-safe.
+// every subscription when the node loses its slot or starts to lag. The latter frees the units that wait for a slow or
+// partitioned link, over which the viewers' resets may not arrive. Not thread-safe.
 class ViewerService final : private Subscription::Owner {
  public:
   // Connections beyond this count are closed at once.
@@ -23,7 +24,10 @@ class ViewerService final : private Subscription::Owner {
  private:
   Result<> ClaimStream(Subscription& subscription) override;
   void OnEnded(Subscription& subscription) override;
+  void RejectAll(const std::string& reason);
   void OnMembershipChanged();
+  // Paced, because a packet on every connection at once overflows the link's queue, and so does each retransmission.
+  Task<> BroadcastView();
 
   LoadMonitor load_monitor_;
   StreamRateLimiter rate_limiter_;
@@ -33,6 +37,8 @@ class ViewerService final : private Subscription::Owner {
   uint64_t last_subscription_id_ = 0;
   std::optional<SlotIndex> slot_;
   std::string announced_config_;  // Serialized.
+  proto::NodeMessage view_message_;
+  std::optional<Task<>> broadcast_;
   prometheus::Gauge& subscription_count_;
   Lifetime lifetime_;
 };

@@ -55,10 +55,12 @@ int FailureDetector::CountFailedLinks(SlotIndex slot, SlotMask own_silent_slots)
 bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging) {
   const SlotMask silent_slots = GetSilentSlots();
   const int majority = GetMajority(static_cast<int>(peers_.size()));
-  const SlotMask suspected_slots =
-      GetLaggingPeers() | SelectSlots([&](SlotIndex slot) {
-        return (slot == own_slot_ && is_own_slot_lagging) || CountFailedLinks(slot, silent_slots) >= majority;
-      });
+  const SlotMask unreachable_slots =
+      SelectSlots([&](SlotIndex slot) { return CountFailedLinks(slot, silent_slots) >= majority; });
+  const SlotMask lagging_slots = SelectSlots([&](SlotIndex slot) {
+    return slot == own_slot_ ? is_own_slot_lagging : peers_[slot].health && peers_[slot].health->is_lagging;
+  });
+  const SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
   for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
     auto& start_time = peers_[slot].suspicion_start_time;
     start_time = HasSlot(suspected_slots, slot) ? std::optional(start_time.value_or(now)) : std::nullopt;
@@ -84,17 +86,18 @@ SlotMask FailureDetector::GetConnectedSlots() const {
   return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); }) & ~GetSilentSlots();
 }
 
-SlotMask FailureDetector::GetLaggingPeers() const {
-  return SelectSlots([this](SlotIndex slot) { return peers_[slot].health && peers_[slot].health->is_lagging; });
-}
-
-double FailureDetector::GetMedianLateShare() const {
-  std::vector<double> shares;
+std::optional<NodeLoad> FailureDetector::GetMedianLoad() const {
+  std::vector<NodeLoad> loads;
   for (const Peer& peer : peers_) {
-    if (peer.health) shares.push_back(peer.health->late_share);
+    if (peer.health) loads.push_back(peer.health->load);
   }
-  std::ranges::sort(shares);
-  return shares.empty() ? 0 : shares[shares.size() / 2];
+  if (loads.empty()) return std::nullopt;
+  const auto get_median = [&loads](double NodeLoad::* field) {
+    std::ranges::sort(loads, {}, field);
+    return loads[loads.size() / 2].*field;
+  };
+  return NodeLoad{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
+                  get_median(&NodeLoad::egress_bytes_per_second)};
 }
 
 }  // namespace stripecast

@@ -10,19 +10,27 @@ namespace stripecast {
 
 constexpr Duration kHeartbeatInterval = 200ms;
 
+// See LagDetector.
+struct NodeLoad {
+  double late_read_share = 0;
+  double late_transfer_share = 0;
+  double egress_bytes_per_second = 0;
+};
+
 // What one heartbeat says about its sender.
 struct PeerHealth {
   SlotMask silent_slots = 0;
   bool is_lagging = false;
-  double late_share = 0;
+  NodeLoad load;
 };
 
 // Decides which slots of a group are suspected, from one node's point of view.
 //
 // A peer is silent after four intervals without a heartbeat (0.6 to 0.8 s). Intervals are counted, not measured, so a
 // pause of this process counts as one. A link is down if either end finds the other silent, which covers one-way
-// partitions. A slot is suspected if it is lagging or if its links to a majority of the group are down. Only this node
-// and the peers that it hears vote, so a node that is itself partitioned suspects no one.
+// partitions. A slot is suspected if its links to a majority of the group are down. Only this node and the peers that
+// it hears vote, so a node that is itself partitioned suspects no one. While no slot is unreachable, lagging slots are
+// suspected instead: viewers can exclude only one, and a slow node serves them better than a dead one.
 class FailureDetector {
  public:
   FailureDetector() = default;
@@ -44,8 +52,8 @@ class FailureDetector {
   [[nodiscard]] SlotMask GetSilentSlots() const;
   // Unlike the complement of GetSilentSlots, this omits peers that have not been heard yet.
   [[nodiscard]] SlotMask GetConnectedSlots() const;
-  [[nodiscard]] SlotMask GetLaggingPeers() const;
-  [[nodiscard]] double GetMedianLateShare() const;
+  // Returns each field's median over the peers that are heard, if there are any.
+  [[nodiscard]] std::optional<NodeLoad> GetMedianLoad() const;
 
  private:
   struct Peer {

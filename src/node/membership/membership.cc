@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "node/membership/failure_detector.h"
 #include "node/membership/membership_files.h"
 #include "node/membership/registration.h"
 #include "protocol/address.h"
@@ -72,8 +71,8 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return detector_.GetSuspectedSlots(); }
   [[nodiscard]] std::string GetOwnerAddress() const override { return slot_ ? config_.owner().rpc_address() : ""; }
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
-  void SetLateShare(double late_share) override { late_share_ = late_share; }
-  [[nodiscard]] double GetPeerLateShare() const override { return detector_.GetMedianLateShare(); }
+  void SetLoad(NodeLoad load) override { load_ = load; }
+  [[nodiscard]] std::optional<NodeLoad> GetPeerLoad() const override { return detector_.GetMedianLoad(); }
 
   void SetLagging(bool is_lagging) override {
     if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
@@ -138,7 +137,9 @@ class MembershipImpl final : public Membership {
     heartbeat.set_viewer_address(properties_.viewer_address());
     heartbeat.set_silent_slots(detector_.GetSilentSlots());
     heartbeat.set_is_lagging(is_lagging_);
-    heartbeat.set_late_share(static_cast<float>(late_share_));
+    heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
+    heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
+    heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
     return heartbeat;
   }
 
@@ -164,7 +165,10 @@ class MembershipImpl final : public Membership {
     }
     if (!sender_slot) return;
 
-    PeerHealth health{heartbeat.silent_slots(), heartbeat.is_lagging(), heartbeat.late_share()};
+    PeerHealth health{
+        heartbeat.silent_slots(),
+        heartbeat.is_lagging(),
+        {heartbeat.late_read_share(), heartbeat.late_transfer_share(), heartbeat.egress_bytes_per_second()}};
     for (int slot = 0; slot < config_.slots_size(); ++slot) {
       const bool is_about_former_holder = config_.slots(slot).epoch() > heartbeat.config_version();
       if (is_about_former_holder) health.silent_slots &= ~GetSlotBit(slot);
@@ -195,7 +199,7 @@ class MembershipImpl final : public Membership {
     if (config_.version() > known_version) *report.mutable_config() = config_;
     for (const Duration duration : detector_.GetSuspicionDurations(loop_.Now()))
       report.add_suspicion_ms(duration / 1ms);
-    report.set_lagging_slots(detector_.GetLaggingPeers());
+    report.set_is_lagging(is_lagging_);
     report.set_connected_slots(detector_.GetConnectedSlots());
     return report;
   }
@@ -206,7 +210,7 @@ class MembershipImpl final : public Membership {
   proto::GroupConfig config_;  // A spare keeps that of its last group, to reject older versions.
   std::optional<SlotIndex> slot_;
   FailureDetector detector_;
-  double late_share_ = 0;
+  NodeLoad load_;
   bool is_lagging_ = false;
 
   GroupConfigWriter writer_;

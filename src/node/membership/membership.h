@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "node/membership/failure_detector.h"
 #include "node/node_context.h"
 #include "protocol/group.pb.h"
 #include "protocol/node_status.pb.h"
@@ -38,11 +39,11 @@ class Membership {
   // `observer` runs after the slot, the group configuration or the suspected slots have changed.
   virtual void AddObserver(Callback<> observer) = 0;
 
-  // Sets the share of recently released units that this node did not send promptly. Heartbeats carry it.
-  virtual void SetLateShare(double late_share) = 0;
-  // Returns the median late share of the peers that are heard.
-  [[nodiscard]] virtual double GetPeerLateShare() const = 0;
-  // While set, this node and every peer that hears it count its slot as suspected.
+  // Heartbeats carry `load`.
+  virtual void SetLoad(NodeLoad load) = 0;
+  // See FailureDetector::GetMedianLoad.
+  [[nodiscard]] virtual std::optional<NodeLoad> GetPeerLoad() const = 0;
+  // While set, this node and every peer that hears it count its slot as suspected, unless another is unreachable.
   virtual void SetLagging(bool is_lagging) = 0;
 };
 

@@ -33,7 +33,7 @@ void DiskScheduler::Read(ReadRequest request, Completion<DiskRead> done) {
   const size_t length = request.length;
   Enqueue(priority, length, [this, request = std::move(request), done = std::move(done)]() mutable {
     if (request.owner.expired()) return;
-    ++active_read_count_;
+    if (active_read_count_++ == 0) busy_start_time_ = loop_.Now();
     disk_.Read(request.path, request.offset, request.length,
                lifetime_.Bind([this, owner = request.owner, done = std::move(done)](Result<DiskRead> read) mutable {
                  --active_read_count_;

@@ -40,6 +40,10 @@ class DiskScheduler {
   }
   // Returns how long the second unit of a stream that starts now may have to wait here.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
+  // Returns for how long some read has been in progress without a gap.
+  [[nodiscard]] Duration GetBusyTime(TimePoint now) const {
+    return active_read_count_ > 0 ? now - busy_start_time_ : 0s;
+  }
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] double GetDeviceReadByteCount() const { return device_read_bytes_.Value(); }
 
@@ -58,6 +62,7 @@ class DiskScheduler {
   WorkQueue queue_;
   std::map<uint64_t, std::unique_ptr<Operation>> operations_;  // By sequence.
   int active_read_count_ = 0;
+  TimePoint busy_start_time_;
   TimePoint cpu_overload_end_time_;
   std::unique_ptr<Timer> deferral_timer_;
   prometheus::Counter& device_read_bytes_;

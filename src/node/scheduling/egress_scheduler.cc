@@ -18,6 +18,8 @@ constexpr Duration kCatchUpDuration = 100ms;
 constexpr double kSliceSeconds = 0.004;
 constexpr Duration kSaturatedBacklog = 25ms;
 constexpr size_t kMinSliceLength = 4096;
+// A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
+constexpr double kSliceOverheadBytes = 200;
 
 }  // namespace
 
@@ -57,6 +59,8 @@ void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> o
   grants_.try_emplace(id, std::move(transfer), std::move(on_granted));
 }
 
+void EgressScheduler::RecordControlPacket(TimePoint now) { link_bytes_.Consume(kControlPacketLength, now); }
+
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
   const auto max_length = static_cast<size_t>(bytes_per_second_ * kSliceSeconds);
   return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(max_length)));
@@ -92,7 +96,7 @@ void EgressScheduler::SendSlices() {
       continue;
     }
     const size_t length = std::min(transfer.remaining_bytes, transfer.options_.slice_length);
-    link_bytes_.Consume(static_cast<double>(length), now);
+    link_bytes_.Consume(static_cast<double>(length) + kSliceOverheadBytes, now);
     queue_.RecordService(transfer, length, now);
     sent_bytes_.Increment(static_cast<double>(length));
     transfer.remaining_bytes -= length;

@@ -10,6 +10,9 @@
 
 namespace stripecast {
 
+// What a short message or a TCP acknowledgement occupies on a link.
+constexpr size_t kControlPacketLength = 100;
+
 // Paces all of a node's bulk traffic to its link, one slice at a time in WorkQueue order. The queue stays here instead
 // of in socket buffers: a transfer whose channel is blocked is skipped until the channel drains. Not thread-safe.
 class EgressScheduler {
@@ -46,6 +49,9 @@ class EgressScheduler {
 
   // Runs `on_granted` once `byte_count` bytes, which the caller sends itself, have had their turn.
   void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
+
+  // Charges the link for a packet of kControlPacketLength. With small units, these add up to a tenth of its rate.
+  void RecordControlPacket(TimePoint now);
 
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;

@@ -1,5 +1,7 @@
 #include "node/storage/replica_layout.h"
 
+#include <numeric>
+
 #include "layout/piece_info.h"
 #include "node/storage/record_file.h"
 #include "protocol/channel.h"
@@ -63,8 +65,11 @@ Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
       file_lengths[piece.layer] += GetPieceLength(*parsed_manifest, map, piece);
     }
   }
+  const double bytes_per_second =
+      std::accumulate(parsed_manifest->unit_lengths.begin(), parsed_manifest->unit_lengths.end(), 0.0) /
+      ToSeconds(parsed_manifest->timeline.duration());
   return std::make_shared<const ReplicaLayout>(
-      ReplicaLayout{key.id, std::move(*parsed_manifest), map, key, std::move(piece_offsets)});
+      ReplicaLayout{key.id, std::move(*parsed_manifest), bytes_per_second, map, key, std::move(piece_offsets)});
 }
 
 }  // namespace stripecast

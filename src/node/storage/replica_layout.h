@@ -19,6 +19,7 @@ struct ReplicaLayout {
 
   ReplicaId id{};
   Manifest manifest;
+  double bytes_per_second = 0;  // The mean over the rendition.
   StripeMap map;
   ReplicaKey key;
   // For each layer, the offset of each of the slot's pieces.

@@ -113,9 +113,16 @@ TEST(SpareTest, ALaggingNodeIsReinstatedOnlyAfterASecondFailure) {
   ControlPlane plane({});
   plane.GetMembership("node-0-3").SetLagging(true);
   EXPECT_TRUE(WaitForHolder(plane, 17s, 3, "spare-0"));
-  plane.GetMembership("node-0-3").SetLagging(false);
   EXPECT_FALSE(WaitForHolder(plane, 5s, 3, "node-0-3"));
   plane.KillProcess("node-0-5");
+  EXPECT_TRUE(WaitForHolder(plane, 3s, 3, "node-0-3"));
+}
+
+TEST(SpareTest, ANodeThatNoLongerLagsIsReinstated) {
+  ControlPlane plane({});
+  plane.GetMembership("node-0-3").SetLagging(true);
+  EXPECT_TRUE(WaitForHolder(plane, 17s, 3, "spare-0"));
+  plane.GetMembership("node-0-3").SetLagging(false);
   EXPECT_TRUE(WaitForHolder(plane, 3s, 3, "node-0-3"));
 }
 

@@ -1,0 +1,88 @@
+#include "node/delivery/throughput_probe.h"
+
+#include "protocol/membership.pb.h"
+#include "protocol/rpc_tasks.h"
+
+namespace stripecast {
+namespace {
+
+// Long enough that a shaper's burst does not count as throughput.
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kMaxDuration = 1s;
+constexpr Duration kRpcTimeout = 30s;
+constexpr uint64_t kReadLength = uint64_t{512} << 10;
+constexpr size_t kMinSliceLength = 4096;
+
+}  // namespace
+
+ThroughputProbe::ThroughputProbe(ReplicaStore& store, DataPath& data_path)
+    : store_(store), data_path_(data_path), timer_(store.loop().CreateTimer([this] { CheckRate(); })) {
+  store.context().rpc_server.AddMethod<proto::ProbeThroughput>(
+      Role::kServer,
+      [](const proto::ProbeThroughput&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
+}
+
+void ThroughputProbe::Start(double bytes_per_second, Callback<bool> on_result) {
+  if (on_result_ || senders_.running_count() > 0) return;
+  files_.clear();
+  std::ranges::copy_if(store_.directory().file_sizes(), std::back_inserter(files_),
+                       [](const auto& entry) { return entry.first.kind == FileKind::kLayer && entry.second > 0; });
+  if (files_.empty()) return on_result(true);
+  bytes_per_second_ = bytes_per_second;
+  on_result_ = std::move(on_result);
+  start_time_ = store_.loop().Now();
+  initial_sent_bytes_ = data_path_.egress().GetSentByteCount();
+  timer_->StartAfter(kCheckInterval);
+  for (const auto& slot : store_.membership().GetGroupConfig().slots()) {
+    if (NodeId{slot.node_id()} != store_.membership().GetNodeId())
+      senders_.AddTask(SendToPeer(slot.internal_address()));
+  }
+}
+
+Task<> ThroughputProbe::SendToPeer(std::string address) {
+  const proto::ProbeThroughput request;
+  Buffer data;
+  size_t sent_length = 0;
+  while (on_result_) {
+    if (data.empty()) {
+      const auto read = co_await ReadRandomRange();
+      if (!read) co_return {};
+      data = read->data.buffer;
+    }
+    // Slices grow with the bytes that have arrived, so that a slow link has no long queue ahead of its heartbeats.
+    const size_t length =
+        std::min(data.size(), data_path_.egress().LimitSliceLength(std::max(kMinSliceLength, sent_length / 2)));
+    const Buffer slice = data.Slice(0, length);
+    data = data.Slice(length, data.size() - length);
+    co_await CallAsync(&DataPath::AcquireEgress, data_path_, length, BackgroundClass::kRebuild);
+    unconfirmed_bytes_ += length;
+    const auto confirmed = co_await CallRpc(store_.context().rpc_client, address, request, kRpcTimeout, slice);
+    unconfirmed_bytes_ -= length;
+    if (!confirmed) co_return {};
+    sent_length += length;
+  }
+  co_return {};
+}
+
+Task<DiskRead> ThroughputProbe::ReadRandomRange() {
+  const auto& [file, size] = files_[store_.loop().GenerateRandom() % files_.size()];
+  const uint64_t length = std::min(size, kReadLength);
+  const DiskScheduler::ReadRequest request{.path = file.GetPath(),
+                                           .offset = store_.loop().GenerateRandom() % (size - length + 1),
+                                           .length = length,
+                                           .priority = {WorkClass::kRebuild, store_.loop().Now()},
+                                           .owner = lifetime_.GetToken()};
+  return CallAsync<DiskRead>(&DiskScheduler::Read, data_path_.disk_scheduler(), request);
+}
+
+void ThroughputProbe::CheckRate() {
+  // Includes what the node sends to any viewers that it still has.
+  const double sent_bytes =
+      data_path_.egress().GetSentByteCount() - initial_sent_bytes_ - static_cast<double>(unconfirmed_bytes_);
+  const Duration elapsed = store_.loop().Now() - start_time_;
+  const bool has_passed = sent_bytes >= bytes_per_second_ * ToSeconds(elapsed);
+  if (!has_passed && elapsed < kMaxDuration) return timer_->StartAfter(kCheckInterval);
+  std::exchange(on_result_, nullptr)(has_passed);
+}
+
+}  // namespace stripecast
