@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <vector>
 
 #include "node/membership/membership_files.h"
@@ -128,7 +129,7 @@ class MembershipImpl final : public Membership {
     PublishChanges(false);
   }
 
-  [[nodiscard]] proto::PeerHeartbeat MakeHeartbeat() const {
+  [[nodiscard]] proto::PeerHeartbeat MakeHeartbeat() {
     proto::PeerHeartbeat heartbeat;
     heartbeat.set_node_id(properties_.node_id());
     heartbeat.set_group_id(config_.group_id());
@@ -140,6 +141,8 @@ class MembershipImpl final : public Membership {
     heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
     heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
     heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
+    heartbeat.set_instance_id(instance_id_);
+    heartbeat.set_sequence(++heartbeat_sequence_);
     return heartbeat;
   }
 
@@ -163,7 +166,7 @@ class MembershipImpl final : public Membership {
       if (is_outdated) *answer.mutable_config() = config_;
       context_.rpc_client.Notify(heartbeat.internal_address(), answer);
     }
-    if (!sender_slot) return;
+    if (!sender_slot || !AdvanceSequence(*sender_slot, heartbeat)) return;
 
     PeerHealth health{
         heartbeat.silent_slots(),
@@ -175,6 +178,14 @@ class MembershipImpl final : public Membership {
     }
     detector_.RecordHeartbeat(*sender_slot, health);
     PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
+  }
+
+  // Returns false for an overtaken heartbeat: an abandoned connection can deliver its data long after a partition.
+  bool AdvanceSequence(SlotIndex slot, const proto::PeerHeartbeat& heartbeat) {
+    auto& [instance_id, sequence] = peer_sequences_[slot];
+    if (heartbeat.instance_id() == instance_id && heartbeat.sequence() < sequence) return false;
+    peer_sequences_[slot] = {heartbeat.instance_id(), heartbeat.sequence()};
+    return true;
   }
 
   void HandlePoll(const proto::PollNode& poll, const RpcResponder& responder) {
@@ -212,6 +223,9 @@ class MembershipImpl final : public Membership {
   FailureDetector detector_;
   NodeLoad load_;
   bool is_lagging_ = false;
+  uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());
+  uint64_t heartbeat_sequence_ = 0;
+  std::map<SlotIndex, std::pair<uint32_t, uint64_t>> peer_sequences_;  // Of each slot's latest heartbeat.
 
   GroupConfigWriter writer_;
   std::optional<Registration> registration_;

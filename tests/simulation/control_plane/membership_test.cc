@@ -35,6 +35,20 @@ TEST_P(SuspicionTest, OnlyThePausedNodeIsSuspected) {
   EXPECT_EQ(plane.GetHolderName(0, 2), "node-0-2");
 }
 
+TEST(HeartbeatTest, ThoseThatAPartitionDelayedCauseNoLaterSuspicion) {
+  ControlPlane plane({.group_size = 3, .spare_count = 0});
+  plane.BlockPackets("node-0-0", "node-0-2");
+  plane.BlockPackets("node-0-1", "node-0-2");
+  plane.world.RunFor(28s);
+  plane.UnblockPackets("node-0-0");
+  plane.UnblockPackets("node-0-1");
+  ASSERT_TRUE(WaitForSuspectedSlots(plane, 5s, 0));
+  plane.world.RunFor(3s);
+  const auto ever_suspected = TrackSuspicion(plane, 3);
+  plane.world.RunFor(1min);
+  EXPECT_EQ(*ever_suspected, 0);
+}
+
 TEST_P(SuspicionTest, OnlyTheNodeBehindAOneWayPartitionIsSuspected) {
   for (const bool is_outbound : {true, false}) {
     ControlPlane plane({.group_size = GetParam()});
