@@ -1,0 +1,70 @@
+#include "client/viewer/group_links.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+// Four nodes that accept connections and never answer.
+struct GroupLinksTest : testing::Test, GroupLinks::Observer {
+  GroupLinksTest() {
+    for (SlotIndex slot = 0; slot < connections.size(); ++slot) {
+      const std::string address = fmt::format("nodes:{}", slot + 1);
+      config.add_slots()->set_viewer_address(address);
+      const auto accept_connection = [this, slot](std::unique_ptr<Connection> connection) {
+        connections[slot] = std::move(connection);
+        accepted_slots |= GetSlotBit(slot);
+      };
+      listeners.push_back(nodes.runtime().transport.Listen(address, accept_connection).value());
+    }
+  }
+
+  proto::ViewerMessage MakeFirstMessage(bool /*is_reconnection*/) override { return {}; }
+  Buffer AllocateSlice(SlotIndex /*slot*/, const proto::UnitSlice& /*slice*/, size_t /*length*/) override { return {}; }
+  void OnNodeMessage(SlotIndex /*slot*/, const proto::NodeMessage& /*message*/, const Buffer& /*payload*/) override {}
+  void OnHealthChanged() override {}
+
+  SlotMask GetAcceptedSlotsAfter(Duration delay) {
+    world.RunFor(delay);
+    return accepted_slots;
+  }
+
+  SimulatedWorld world{1};
+  SimulatedProcess nodes{world, "nodes"};
+  SimulatedProcess viewer{world, "viewer"};
+  proto::GroupConfig config;
+  std::vector<std::unique_ptr<Listener>> listeners;
+  std::array<std::unique_ptr<Connection>, 4> connections;
+  SlotMask accepted_slots = 0;
+  GroupLinks links{viewer.runtime(), *this};
+};
+
+TEST_F(GroupLinksTest, OpensDeferredLinksOnDemandOrBeforeTheSilenceTimeout) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0b1100);
+  EXPECT_EQ(GetAcceptedSlotsAfter(100ms), 0b0011);
+  links.OpenDeferredLinks(0b0101);
+  EXPECT_EQ(GetAcceptedSlotsAfter(100ms), 0b0111);
+  EXPECT_EQ(GetAcceptedSlotsAfter(250ms), 0b1111);
+  EXPECT_EQ(links.GetFaultySlots(), 0);
+}
+
+TEST_F(GroupLinksTest, OpensDeferredLinksAtTheFirstFault) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0b1100);
+  ASSERT_EQ(GetAcceptedSlotsAfter(50ms), 0b0011);
+  connections[1].reset();
+  EXPECT_EQ(GetAcceptedSlotsAfter(50ms), 0b1111);
+  EXPECT_EQ(links.GetFaultySlots(), 0b0010);
+}
+
+TEST_F(GroupLinksTest, DefersNothingIfANeededSlotIsUnavailable) {
+  links.Connect(config, /*unavailable_slots=*/0b1000, /*deferred_slots=*/0b1100);
+  EXPECT_EQ(GetAcceptedSlotsAfter(50ms), 0b0011);
+  accepted_slots = 0;
+  links.Connect(config, /*unavailable_slots=*/0b0001, /*deferred_slots=*/0b1100);
+  EXPECT_EQ(GetAcceptedSlotsAfter(50ms), 0b1110);
+}
+
+}  // namespace
+}  // namespace stripecast
