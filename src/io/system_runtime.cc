@@ -1,6 +1,8 @@
 #include "io/system_runtime.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "io/system_disk.h"
 #include "io/system_loop.h"
@@ -14,6 +16,14 @@ void RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Once a process has threads, each doubling of its descriptor table blocks the caller for an RCU grace period, which
+// would stop the loop several times in its first burst of connections.
+void GrowDescriptorTable() {
+  constexpr int kDescriptorCount = 16384;
+  const int descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kDescriptorCount, getdtablesize()) - 1);
+  if (descriptor >= 0) close(descriptor);
 }
 
 class SystemRuntimeImpl final : public SystemRuntime {
@@ -45,6 +55,7 @@ Result<std::unique_ptr<SystemRuntime>> SystemRuntime::Create(const TlsOptions& t
   auto context = TlsContext::Create(tls);
   if (!context) return ForwardError(context);
   RaiseDescriptorLimit();
+  GrowDescriptorTable();
   return std::make_unique<SystemRuntimeImpl>(std::move(*context), shares_ports);
 }
 

@@ -3,7 +3,6 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -16,13 +15,6 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kKeyReloadInterval = 1s;
-
-void RaiseDescriptorLimit() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void EnableCrashStackTraces(const char* program_path) {
   absl::InitializeSymbolizer(program_path);
@@ -102,7 +94,6 @@ int RunDaemonMain(int argc, char** argv, const std::string& description,
 
   InstallJsonLogger(app.get_name());
   EnableCrashStackTraces(argv[0]);
-  RaiseDescriptorLimit();
   std::signal(SIGPIPE, SIG_IGN);
   try {
     const toml::table config = ReadTomlFile(config_file);
