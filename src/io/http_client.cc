@@ -23,6 +23,12 @@ HttpResponse ToResponse(HttpParser<false>::value_type message) {
           Buffer({body, reinterpret_cast<uint8_t*>(body->data())}, body->size())};
 }
 
+// Returns false if the server has closed the idle `connection`, or has sent something unrequested.
+bool IsReusable(Connection& connection) {
+  uint8_t byte = 0;
+  return connection.Read(std::array{MutableByteSpan(&byte, 1)}) == size_t{0};
+}
+
 // The requests to one server and the connections that carry them. Requests beyond kMaxConnectionsPerServer wait.
 class ServerPool {
  public:
@@ -68,6 +74,8 @@ class ServerPool {
   }
 
   void StartExchange(Exchange& exchange) {
+    while (!idle_connections_.empty() && !IsReusable(idle_connections_.back()->connection()))
+      idle_connections_.pop_back();
     exchange.is_connection_reused = !idle_connections_.empty();
     if (exchange.is_connection_reused) {
       exchange.http = std::move(idle_connections_.back());

@@ -99,12 +99,21 @@ TEST_F(HttpTest, ServesPipelinedAndChunkedRequests) {
               testing::AllOf(HasSubstr("\r\nfirstHTTP/1.1 200"), testing::EndsWith("\r\nsecond")));
 }
 
-TEST_F(HttpTest, RepeatsAGetButNoPostAfterAStaleConnection) {
+TEST_F(HttpTest, RepeatsAGetButNoPostWhoseConnectionFails) {
+  const auto send_and_restart = [this](const HttpRequest& request) {
+    return Await<HttpResponse>([&](auto done) {
+      client_->Send(address_, request, 15s, done);
+      Start(address_);
+    });
+  };
+  ExpectEcho(1);
+  EXPECT_TRUE(send_and_restart({.target = "/titles/a"}));
+  EXPECT_FALSE(send_and_restart({.method = "POST", .target = "/echo"}));
+}
+
+TEST_F(HttpTest, DiscardsAConnectionThatWasClosedWhileIdle) {
   ExpectEcho(1);
   Start(address_);
-  EXPECT_TRUE(Send({.target = "/titles/a"}));
-  Start(address_);
-  EXPECT_FALSE(Send({.method = "POST", .target = "/echo"}));
   ExpectEcho(1);
   server_.reset();
   EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("refused"));
