@@ -13,6 +13,8 @@ constexpr Duration kMinProbeTimeout = 750ms;
 constexpr Duration kMaxProbeTimeout = 3s;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+// Further concurrent calls are spread over the other head-ends.
+constexpr size_t kMaxCallsOnCurrentServer = 16;
 
 class HeadendClientImpl final : public HeadendClient {
  public:
@@ -67,13 +69,26 @@ class HeadendClientImpl final : public HeadendClient {
     std::string url;
     std::unique_ptr<Timer> probe_timer;
     bool is_probing = false;
+    bool is_silent = false;                     // It has not answered since a probe failed.
     Duration probe_timeout = kMinProbeTimeout;  // Doubles after a failure, for a client on a slow network.
     std::set<uint64_t> call_ids;
   };
 
+  [[nodiscard]] size_t SelectServer() const {
+    size_t selected_index = current_index_;
+    if (servers_[selected_index].call_ids.size() < kMaxCallsOnCurrentServer) return selected_index;
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      const Server& server = servers_[index];
+      if (!server.is_silent && server.call_ids.size() < servers_[selected_index].call_ids.size())
+        selected_index = index;
+    }
+    return selected_index;
+  }
+
   void SendAttempt(uint64_t id) {
     const PendingCall& call = calls_.at(id);
-    Server& server = servers_[current_index_];
+    const size_t index = call.failure_count == 0 ? SelectServer() : current_index_;
+    Server& server = servers_[index];
     server.call_ids.insert(id);
     if (!server.is_probing && !server.probe_timer->IsRunning()) server.probe_timer->StartAfter(kProbeInterval);
     HttpRequest request{.method = call.request.method,
@@ -81,13 +96,14 @@ class HeadendClientImpl final : public HeadendClient {
                         .headers = {{"authorization", "Bearer " + token_}, {"content-type", "application/json"}},
                         .body = call.request.body.is_null() ? "" : SerializeJson(call.request.body)};
     http_->Send(server.url, std::move(request), call.request.timeout,
-                [this, id, index = current_index_, attempt = call.failure_count](const Result<HttpResponse>& response) {
+                [this, id, index, attempt = call.failure_count](const Result<HttpResponse>& response) {
                   HandleResponse(id, index, attempt, response);
                 });
   }
 
   // An abandoned attempt still completes its call if it succeeds.
   void HandleResponse(uint64_t id, size_t server_index, size_t attempt, const Result<HttpResponse>& response) {
+    if (response) servers_[server_index].is_silent = false;
     const auto call = calls_.find(id);
     if (call == calls_.end()) return;
     ApiResult result = response ? DecodeApiResult(*response)
@@ -119,6 +135,7 @@ class HeadendClientImpl final : public HeadendClient {
     probe_http_->Send(server.url, {.target = "/healthz"}, server.probe_timeout,
                       [this, index, &server](const Result<HttpResponse>& response) {
                         server.is_probing = false;
+                        server.is_silent = !response;
                         server.probe_timeout =
                             response ? kMinProbeTimeout : std::min(2 * server.probe_timeout, kMaxProbeTimeout);
                         if (response) return server.probe_timer->StartAfter(kProbeInterval);

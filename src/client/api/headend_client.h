@@ -17,7 +17,8 @@ struct ApiRequest {
   Duration timeout = 15s;  // For all attempts together.
 };
 
-// Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop.
+// Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop. A burst of calls is
+// spread over all head-ends.
 //
 // A call moves to the next head-end at once after a connection error, and within about a second if its head-end stops
 // answering health probes; a slow call on a live head-end is left to finish. kUnavailable and kTimeout responses are

@@ -60,6 +60,18 @@ TEST_F(HeadendClientTest, FailsOverFromAPausedHeadend) {
   EXPECT_EQ(WaitForResult().value(), Json({{"value", 7}}));
 }
 
+TEST_F(HeadendClientTest, SpreadsABurstButAvoidsASilentHeadend) {
+  for (int i = 0; i < 90; ++i) StartCall();
+  world_.RunFor(100ms);
+  EXPECT_GE(std::min(first_.calls.size(), second_.calls.size()), 30U);
+  EXPECT_EQ(first_.calls.size() + second_.calls.size(), 90U);
+  first_.process.SetPaused(true);
+  world_.RunFor(2s);
+  for (int i = 0; i < 90; ++i) StartCall();
+  world_.RunFor(100ms);
+  EXPECT_EQ(second_.calls.size(), 180U);
+}
+
 TEST_F(HeadendClientTest, DoesNotRepeatASlowCallOrARefusal) {
   auto [selected, other] = StartFirstCall();
   world_.RunFor(10s);
