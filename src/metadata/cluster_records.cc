@@ -51,9 +51,9 @@ const proto::GroupConfig* ClusterRecords::FindGroup(GroupIndex group) const {
 }
 
 const proto::NodeProperties* ClusterRecords::FindNode(NodeId id) const {
-  const auto name = node_names.find(id);
-  if (name == node_names.end()) return nullptr;
-  const proto::NodeRecord& node = nodes.at(name->second).value;
+  const auto entry = nodes_by_id.find(id);
+  if (entry == nodes_by_id.end()) return nullptr;
+  const proto::NodeRecord& node = *entry->second;
   return NodeId{node.properties().node_id()} == id && !node.is_retired() ? &node.properties() : nullptr;
 }
 
@@ -117,7 +117,7 @@ void ClusterStore::ApplyEntry(const KeyValue& entry) {
   } else if (entry.key.starts_with(kNodePrefix)) {
     const proto::NodeRecord* node = UpdateRecord(entry, records_.read_count, records_.nodes);
     if (node != nullptr && !node->is_retired()) {
-      records_.node_names[NodeId{node->properties().node_id()}] = node->properties().name();
+      records_.nodes_by_id[NodeId{node->properties().node_id()}] = node;
     }
   }
 }

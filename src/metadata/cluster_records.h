@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <string>
 #include <vector>
@@ -27,7 +29,8 @@ struct ClusterRecords {
   std::map<std::string, Record<proto::HeadendRecord>> headends;
   std::map<std::string, Record<proto::NodeRecord>> nodes;
   std::map<GroupIndex, Record<proto::GroupConfig>> groups;
-  std::map<NodeId, std::string> node_names;  // The last name under which each id was registered.
+  // The entry of `nodes` under which each id was last registered.
+  absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id;
   uint64_t read_count = 0;
 };
 

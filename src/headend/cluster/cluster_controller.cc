@@ -67,7 +67,7 @@ void ClusterController::FinishRound(const Result<>& result) {
     view_.RecordEvent(result ? "metadata_available" : "metadata_unavailable",
                       fmt::format("{}: {}", state_.self.name(), result ? "etcd is reachable" : result.error().message));
   }
-  view_.ScheduleRefresh();
+  if (!result) view_.ScheduleRefresh();  // Reports also expire while etcd is down.
   UpdateClusterMetrics(state_, view_, loop_.Now(), loop_.GetWallTime(), context_.runtime.metrics);
   if (result) has_written_heartbeat_ = true;
 }

@@ -1,7 +1,8 @@
 #include "headend/cluster/cluster_state.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <set>
 
 #include "protocol/group_config.h"
 
@@ -36,18 +37,6 @@ bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint 
   return std::ranges::count_if(GetGroupReports(config, now), is_direct) >= GetMajority(config.slots_size());
 }
 
-Duration ClusterState::GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const {
-  std::vector<Duration> durations;
-  for (const proto::NodeReport* report : GetGroupReports(config, now)) {
-    if (report->config_version() >= config.slots(slot).epoch() && slot < report->suspicion_ms_size()) {
-      durations.emplace_back(std::chrono::milliseconds(report->suspicion_ms(slot)));
-    }
-  }
-  durations.resize(config.slots_size());
-  std::ranges::sort(durations, std::greater());
-  return durations[GetMajority(config.slots_size()) - 1];
-}
-
 const proto::GroupConfig* ClusterState::FindReportedGroup(const proto::NodeReport& report) const {
   const proto::GroupConfig* config = records.FindGroup(report.group());
   return !report.is_spare() && config != nullptr && config->group_id() == report.group_id() ? config : nullptr;
@@ -73,8 +62,8 @@ bool ClusterState::OwnsGroup(const proto::GroupConfig& config) const {
 
 std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
   // A holder that returns with a new disk has a new id and its old name, and is reserved for its own slot.
-  std::set<std::string_view> reserved_names;
-  std::set<uint64_t> reserved_ids;
+  absl::flat_hash_set<std::string_view> reserved_names;
+  absl::flat_hash_set<uint64_t> reserved_ids;
   for (const proto::GroupConfig* config : GetGroupConfigs()) {
     for (const auto& slot : config->slots()) {
       reserved_names.insert(slot.node_name());
@@ -107,6 +96,19 @@ bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
 Duration ClusterState::GetHeadendSilence(const std::string& name, TimePoint now) const {
   const auto response = headend_response_times.find(name);
   return now - (response != headend_response_times.end() ? response->second : start_time);
+}
+
+Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot,
+                              std::span<const proto::NodeReport* const> reports) {
+  std::vector<Duration> durations;
+  for (const proto::NodeReport* report : reports) {
+    if (report->config_version() < config.slots(slot).epoch() || slot >= report->suspicion_ms_size()) continue;
+    if (report->suspicion_ms(slot) > 0) durations.emplace_back(std::chrono::milliseconds(report->suspicion_ms(slot)));
+  }
+  const auto majority = GetMajority(config.slots_size());
+  if (std::cmp_less(durations.size(), majority)) return Duration::zero();
+  std::ranges::sort(durations, std::greater());
+  return durations[majority - 1];
 }
 
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
@@ -33,8 +34,6 @@ struct ClusterState {
                                                                       TimePoint now) const;
   // Returns whether a majority of those holders answers this head-end directly.
   [[nodiscard]] bool CanReachMajority(const proto::GroupConfig& config, TimePoint now) const;
-  // Returns how long a majority of the group has suspected the current holder of `slot`; zero if it does not.
-  [[nodiscard]] Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot, TimePoint now) const;
   // Returns the recorded group that a node says it belongs to; nullptr for a spare or if etcd has no such group.
   [[nodiscard]] const proto::GroupConfig* FindReportedGroup(const proto::NodeReport& report) const;
 
@@ -63,5 +62,10 @@ struct ClusterState {
   std::map<std::string, TimePoint> headend_response_times;
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };
+
+// Returns how long a majority of the group has suspected the current holder of `slot`; zero if it does not. `reports`
+// is from ClusterState::GetGroupReports.
+Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot,
+                              std::span<const proto::NodeReport* const> reports);
 
 }  // namespace stripecast

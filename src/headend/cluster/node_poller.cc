@@ -1,8 +1,9 @@
 #include "headend/cluster/node_poller.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 namespace stripecast {
 namespace {
@@ -67,7 +68,7 @@ void NodePoller::RunInterval() {
 }
 
 void NodePoller::PollChangedNodes() {
-  std::set<NodeId> holders;
+  absl::flat_hash_set<NodeId> holders;
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     const bool should_poll = ShouldPollGroup(*config);
     for (const auto& slot : config->slots()) {

@@ -135,7 +135,7 @@ std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int 
 
 bool SparePolicy::IsReplacementDue(const GroupView& group, int slot) const {
   return HasSlot(group.suspected_slots, slot) && wall_time_ >= GetMaintenanceEnd(group.config.slots(slot)) &&
-         state_.GetSuspicionDuration(group.config, slot, now_) >= spare_delay_;
+         GetSuspicionDuration(group.config, slot, state_.GetGroupReports(group.config, now_)) >= spare_delay_;
 }
 
 }  // namespace stripecast

@@ -13,9 +13,8 @@ namespace {
 constexpr Duration kRefreshDelay = 50ms;
 
 // A node that was down when etcd lost its records has none. It is assumed to have the hardware of a peer.
-proto::NodeProperties GetSlotProperties(const ClusterRecords& records, const proto::GroupConfig& config,
-                                        const proto::SlotAssignment& assignment) {
-  if (const auto* node = records.FindNode(NodeId{assignment.node_id()})) return *node;
+proto::NodeProperties InferSlotProperties(const ClusterRecords& records, const proto::GroupConfig& config,
+                                          const proto::SlotAssignment& assignment) {
   proto::NodeProperties properties;
   properties.set_node_id(assignment.node_id());
   properties.set_name(assignment.node_name());
@@ -35,37 +34,46 @@ bool IsSlotComplete(const proto::GroupConfig& config, int slot, const proto::Nod
          report.status().storage().complete_epoch() == config.slots(slot).epoch();
 }
 
-}  // namespace
-
-GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
-                        TimePoint now) {
-  GroupView view{.config = config, .is_owned = state.OwnsGroup(config)};
+// Overwrites every field of `view`.
+void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
+                     TimePoint now, GroupView& view) {
+  view.config = config;
+  view.is_owned = state.OwnsGroup(config);
+  view.slots.resize(config.slots_size());
+  view.suspected_slots = view.unreachable_slots = view.unrebuilt_slots = 0;
+  view.has_spare = false;
+  const std::vector<const proto::NodeReport*> reports = state.GetGroupReports(config, now);
   for (int slot = 0; slot < config.slots_size(); ++slot) {
     const proto::SlotAssignment& assignment = config.slots(slot);
     const NodeId id{assignment.node_id()};
-    view.slots.push_back({.properties = GetSlotProperties(state.records, config, assignment)});
-    if (const auto node = state.nodes.find(id); node != state.nodes.end())
-      view.slots.back().status = node->second.report.status();
+    if (const proto::NodeProperties* properties = state.records.FindNode(id)) {
+      view.slots[slot].properties = *properties;
+    } else {
+      view.slots[slot].properties = InferSlotProperties(state.records, config, assignment);
+    }
+    const auto node = state.nodes.find(id);
+    view.slots[slot].status =
+        node != state.nodes.end() ? node->second.report.status() : proto::NodeStatus::default_instance();
 
     const proto::NodeReport* report = state.FindReport(id, now);
     const bool is_unrebuilt = report != nullptr ? !IsSlotComplete(config, slot, *report) : assignment.needs_rebuild();
     if (is_unrebuilt) view.unrebuilt_slots |= GetSlotBit(slot);
     if (report == nullptr) view.unreachable_slots |= GetSlotBit(slot);
-    if (state.GetSuspicionDuration(config, slot, now) > 0s) view.suspected_slots |= GetSlotBit(slot);
+    if (GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
     view.has_spare = FindSpare(view, slot, spares) != nullptr;
   }
   view.may_rebuild =
       view.has_spare || (view.unrebuilt_slots & ~view.unreachable_slots) != 0 || !state.awaited_nodes.empty();
-  if (const auto admission = state.admission.find(config.group()); admission != state.admission.end()) {
-    view.admission = admission->second;
-  }
+  const auto admission = state.admission.find(config.group());
+  view.admission = admission != state.admission.end() ? admission->second : proto::AdmissionStatus::default_instance();
   if (!view.is_owned && state.GetHeadendSilence(config.owner().name(), now) >= kReportTimeout) {
     view.admission.set_is_admitting(false);
   }
-  return view;
 }
+
+}  // namespace
 
 ViewPublisher::ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& events)
     : loop_(loop), state_(state), events_(events), refresh_timer_(loop.CreateTimer([this] { RefreshView(); })) {}
@@ -86,15 +94,17 @@ void ViewPublisher::RefreshView() {
   }
   const TimePoint now = loop_.Now();
   const std::vector<Spare> spares = state_.GetSpares(now);
-  auto previous_groups = std::exchange(groups_, {});
+  previous_groups_.swap(groups_);
+  auto reusable_groups = std::exchange(groups_, {});
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
-    groups_.emplace(config->group(), MakeGroupView(state_, *config, spares, now));
-    previous_groups.try_emplace(config->group());
+    GroupView& view = groups_[config->group()] = std::move(reusable_groups[config->group()]);
+    UpdateGroupView(state_, *config, spares, now, view);
+    previous_groups_.try_emplace(config->group());
   }
   is_loaded_ = state_.records.read_count > 0;
 
   const GroupView absent_group;
-  for (const auto& [group, previous] : previous_groups) {
+  for (const auto& [group, previous] : previous_groups_) {
     const GroupView* current = FindGroup(group);
     PublishChanges(group, previous, current != nullptr ? *current : absent_group);
   }

@@ -1,15 +1,10 @@
 #pragma once
 
-#include <span>
-
 #include "headend/cluster/cluster_state.h"
 #include "headend/cluster/event_log.h"
 #include "io/event_loop.h"
 
 namespace stripecast {
-
-GroupView MakeGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
-                        TimePoint now);
 
 // Derives the ClusterView from the ClusterState and notifies its observers.
 class ViewPublisher final : public ClusterView {
@@ -45,6 +40,7 @@ class ViewPublisher final : public ClusterView {
   std::unique_ptr<Timer> refresh_timer_;
   bool is_loaded_ = false;
   std::map<GroupIndex, GroupView> groups_;
+  std::map<GroupIndex, GroupView> previous_groups_;  // The next refresh overwrites them, which needs no allocation.
 
   std::vector<Callback<GroupIndex, bool>> ownership_observers_;
   std::function<proto::AdmissionStatus(GroupIndex)> get_admission_status_;
