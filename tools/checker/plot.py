@@ -14,6 +14,15 @@ TICK_COUNT = 4
 Curves = dict[str, list[tuple[float, float]]]
 
 
+def format_svg(shapes: str, height: int) -> str:
+    return f"""<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}"
+ font-family="sans-serif" font-size="12">
+<rect width="100%" height="100%" fill="white"/>
+{shapes}
+</svg>
+"""
+
+
 def draw_panel(title: str, curves: Curves, max_value: float, scenario: Scenario) -> str:
     def get_x(second: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * second / scenario.duration_s, 1)
@@ -55,12 +64,7 @@ def draw_plot(rows: list[Row], scenario: Scenario) -> str:
             values = (median(egress), max(get_values(row, "ingress_mbit")), max(egress), min(egress))
             for points, value in zip(link_curves.values(), values):
                 points.append((row["second"], value))
-    return f"""<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {2 * PANEL_HEIGHT}"
- font-family="sans-serif" font-size="12">
-<rect width="100%" height="100%" fill="white"/>
-{draw_panel("Slack (s)", slack_curves, 4, scenario)}
-<g transform="translate(0 {PANEL_HEIGHT})">
-{draw_panel("Link load of a node (Mbit/s)", link_curves, scenario.cluster.link_mbit, scenario)}
-</g>
-</svg>
-"""
+    slack_panel = draw_panel("Slack (s)", slack_curves, 4, scenario)
+    link_panel = draw_panel("Link load of a node (Mbit/s)", link_curves, scenario.cluster.link_mbit, scenario)
+    panels = f'{slack_panel}\n<g transform="translate(0 {PANEL_HEIGHT})">\n{link_panel}\n</g>'
+    return format_svg(panels, 2 * PANEL_HEIGHT)

@@ -22,6 +22,10 @@ class Counters:
     cpu_s: dict[str, float]  # For "host", "stolen" and each role of server.
     link_bytes: dict[str, tuple[int, int]]
 
+    def sum_link_bytes(self, role: str) -> int:
+        """Returns the bytes that the hosts of `role` have sent and received."""
+        return sum(sum(byte_counts) for name, byte_counts in self.link_bytes.items() if name.startswith(f"{role}-"))
+
 
 def read_host_cpu_s() -> dict[str, float]:
     """Returns the busy time as "host", and as "stolen" the time that a hypervisor gave to other guests."""
@@ -115,6 +119,9 @@ class Sampler:
             for node in self._cluster.nodes:
                 byte_count = current.link_bytes[node.name][index] - previous.link_bytes[node.name][index]
                 row[f"{direction}_mbit:{node.name}"] = round(byte_count * 8e-6 / period_s, 2)
+        for role in ("node", "headend", "load"):
+            byte_count = current.sum_link_bytes(role) - previous.sum_link_bytes(role)
+            row[f"{role}_traffic_kbit"] = round(byte_count * 8e-3 / period_s)
         return row
 
     async def _scrape_node(self, node: Server) -> None:

@@ -5,7 +5,6 @@ Usage, from the repository root: python3 -m tools.bench.admission DIRECTORY
 
 import argparse
 import json
-import os
 import statistics
 import subprocess
 import tempfile
@@ -18,6 +17,7 @@ from typing import Any
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import make_command, run_program
+from tools.scenario.sampler import read_process_usage
 
 GROUP_SIZE = 8
 NODES_PER_PROCESS = 40
@@ -43,8 +43,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def start_groups(cluster: LocalCluster, group_count: int, stack: ExitStack) -> None:
-    node_count = GROUP_SIZE * group_count
+def start_groups(cluster: LocalCluster, group_count: int, stack: ExitStack) -> list[int]:
+    """Returns the ids of the processes that run the stand-in nodes."""
+    node_count, pids = GROUP_SIZE * group_count, []
     for first_index in range(0, node_count, NODES_PER_PROCESS):
         command = make_command(
             f"--key-file={cluster.key_file}",
@@ -54,10 +55,13 @@ def start_groups(cluster: LocalCluster, group_count: int, stack: ExitStack) -> N
             f"--count={min(NODES_PER_PROCESS, node_count - first_index)}",
             program="admission-nodes",
         )
-        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        process = stack.enter_context(subprocess.Popen(command))
+        stack.callback(process.kill)
+        pids.append(process.pid)
     body = {"count": 1 + group_count}
     wait_until(lambda: cluster.request("POST", "/v1/groups", body).status == 200, "the groups are formed", 120)
     wait_until(lambda: all(group["is_admitting"] for group in cluster.get_status()["groups"]), "all groups admit", 120)
+    return pids
 
 
 def publish_titles(cluster: LocalCluster, title_count: int) -> None:
@@ -79,16 +83,15 @@ def publish_titles(cluster: LocalCluster, title_count: int) -> None:
 
 def read_usage(pids: list[int]) -> tuple[float, float]:
     """Returns the total CPU seconds of the processes, and the largest resident size in MiB."""
-    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    cpu_s = sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
-    return cpu_s, max(int(fields[21]) for fields in stats) * os.sysconf("SC_PAGE_SIZE") / 2**20
+    cpu_times_s, resident_sizes_mib = zip(*map(read_process_usage, pids))
+    return sum(cpu_times_s), max(resident_sizes_mib)
 
 
-def measure_requests(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, float]:
+def measure_requests(cluster: LocalCluster, node_pids: list[int], arguments: argparse.Namespace) -> dict[str, float]:
     flags = [f"--token={cluster.issue_token('backend')}", f"--titles={arguments.titles}"]
     flags += [f"--{name}={vars(arguments)[name] // arguments.headends}" for name in ("streams", "resumes", "rate")]
     pids = [headend["pid"] for headend in cluster.get_status()["headends"]]
-    start_cpu_s, start_time = read_usage(pids)[0], time.monotonic()
+    start_cpu_s, start_node_cpu_s, start_time = read_usage(pids)[0], read_usage(node_pids)[0], time.monotonic()
 
     def run_client(url: str) -> str:
         return run_program(f"--url={url}", *flags, program="admission-client").stdout
@@ -96,7 +99,13 @@ def measure_requests(cluster: LocalCluster, arguments: argparse.Namespace) -> di
     with ThreadPoolExecutor(arguments.headends) as executor:
         rows = [line.split() for line in "".join(executor.map(run_client, cluster.headend_urls)).splitlines()]
     cpu_s, rss_mib = read_usage(pids)
-    report = {"headend_cores": (cpu_s - start_cpu_s) / (time.monotonic() - start_time), "max_headend_rss_mib": rss_mib}
+    duration_s = time.monotonic() - start_time
+    report = {
+        "requests_per_s": len(rows) / duration_s,
+        "headend_cores": (cpu_s - start_cpu_s) / duration_s,
+        "node_cores": (read_usage(node_pids)[0] - start_node_cpu_s) / duration_s,
+        "max_headend_rss_mib": rss_mib,
+    }
     for kind in ("admit", "resume"):
         latencies_ms = [1000 * float(latency_s) for row_kind, latency_s in rows if row_kind == kind]
         report[f"{kind}_p50_ms"] = statistics.median(latencies_ms)
@@ -113,9 +122,10 @@ def main() -> None:
         cluster = LocalCluster(Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory))))
         cluster.up({"headend.catalog.mirrors": "off"}, headends=arguments.headends, spares=0, gateways=0)
         stack.callback(cluster.down)
-        start_groups(cluster, arguments.groups, stack)
+        node_pids = start_groups(cluster, arguments.groups, stack)
         publish_titles(cluster, arguments.titles)
-        print(json.dumps({name: round(value, 2) for name, value in measure_requests(cluster, arguments).items()}))
+        report = measure_requests(cluster, node_pids, arguments)
+        print(json.dumps({name: round(value, 2) for name, value in report.items()}))
 
 
 if __name__ == "__main__":
