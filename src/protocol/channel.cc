@@ -13,6 +13,7 @@ constexpr size_t kMinReadAhead = 512;
 constexpr size_t kMaxReadAhead = size_t{32} << 10;
 constexpr int kMaxReadsPerWakeup = 16;
 constexpr size_t kMaxWriteBufferCount = 16;
+constexpr Duration kCoalescingWindow = 1ms;
 
 }  // namespace
 
@@ -89,6 +90,26 @@ bool Channel::DispatchFrames() {
 
 void Channel::Send(const google::protobuf::MessageLite& message, Buffer payload) {
   if (has_write_failed_ || !connection_) return;
+  const bool is_writable = !IsBlocked() || std::exchange(is_flush_posted_, false);
+  QueueFrame(message, std::move(payload));
+  if (is_writable) FlushOutput();
+}
+
+void Channel::SendCoalesced(const google::protobuf::MessageLite& message, Buffer payload) {
+  const TimePoint now = loop_.Now();
+  const bool follows_closely = now < std::exchange(coalescing_end_time_, now + kCoalescingWindow);
+  if (!follows_closely || !payload.empty()) return Send(message, std::move(payload));
+  if (has_write_failed_ || !connection_) return;
+  if (!IsBlocked()) {
+    is_flush_posted_ = true;
+    loop_.Post(lifetime_.Bind([this] {
+      if (std::exchange(is_flush_posted_, false) && connection_) FlushOutput();
+    }));
+  }
+  QueueFrame(message, {});
+}
+
+void Channel::QueueFrame(const google::protobuf::MessageLite& message, Buffer payload) {
   const size_t message_length = message.ByteSizeLong();
   Buffer prefix = Buffer::Allocate(kHeaderLength + message_length, 1);
   const MutableByteSpan bytes = prefix.mutable_span();
@@ -96,11 +117,9 @@ void Channel::Send(const google::protobuf::MessageLite& message, Buffer payload)
   boost::endian::store_little_u32(bytes.subspan(4).data(), payload.size());
   message.SerializeWithCachedSizesToArray(bytes.subspan(kHeaderLength).data());
 
-  const bool was_blocked = IsBlocked();
   queued_byte_count_ += prefix.size() + payload.size();
   output_queue_.push_back(std::move(prefix));
   if (!payload.empty()) output_queue_.push_back(std::move(payload));
-  if (!was_blocked) FlushOutput();
 }
 
 void Channel::FlushOutput() {

@@ -50,6 +50,8 @@ class Channel {
 
   // Writes what the connection accepts and queues the rest.
   void Send(const google::protobuf::MessageLite& message, Buffer payload = {});
+  // Like Send, but messages that follow each other closely share one write, after the current callback.
+  void SendCoalesced(const google::protobuf::MessageLite& message, Buffer payload = {});
   [[nodiscard]] bool IsBlocked() const { return !output_queue_.empty(); }
   [[nodiscard]] size_t queued_byte_count() const { return queued_byte_count_; }
   // Runs `on_unblocked` once, when the queue is next empty. It replaces an earlier callback.
@@ -64,6 +66,7 @@ class Channel {
   void ReadFrames();
   // Returns false if the channel was closed or destroyed.
   bool DispatchFrames();
+  void QueueFrame(const google::protobuf::MessageLite& message, Buffer payload);
   void FlushOutput();
   void Close(const Error& error);
 
@@ -80,6 +83,8 @@ class Channel {
   std::list<Buffer> output_queue_;
   size_t queued_byte_count_ = 0;
   bool has_write_failed_ = false;
+  bool is_flush_posted_ = false;
+  TimePoint coalescing_end_time_;
   Callback<> on_unblocked_;
   Lifetime lifetime_;
 };

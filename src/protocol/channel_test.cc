@@ -60,6 +60,19 @@ TEST_P(ChannelTest, DeliversFramesInOrderBeforeTheClose) {
   EXPECT_TRUE(frames_ == expected);
 }
 
+TEST_P(ChannelTest, CoalescesAllButTheFirstOfCloseMessagesAndKeepsTheirOrder) {
+  world_.RunFor(1s);
+  proto::RpcRequest request;
+  for (const std::string body : {"a", "b", "c", "e"}) {
+    if (body == "e") Send({"d", ""});
+    request.set_body(body);
+    sender_->SendCoalesced(request);
+    EXPECT_EQ(sender_->queued_byte_count() == 0, body == "a");
+  }
+  world_.RunFor(1s);
+  EXPECT_EQ(frames_, (std::vector<Frame>{{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}, {"e", ""}}));
+}
+
 TEST_P(ChannelTest, BlocksWhileThePeerDoesNotRead) {
   server_.SetPaused(true);
   for (int i = 0; i < 20; ++i) Send({"", std::string(1 << 18, 'x')});

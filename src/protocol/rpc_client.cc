@@ -57,7 +57,7 @@ class ServerLink final : public Channel::Handler {
     request.set_id(id);
     request.set_method(body.GetTypeName());
     body.SerializeToString(request.mutable_body());
-    channel_->Send(request, std::move(payload));
+    channel_->SendCoalesced(request, std::move(payload));
     last_send_time_ = loop_.Now();
     if (!ping_timer_->IsRunning()) ping_timer_->StartAfter(kPingInterval);
   }

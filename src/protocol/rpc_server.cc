@@ -90,7 +90,8 @@ class RpcServerImpl final : public RpcServer {
       } else {
         EncodeError(reply.error(), *response.mutable_error());
       }
-      channel_->Send(response, reply ? std::move(reply->payload) : Buffer());
+      if (id == 0) return channel_->Send(response);  // The connection ends next.
+      channel_->SendCoalesced(response, reply ? std::move(reply->payload) : Buffer());
     }
 
     void Reject(const Error& error) {
