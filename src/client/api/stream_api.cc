@@ -7,7 +7,9 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxResumeAttemptCount = 4;
+constexpr int kMaxResumeAttemptCount = 5;
+// That of a stream that was never resumed. Assuming it saves a lookup.
+constexpr uint64_t kInitialViewerEpoch = 1;
 
 std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
 
@@ -32,21 +34,22 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
-// The request is conditional on the stream's current viewer, so it cannot evict a later one, however long a paused
-// head-end or the network delays it. Only a caller that is still waiting tries again after such a conflict.
-void AttemptResume(HeadendClient& client, StreamId id, int attempt_count, Callback<AdmissionResult> done) {
-  StreamApi(client).LookUpStream(
-      id, [=, &client, done = std::move(done)](const Result<proto::StreamInfo>& info) mutable {
-        if (!info) return done(std::unexpected(ApiError{info.error()}));
-        Json body = ConvertMessageToJson(client.GenerateRequestId());
-        body["viewer_epoch"] = info->viewer_epoch();
-        RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body),
-                     [=, &client, done = std::move(done)](AdmissionResult result) mutable {
-                       const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
-                       if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
-                       AttemptResume(client, id, attempt_count + 1, std::move(done));
-                     });
-      });
+// The request is conditional on `viewer_epoch`, so it cannot evict a later viewer, however long a paused head-end or
+// the network delays it. Only a caller that is still waiting looks up the current epoch after a conflict, and tries
+// again.
+void AttemptResume(HeadendClient& client, StreamId id, uint64_t viewer_epoch, int attempt_count,
+                   Callback<AdmissionResult> done) {
+  Json body = ConvertMessageToJson(client.GenerateRequestId());
+  body["viewer_epoch"] = viewer_epoch;
+  auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
+    const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
+    if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
+    StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
+      if (!info) return done(std::unexpected(ApiError{info.error()}));
+      AttemptResume(client, id, info->viewer_epoch(), attempt_count + 1, std::move(done));
+    });
+  };
+  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result));
 }
 
 }  // namespace
@@ -64,7 +67,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
-  AttemptResume(client_, id, /*attempt_count=*/1, std::move(done));
+  AttemptResume(client_, id, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
