@@ -14,7 +14,8 @@ constexpr double kImmediateBatchesPerSecond = 10;
 constexpr double kMaxImmediateBatchCount = 4;
 constexpr Duration kBatchInterval = 10ms;
 // A write that fences no ticket goes to one node more than a quorum, and to the rest only after this delay.
-constexpr Duration kHedgeDelay = 30ms;
+// One faulty node costs no time, and a shorter delay would double the load of nodes that are merely busy.
+constexpr Duration kHedgeDelay = 200ms;
 constexpr Duration kNodeTimeout = 2s;
 // A viewer's periodic report is on one node fewer than a quorum if it has not yet noticed a fault. A read that has its
 // quorum therefore waits this long for the remaining nodes.

@@ -61,6 +61,7 @@ def start_groups(cluster: LocalCluster, group_count: int, stack: ExitStack) -> l
     body = {"count": 1 + group_count}
     wait_until(lambda: cluster.request("POST", "/v1/groups", body).status == 200, "the groups are formed", 120)
     wait_until(lambda: all(group["is_admitting"] for group in cluster.get_status()["groups"]), "all groups admit", 120)
+    wait_until(lambda: cluster.request("GET", "/v1/catalog").status == 200, "the catalog has every group")
     return pids
 
 

@@ -1,6 +1,7 @@
 // Runs stand-ins for storage nodes. Each has the real membership and position log, stores no title, and reports a
-// viewer connection for every stream that has a reservation.
+// viewer connection for every stream whose record it has received.
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -28,7 +29,7 @@ class StandInNode {
         context_{system.GetRuntime(), *disk_, options_, keys, *server_, *client_} {
     Membership::Open(context_, server_->GetAddress(), server_->GetAddress(), [this](auto membership) {
       membership_ = GetValueOrThrow(std::move(membership));
-      replica_.emplace(context_, *membership_, [](StreamId) {});
+      replica_.emplace(context_, *membership_, [this](StreamId id) { stream_ids_.insert(std::to_underlying(id)); });
       replica_->Open([this](const Result<>& opened) {
         GetValueOrThrow(opened);
         StartServing();
@@ -42,11 +43,9 @@ class StandInNode {
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
     server_->AddMethod<proto::ListMarkersRequest>(
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::MarkerPage()); });
-    server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto& poll, const RpcResponder& responder) {
+    server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto&, const RpcResponder& responder) {
       proto::ViewerList viewers;
-      for (const auto& [id, entry] : replica_->store().log().entries()) {
-        if (HasReservation(entry->record, poll.fence().group())) viewers.add_stream_ids(std::to_underlying(id));
-      }
+      viewers.mutable_stream_ids()->Add(stream_ids_.begin(), stream_ids_.end());
       viewers.mutable_states()->resize(viewers.stream_ids_size());
       responder.Reply(viewers);
     });
@@ -68,6 +67,7 @@ class StandInNode {
   std::unique_ptr<RpcClient> client_;
   NodeContext context_;
   std::unique_ptr<Membership> membership_;
+  absl::flat_hash_set<uint64_t> stream_ids_;
   std::optional<PositionReplica> replica_;
 };
 
