@@ -379,12 +379,33 @@ components:
         epoch: {type: integer}
         internal_address: {type: string}
         viewer_address: {type: string}
+        node_name: {type: string}
+        failure_domain: {type: string}
+        needs_rebuild: {type: boolean}
+        maintenance_end_unix_s: {type: integer}
+        former_holders:
+          type: array
+          description: Replaced nodes whose disks are kept until the slot is rebuilt.
+          items:
+            type: object
+            properties: {node_id: {type: string}, is_evicted: {type: boolean}, is_damaged: {type: boolean}}
     GroupConfig:
       type: object
       properties:
         group: {type: integer}
         version: {type: integer}
         slots: {type: array, items: {$ref: "#/components/schemas/SlotAssignment"}}
+        group_id: {type: string}
+        is_draining: {type: boolean}
+        is_adopted: {type: boolean, description: The configuration was restored from the nodes after a loss of etcd.}
+        owner:
+          type: object
+          properties:
+            name: {type: string}
+            instance_id: {type: string}
+            term: {type: integer}
+            rpc_address: {type: string}
+            http_address: {type: string}
     ReplicaLocation:
       type: object
       properties:
@@ -457,7 +478,12 @@ components:
         stream_id: {type: string}
         ticket: {type: string, description: Signed; valid for 12 hours.}
         resume_epoch: {type: integer, format: int64}
-        group: {type: object, description: "The group's index and version, and `slots` with each `viewer_address`."}
+        group:
+          type: object
+          properties:
+            group: {type: integer}
+            version: {type: integer}
+            slots: {type: array, items: {type: object, properties: {viewer_address: {type: string}}}}
         unavailable_slots: {type: integer, description: A bit for each slot that is suspected or rebuilding.}
         deferrable_slots: {type: integer, description: A bit for each slot that the first frame is not expected to need.}
         start_s: {type: number}
