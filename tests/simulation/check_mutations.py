@@ -39,7 +39,7 @@ MUTATIONS = [
         "no fsync before acknowledging a position",
         "Position|Admission",
         "src/node/position/position_log.cc",
-        r"disk_\.SyncFile\(GetLogPath\(file_index\),",
+        r"disk_\.SyncFile\(GetLogPath\(file_index\),(?=[^;]*finish)",
         "disk_.SyncDirectory(kPositionDirectory,",
     ),
     Mutation(

@@ -131,9 +131,9 @@ void PositionLog::StartCommit() {
   const uint64_t offset = is_checkpoint ? 0 : append_offset_;
   const uint64_t end_offset = offset + bytes.size();
   const size_t file_size = std::max(kMinFileSize, std::bit_ceil(4 * bytes.size()));
-  if (is_checkpoint && file_size > file_sizes_[file_index]) bytes.resize(file_size);
+  const bool must_grow = is_checkpoint && file_size > file_sizes_[file_index];
 
-  WriteDurably(file_index, offset, bytes,
+  WriteDurably(file_index, offset, Buffer::CopyFrom(AsBytes(bytes)), must_grow ? file_size : 0,
                [this, checkpoint_number, end_offset,
                 completions = std::exchange(sync_completions_, {})](const Result<>& written) mutable {
                  if (written) {
@@ -153,21 +153,30 @@ void PositionLog::StartCommit() {
                });
 }
 
-void PositionLog::WriteDurably(size_t file_index, uint64_t offset, const std::string& bytes, Completion<> done) {
-  auto finish = [this, file_index, end_offset = offset + bytes.size(),
-                 done = std::move(done)](Result<> synced) mutable {
-    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], end_offset);
+void PositionLog::WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size,
+                               Completion<> done) {
+  const uint64_t end_offset = offset + data.size();
+  auto on_written = [=, this, done = std::move(done)](Result<> written) mutable {
+    if (!written) return done(std::move(written));
+    if (end_offset >= min_file_size) return SyncLogFile(file_index, end_offset, std::move(done));
+    Buffer zeros = Buffer::Allocate(std::min(kMinFileSize, min_file_size - end_offset));
+    std::ranges::fill(zeros.mutable_span(), 0);
+    WriteDurably(file_index, end_offset, std::move(zeros), min_file_size, std::move(done));
+  };
+  disk_.Write(GetLogPath(file_index), offset, std::move(data), lifetime_.Bind(std::move(on_written)));
+}
+
+void PositionLog::SyncLogFile(size_t file_index, uint64_t written_size, Completion<> done) {
+  auto finish = [this, file_index, written_size, done = std::move(done)](Result<> synced) mutable {
+    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], written_size);
+    is_name_durable_[file_index] = synced.has_value();
     done(std::move(synced));
   };
-  auto sync_name = [this, offset, finish = std::move(finish)](Result<> synced) mutable {
-    if (!synced || offset != 0) return finish(std::move(synced));
-    disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
-  };
-  disk_.Write(GetLogPath(file_index), offset, Buffer::CopyFrom(AsBytes(bytes)),
-              lifetime_.Bind([this, file_index, sync_name = std::move(sync_name)](Result<> written) mutable {
-                if (!written) return sync_name(std::move(written));
-                disk_.SyncFile(GetLogPath(file_index), lifetime_.Bind(std::move(sync_name)));
-              }));
+  disk_.SyncFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, finish = std::move(finish)](Result<> synced) mutable {
+                   if (!synced || is_name_durable_[file_index]) return finish(std::move(synced));
+                   disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
+                 }));
 }
 
 }  // namespace stripecast

@@ -56,7 +56,9 @@ class PositionLog {
   Result<> ReplayFile(size_t file_index, ByteSpan bytes);
   void ScheduleCommit();
   void StartCommit();
-  void WriteDurably(size_t file_index, uint64_t offset, const std::string& bytes, Completion<> done);
+  // Writes `data` and then zeros up to `min_file_size`, in pieces, so that a large file takes no memory.
+  void WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size, Completion<> done);
+  void SyncLogFile(size_t file_index, uint64_t written_size, Completion<> done);
 
   EventLoop& loop_;
   Disk& disk_;
@@ -73,6 +75,7 @@ class PositionLog {
   bool needs_checkpoint_ = true;
   uint64_t append_offset_ = 0;
   std::array<uint64_t, 2> file_sizes_{};
+  std::array<bool, 2> is_name_durable_{};
   Lifetime lifetime_;
 };
 
