@@ -59,8 +59,8 @@ class PositionStoreTest : public testing::Test {
 };
 
 TEST_F(PositionStoreTest, SyncedRecordsSurviveACrashAndAPowerLossInSuccessiveCheckpoints) {
-  for (uint64_t index = 0; index < 100; ++index) WriteRecord(MakeId(index), 1);
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 1; round < 200; ++round) {
+    for (uint64_t index = 0; index < 100; ++index) WriteRecord(MakeId(index), round);
     ASSERT_TRUE(SyncLog());
     for (int crash_count = 0; crash_count < 2; ++crash_count) {
       process->Kill();
@@ -68,7 +68,7 @@ TEST_F(PositionStoreTest, SyncedRecordsSurviveACrashAndAPowerLossInSuccessiveChe
       world.RunFor(world.random().DrawDuration({}, 3 * process->host().max_disk_latency));
     }
     CyclePower();
-    ASSERT_EQ(ReadPosition(MakeId(0)).value(), 1) << "in round " << round;
+    ASSERT_EQ(ReadPosition(MakeId(0)).value(), round);
   }
 }
 

@@ -36,17 +36,19 @@ TEST_P(SuspicionTest, OnlyThePausedNodeIsSuspected) {
 }
 
 TEST(HeartbeatTest, ThoseThatAPartitionDelayedCauseNoLaterSuspicion) {
-  ControlPlane plane({.group_size = 3, .spare_count = 0});
-  plane.BlockPackets("node-0-0", "node-0-2");
-  plane.BlockPackets("node-0-1", "node-0-2");
-  plane.world.RunFor(28s);
-  plane.UnblockPackets("node-0-0");
-  plane.UnblockPackets("node-0-1");
-  ASSERT_TRUE(WaitForSuspectedSlots(plane, 5s, 0));
-  plane.world.RunFor(3s);
-  const auto ever_suspected = TrackSuspicion(plane, 3);
-  plane.world.RunFor(1min);
-  EXPECT_EQ(*ever_suspected, 0);
+  for (const Duration duration : {8s, 15s, 27s}) {
+    ControlPlane plane({.group_size = 3, .spare_count = 0});
+    plane.BlockPackets("node-0-0", "node-0-2");
+    plane.BlockPackets("node-0-1", "node-0-2");
+    plane.BlockPackets("node-0-2", "node");
+    plane.world.RunFor(duration);
+    for (const char* name : {"node-0-0", "node-0-1", "node-0-2"}) plane.UnblockPackets(name);
+    ASSERT_TRUE(WaitForSuspectedSlots(plane, 5s, 0));
+    plane.world.RunFor(3s);
+    const auto ever_suspected = TrackSuspicion(plane, 3);
+    plane.world.RunFor(30s);
+    EXPECT_EQ(*ever_suspected, 0);
+  }
 }
 
 TEST_P(SuspicionTest, OnlyTheNodeBehindAOneWayPartitionIsSuspected) {
