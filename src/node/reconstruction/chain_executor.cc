@@ -59,9 +59,8 @@ void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuf
   common_task.set_time_to_deadline_us((request.priority.deadline - kPartialLeadTime - loop_.Now()).count());
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
   common_task.mutable_batch_parts()->Add(request.batch_parts.begin(), request.batch_parts.end());
-  ChainShape shape{.last_slot = *own_slot, .is_collector = request.is_collector};
-  if (request.priority.work_class < WorkClass::kRebuild) shape.rotation = hop.id;
-  const auto tasks = PlanChain(request.replica->map, request.pieces, shape, common_task);
+  const auto tasks =
+      PlanChain(request.replica->map, request.pieces, {*own_slot, hop.id, request.is_collector}, common_task);
 
   proto::ChainMessage message;
   message.set_chain_id(hop.id);

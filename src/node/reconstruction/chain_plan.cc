@@ -13,11 +13,7 @@ std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<co
     entry->second.add_pieces(piece.Encode());
     if (is_new) order.push_back(entry->first);
   }
-  if (!shape.rotation) {
-    std::ranges::sort(order, {}, [&](SlotIndex slot) { return std::pair(slot < shape.last_slot, slot); });
-  } else if (!order.empty()) {
-    std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(*shape.rotation % order.size()));
-  }
+  if (!order.empty()) std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(shape.rotation % order.size()));
   order.push_back(shape.last_slot);
 
   for (size_t i = 0; i + 1 < order.size(); ++i) {

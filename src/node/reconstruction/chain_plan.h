@@ -11,8 +11,7 @@ namespace stripecast {
 
 struct ChainShape {
   SlotIndex last_slot = 0;  // It gets a task even if it holds no piece.
-  // Selects the first hop. Without it the hops follow the slots' cyclic order, which gives each link a single sender.
-  std::optional<uint64_t> rotation;
+  uint64_t rotation = 0;    // Selects the first hop.
   bool is_collector = false;
 };
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "layout/reconstruction_plan.h"
 #include "node/reconstruction/chain_plan.h"
 
 namespace stripecast {
@@ -82,16 +81,6 @@ TEST(ChainPlanTest, OnlyACollectorHasSeveralInputs) {
   }
   EXPECT_EQ(input_count, 6);
   EXPECT_EQ(PlanChain(map, pieces, {last_slot, 4, true}, {}).at(last_slot).upstream_slots_size(), 6);
-}
-
-TEST(ChainPlanTest, WithoutARotationEachSlotSendsToTheNext) {
-  const StripeMap map{.group_size = 8, .seed = 3, .unit_count = 70};
-  for (const PieceId piece : map.ListPieces(3, 0)) {
-    auto tasks = PlanChain(map, PlanPieceReconstruction(map, piece), {.last_slot = 3}, {});
-    tasks.erase(3);
-    EXPECT_EQ(tasks.size(), 7);
-    for (const auto& [slot, task] : tasks) EXPECT_EQ(task.downstream_slot(), (slot + 1) % 8);
-  }
 }
 
 TEST(ChainPlanTest, FindsOnlyBatchPartsWithinTheResult) {

@@ -8,7 +8,7 @@ namespace stripecast {
 namespace {
 
 // Enough that the window stays full while some replicas wait for their manifests or their syncs.
-constexpr size_t kWorkerCount = 6;
+constexpr size_t kWorkerCount = 16;
 // A worker waits this long after a failure, and between checks for a job whose retry is due.
 constexpr Duration kWorkerDelay = 50ms;
 constexpr uint32_t kLoggedFailureCount = 3;
