@@ -27,7 +27,7 @@ class IngestCommand {
                         ->type_name("NAME");
     app.add_flag("--replace", is_replacing_,
                  "Publish a new version of an existing title; its viewers keep the old one");
-    app.add_option("-j,--jobs", job_count_, "Titles to save at once [1]")->check(MakeRangeValidator(1, 64));
+    app.add_option("-j,--jobs", job_count_, "Titles to save at once [4]")->check(MakeRangeValidator(1, 64));
   }
 
   void Run(CommandContext& context) {
@@ -103,7 +103,7 @@ class IngestCommand {
   std::vector<std::string> paths_;
   CLI::Option* title_option_ = nullptr;
   bool is_replacing_ = false;
-  size_t job_count_ = 1;
+  size_t job_count_ = 4;
   bool is_json_ = false;
 
   IngestPlan plan_;

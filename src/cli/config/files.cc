@@ -47,7 +47,12 @@ AtomicFile::AtomicFile(const std::filesystem::path& path, mode_t mode)
 
 void AtomicFile::Discard() const { unlink(temporary_path_.c_str()); }
 
-void AtomicFile::Write(std::string_view data) { WriteToDescriptor(descriptor_.get(), data, path_); }
+void AtomicFile::Write(std::string_view data) {
+  WriteToDescriptor(descriptor_.get(), data, path_);
+  // Starts the writeback now, so that the disk does not stay idle until Commit.
+  sync_file_range(descriptor_.get(), length_, 0, SYNC_FILE_RANGE_WRITE);
+  length_ += std::ssize(data);
+}
 
 void AtomicFile::Commit() {
   if (fsync(descriptor_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||

@@ -54,6 +54,7 @@ class AtomicFile {
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;
   FileDescriptor descriptor_;
+  off_t length_ = 0;
 };
 
 // `path` names the descriptor in errors.
