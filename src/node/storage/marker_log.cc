@@ -64,8 +64,12 @@ void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
   };
   const proto::ReplicaMarker* present_marker = FindMarker(GetReplicaId(marker));
   if (present_marker != nullptr && get_rank(*present_marker) >= get_rank(marker)) return;
-  markers_[GetReplicaId(marker)] = marker;
-  AppendRecord(marker.SerializeAsString(), unwritten_records_);
+  proto::ReplicaMarker merged = marker;
+  if (IsTombstone(merged)) {  // It never expires, and a restore needs only the title's identity from it.
+    merged.mutable_title()->mutable_renditions()->DeleteSubrange(0, merged.title().renditions_size());
+  }
+  AppendRecord(merged.SerializeAsString(), unwritten_records_);
+  markers_[GetReplicaId(marker)] = std::move(merged);
   ++record_count_;
 }
 

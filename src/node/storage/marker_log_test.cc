@@ -60,6 +60,19 @@ TEST_F(MarkerLogTest, TheHighestRevisionWinsAndATombstoneIsFinal) {
   EXPECT_FALSE(log_->IsCommitted(ReplicaId{1}));
 }
 
+TEST_F(MarkerLogTest, ATombstoneKeepsOnlyTheIdentityOfItsTitle) {
+  proto::ReplicaMarker marker;
+  marker.set_state(proto::REPLICA_STATE_DELETED);
+  marker.mutable_title()->set_name("film");
+  marker.mutable_title()->set_version(2);
+  const std::string expected = marker.SerializeAsString();
+  marker.mutable_title()->add_renditions()->set_unit_count(3000);
+  log_->MergeMarker(marker);
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_EQ(log_->markers().at(ReplicaId{}).SerializeAsString(), expected);
+}
+
 TEST_F(MarkerLogTest, SyncedMarkersSurvivePowerLossAtAnyTime) {
   std::map<uint64_t, uint64_t> synced_revisions;
   for (uint64_t revision = 1; revision <= 500; ++revision) {

@@ -11,6 +11,8 @@ using testing::Each;
 using testing::Gt;
 using Kind = PolicyAction::Kind;
 
+constexpr double kBudget = PolicySettings().max_storage_overhead;
+
 ClusterModel RunModel(const ModelSettings& settings, int duration_s = 60) {
   ClusterModel model(settings);
   model.RunUntil(duration_s);
@@ -22,7 +24,7 @@ TEST(DemandPolicyTest, FillsEveryGroupWithinTheBudget) {
     const ClusterModel model = RunModel({.seed = seed});
     EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.98)));
     EXPECT_GT(model.GetLinkEfficiency(), 0.735);
-    EXPECT_LT(model.GetStorageOverhead(), 1.395);
+    EXPECT_LE(model.GetStorageOverhead(), kBudget);
   }
 }
 
@@ -42,10 +44,14 @@ TEST(DemandPolicyTest, BalancesARampWithoutRefusals) {
 
 TEST(DemandPolicyTest, DoesNothingAtLightLoad) { EXPECT_TRUE(RunModel({.viewer_count = 1000}).action_counts.empty()); }
 
-TEST(DemandPolicyTest, CopiesTheOnlyTitleBeyondTheBudget) {
+TEST(DemandPolicyTest, CopiesTheOnlyTitleBeyondTheBudgetUntilItsDemandEnds) {
   ClusterModel model = RunModel({.title_count = 1});
   EXPECT_EQ(model.action_counts[Kind::kCopy], 5);
   EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.99)));
+  EXPECT_GT(model.GetStorageOverhead(), kBudget);
+  model.RemoveViewers();
+  model.RunUntil(1200);
+  EXPECT_LE(model.GetStorageOverhead(), kBudget);
 }
 
 TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefusesViewers) {
@@ -74,7 +80,7 @@ TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   model.RunUntil(2200);
   EXPECT_GT(model.action_counts[Kind::kRetire], 0);
   EXPECT_GT(model.GetLinkEfficiency(), initial_efficiency - 0.03);
-  EXPECT_LE(model.GetStorageOverhead(), 1.39);
+  EXPECT_LE(model.GetStorageOverhead(), kBudget);
 }
 
 }  // namespace

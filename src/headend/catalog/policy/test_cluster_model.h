@@ -56,6 +56,11 @@ class ClusterModel {
     popularity_ = {weights.begin(), weights.end()};
   }
 
+  void RemoveViewers() {
+    settings_.viewer_count = 0;
+    viewers_.clear();
+  }
+
   void RunUntil(int end_s) {
     while (now_s_ < end_s) {
       ++now_s_;
