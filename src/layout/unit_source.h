@@ -31,6 +31,8 @@ class UnitSource {
   virtual Result<std::optional<SourceUnit>> ReadUnit() = 0;
   // Valid after ReadUnit has returned nullopt.
   virtual SourceSummary GetSummary() = 0;
+  // Returns the SHA-256 of the source without reading its units, or an empty string if it is not a file.
+  virtual Result<std::string> HashSourceFile() { return ""; }
   // The approximate total length of the units, for placement and progress.
   [[nodiscard]] virtual uint64_t EstimateLength() const = 0;
 };

@@ -14,8 +14,8 @@ constexpr Duration kSlowSeekPreRoll = 15s;
 
 class MediaSource : public UnitSource {
  public:
-  MediaSource(std::unique_ptr<Container> container, uint64_t file_size)
-      : container_(std::move(container)), file_size_(file_size) {}
+  MediaSource(std::unique_ptr<Container> container, InputFile file)
+      : container_(std::move(container)), file_(std::move(file)) {}
 
   Result<std::optional<SourceUnit>> ReadUnit() override {
     const Result<std::optional<PlannedUnit>> unit = PlanUnit();
@@ -33,7 +33,8 @@ class MediaSource : public UnitSource {
   }
 
   SourceSummary GetSummary() override { return *summary_; }
-  uint64_t EstimateLength() const override { return file_size_; }
+  Result<std::string> HashSourceFile() override { return file_.ComputeSha256(); }
+  uint64_t EstimateLength() const override { return file_.size(); }
 
  private:
   Result<std::optional<PlannedUnit>> PlanUnit() {
@@ -75,7 +76,7 @@ class MediaSource : public UnitSource {
   }
 
   std::unique_ptr<Container> container_;
-  uint64_t file_size_;
+  InputFile file_;
   UnitPlanner planner_;
   std::unique_ptr<DescriptionBuilder> description_builder_;
   Duration pre_roll_{};
@@ -122,7 +123,7 @@ Result<std::unique_ptr<UnitSource>> OpenMediaFile(const std::filesystem::path& p
   if (!file) return ForwardError(file);
   Result<std::unique_ptr<Container>> container = OpenContainer(*file);
   if (!container) return ForwardError(container);
-  return std::make_unique<MediaSource>(std::move(*container), file->size());
+  return std::make_unique<MediaSource>(std::move(*container), *file);
 }
 
 }  // namespace stripecast

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/sha256.h"
 #include "media/input/frame_queue.h"
 #include "media/input/subtitle_reader.h"
 #include "media/mp4/fragment_writer.h"
@@ -16,17 +15,6 @@ namespace {
 constexpr size_t kMaxInterleaveSize = 32 << 20;
 constexpr size_t kMaxRunEntrySize = 16;
 
-Result<std::string> HashFile(const InputFile& file, const std::stop_token& stop_token) {
-  constexpr size_t kChunkSize = 256 << 10;
-  Sha256 hash;
-  for (uint64_t offset = 0; offset < file.size() && !stop_token.stop_requested(); offset += kChunkSize) {
-    const Result<Buffer> chunk = file.ReadRange(offset, kChunkSize);
-    if (!chunk) return ForwardError(chunk);
-    hash.Update(chunk->span());
-  }
-  return hash.FinishDigest();
-}
-
 // Merges the tracks' frames by time. Offsets count the bytes of that sequence, as an upper bound for the output's.
 class RemuxContainer : public Container {
  public:
@@ -34,7 +22,8 @@ class RemuxContainer : public Container {
       : demuxer_(std::move(demuxer)),
         selection_(std::move(selection)),
         subtitle_reader_(*demuxer_),
-        hash_thread_([this, file](const std::stop_token& stop_token) { source_sha256_ = HashFile(file, stop_token); }) {
+        hash_thread_(
+            [this, file](const std::stop_token& stop_token) { source_sha256_ = file.ComputeSha256(stop_token); }) {
     for (size_t track = 0; track < movie.tracks.size(); ++track) {
       queues_.emplace_back(*demuxer_->streams()[selection_.stream_indexes[track]], movie.tracks[track].timescale);
     }

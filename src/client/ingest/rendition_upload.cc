@@ -115,6 +115,7 @@ Task<UploadedRendition> UploadRendition(EventLoop& loop, std::shared_ptr<UnitSou
 }
 
 Result<std::string> HashSource(UnitSource& source) {
+  if (auto digest = source.HashSourceFile(); !digest || !digest->empty()) return digest;
   Sha256 hash;
   while (true) {
     const auto unit = source.ReadUnit();

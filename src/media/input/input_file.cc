@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "base/sha256.h"
+
 namespace stripecast {
 
 Result<InputFile> InputFile::Open(const std::filesystem::path& path) {
@@ -37,6 +39,17 @@ Result<Buffer> InputFile::ReadRange(uint64_t offset, uint64_t max_size) const {
   Buffer buffer = Buffer::Allocate(std::min(max_size, size_ - std::min(offset, size_)));
   if (const Result<> read = ReadInto(offset, buffer.mutable_span()); !read) return ForwardError(read);
   return buffer;
+}
+
+Result<std::string> InputFile::ComputeSha256(const std::stop_token& stop_token) const {
+  constexpr size_t kChunkSize = 256 << 10;
+  Sha256 hash;
+  for (uint64_t offset = 0; offset < size_ && !stop_token.stop_requested(); offset += kChunkSize) {
+    const Result<Buffer> chunk = ReadRange(offset, kChunkSize);
+    if (!chunk) return ForwardError(chunk);
+    hash.Update(chunk->span());
+  }
+  return hash.FinishDigest();
 }
 
 std::unexpected<Error> MakeTruncationError(const InputFile& file, std::string_view element_name, uint64_t end_offset) {

@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <stop_token>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -19,6 +20,8 @@ class InputFile {
   [[nodiscard]] Result<> ReadInto(uint64_t offset, MutableByteSpan destination) const;
   // Returns up to `max_size` bytes; fewer only at the end of the file.
   [[nodiscard]] Result<Buffer> ReadRange(uint64_t offset, uint64_t max_size) const;
+  // The result is meaningless after a stop request.
+  [[nodiscard]] Result<std::string> ComputeSha256(const std::stop_token& stop_token = {}) const;
 
  private:
   std::shared_ptr<std::FILE> file_;
