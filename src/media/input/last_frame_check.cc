@@ -93,13 +93,13 @@ bool IsLastVideoFrameComplete(const AVCodecParameters& codec, const StreamTail& 
   const bool has_slice =
       DetectKeyframe(avcodec_get_name(codec.codec_id), ByteSpan(last_packet.data, last_packet.size), false).has_value();
   if (!has_slice) return last_packet.size <= kMaxDelimiterSize;
-  const bool needs_previous_gop = last_packet.pts <= tail.packets[tail.last_keyframe_index]->pts;
+  const int64_t keyframe_pts = tail.packets[tail.last_keyframe_index]->pts;
+  const bool needs_previous_gop = keyframe_pts == AV_NOPTS_VALUE || last_packet.pts < keyframe_pts;
   const auto packets = std::span(tail.packets).subspan(needs_previous_gop ? 0 : tail.last_keyframe_index);
   const DecodedFrames original = DecodeLastPacket(codec, packets, /*is_strict=*/true);
   if (original.has_error || av_grow_packet(&last_packet, kSuffixSize) < 0) return false;
   std::ranges::fill(std::span(last_packet.data, last_packet.size).last(kSuffixSize), 0xa7);
-  const DecodedFrames extended = DecodeLastPacket(codec, packets, /*is_strict=*/false);
-  return extended.checksums.size() != original.checksums.size() || extended.checksums == original.checksums;
+  return DecodeLastPacket(codec, packets, /*is_strict=*/false).checksums == original.checksums;
 }
 
 // Some parsers end a frame only at the next sync word, which a repetition of the frame supplies.
