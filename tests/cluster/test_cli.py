@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import REPOSITORY, run_program
@@ -175,6 +176,7 @@ def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: Calla
     for name, playback in [(name, cluster.play("--", name)) for name in names]:
         playback.assert_ends_without_stall()
         assert cluster.export_title(name) == film.read_bytes()
+        HlsClient(cluster, issue_url(cluster, "--", name)).fetch_body("0/0/0.m4s")
         assert cluster.run_json("verify", "--", name)[0]["name"] == name
         cluster.run("delete", "--", name)
 
