@@ -25,6 +25,8 @@ from tests.cluster.media_samples import (
 
 # Samples share a cluster, and play at the same time because the gateway paces each in real time.
 BATCH_COUNT = 5
+# DASH has the same segments as HLS, so it needs only the samples whose manifests differ most.
+DASH_SAMPLES = {"late-start.ts", "irregular-gops.mp4", "subtitles.mkv"}
 
 
 def compare_media(source: Path, played: Path | str) -> str:
@@ -38,6 +40,8 @@ def find_mismatches(cluster: LocalCluster, source: Path) -> list[str]:
     exported.write_bytes(cluster.export_title(source.name))
     assert (exported.read_bytes() == source.read_bytes()) == (source.name in UNCHANGED_SAMPLES), source.name
     verdicts = {"HLS": compare_media(source, issue_url(cluster, source.name))}
+    if source.name in DASH_SAMPLES:
+        verdicts["DASH"] = compare_media(source, issue_url(cluster, source.name, "--dash"))
     if source.name not in UNCHANGED_SAMPLES:
         verdicts["export"] = compare_media(source, exported)
     return [f"{source.name} {output}: {text}" for output, text in verdicts.items() if not text.startswith("PASS")]

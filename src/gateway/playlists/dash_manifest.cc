@@ -26,12 +26,12 @@ std::string FormatSegmentTimeline(const std::vector<Segment>& segments) {
   return text;
 }
 
-std::string FormatRepresentation(const Presentation& presentation, RenditionIndex index, TrackIndex track,
-                                 std::string_view attributes, std::string_view children = "") {
+std::string FormatRepresentation(const Presentation& presentation, std::string_view base_url, RenditionIndex index,
+                                 TrackIndex track, std::string_view attributes, std::string_view children = "") {
   const Rendition& rendition = *presentation.renditions[index];
   const MovieTrack& movie_track = rendition.media->GetMovieTrack(track);
   return fmt::format(R"(<Representation id="{0}-{1}" bandwidth="{2}" codecs="{3}" {4}>
-{7}<SegmentTemplate timescale="{5}" startNumber="0" initialization="{0}/{1}/init.mp4" media="{0}/{1}/$Number$.m4s">
+{7}<SegmentTemplate timescale="{5}" startNumber="0" initialization="{8}{0}/{1}/init.mp4" media="{8}{0}/{1}/$Number$.m4s">
 <SegmentTimeline>
 {6}</SegmentTimeline>
 </SegmentTemplate>
@@ -39,7 +39,7 @@ std::string FormatRepresentation(const Presentation& presentation, RenditionInde
 )",
                      index, track, rendition.tracks[track].peak_bits_per_second, GetCodecString(movie_track),
                      attributes, movie_track.timescale, FormatSegmentTimeline(rendition.tracks[track].segments),
-                     children);
+                     children, base_url);
 }
 
 std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
@@ -67,7 +67,7 @@ std::string FormatLabelAndRole(const TrackChoice& choice, std::string_view role)
                      EscapeXml(choice.name), role);
 }
 
-std::string FormatVideoSet(const Presentation& presentation) {
+std::string FormatVideoSet(const Presentation& presentation, std::string_view base_url) {
   std::vector<std::string> protections;
   for (const auto& rendition : presentation.renditions)
     protections.push_back(FormatProtection(*rendition->media, kVideoTrack));
@@ -80,13 +80,13 @@ std::string FormatVideoSet(const Presentation& presentation) {
     const std::string attributes =
         fmt::format(R"(width="{}" height="{}" frameRate="{}/{}")", media.GetTrack(kVideoTrack).width(),
                     media.GetTrack(kVideoTrack).height(), millihertz / divisor, 1000 / divisor);
-    children +=
-        FormatRepresentation(presentation, index, kVideoTrack, attributes, has_one_key ? "" : protections[index]);
+    children += FormatRepresentation(presentation, base_url, index, kVideoTrack, attributes,
+                                     has_one_key ? "" : protections[index]);
   }
   return FormatAdaptationSet("video/mp4", "", children);
 }
 
-std::string FormatAudioSet(const Presentation& presentation, const TrackChoice& choice) {
+std::string FormatAudioSet(const Presentation& presentation, std::string_view base_url, const TrackChoice& choice) {
   const RenditionMedia& media = *presentation.GetAudioRendition().media;
   const proto::MediaTrack& track = media.GetTrack(choice.index);
   std::string children = fmt::format(
@@ -95,33 +95,35 @@ std::string FormatAudioSet(const Presentation& presentation, const TrackChoice& 
       track.channel_count());
   children += FormatProtection(media, choice.index);
   children += FormatLabelAndRole(choice, choice.is_default ? "main" : "alternate");
-  children += FormatRepresentation(presentation, presentation.audio_rendition, choice.index,
+  children += FormatRepresentation(presentation, base_url, presentation.audio_rendition, choice.index,
                                    fmt::format("audioSamplingRate=\"{}\"", track.sample_rate()));
   return FormatAdaptationSet("audio/mp4", choice.language, children);
 }
 
-std::string FormatSubtitleSet(const TrackChoice& choice) {
+std::string FormatSubtitleSet(std::string_view base_url, const TrackChoice& choice) {
   const std::string representation = fmt::format(
-      "<Representation id=\"text-{0}\" bandwidth=\"256\"><BaseURL>subtitles/{0}/cues.vtt</BaseURL></Representation>\n",
-      choice.index);
+      "<Representation id=\"text-{0}\" "
+      "bandwidth=\"256\"><BaseURL>{1}subtitles/{0}/cues.vtt</BaseURL></Representation>\n",
+      choice.index, base_url);
   return FormatAdaptationSet("text/vtt", choice.language, FormatLabelAndRole(choice, "subtitle") + representation);
 }
 
 }  // namespace
 
+// Each URL repeats `base_url`, because FFmpeg does not resolve one relative BaseURL against another.
 std::string WriteDashManifest(const Presentation& presentation, std::string_view base_url) {
-  std::string sets = FormatVideoSet(presentation);
-  for (const TrackChoice& choice : ListAudioChoices(presentation)) sets += FormatAudioSet(presentation, choice);
-  for (const TrackChoice& choice : ListSubtitleChoices(presentation)) sets += FormatSubtitleSet(choice);
+  std::string sets = FormatVideoSet(presentation, base_url);
+  for (const TrackChoice& choice : ListAudioChoices(presentation))
+    sets += FormatAudioSet(presentation, base_url, choice);
+  for (const TrackChoice& choice : ListSubtitleChoices(presentation)) sets += FormatSubtitleSet(base_url, choice);
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
 <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013" type="static"
      profiles="urn:mpeg:dash:profile:full:2011" minBufferTime="PT{:.3f}S" mediaPresentationDuration="PT{:.6f}S">
-{}<Period id="0" start="PT0S">
+<Period id="0" start="PT0S">
 {}</Period>
 </MPD>
 )",
-                     ToSeconds(presentation.GetMaxSegmentDuration()), ToSeconds(presentation.GetDuration()),
-                     base_url.empty() ? "" : fmt::format("<BaseURL>{}</BaseURL>\n", base_url), sets);
+                     ToSeconds(presentation.GetMaxSegmentDuration()), ToSeconds(presentation.GetDuration()), sets);
 }
 
 }  // namespace stripecast
