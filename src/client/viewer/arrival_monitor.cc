@@ -68,7 +68,7 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, max_seconds_per_byte_);
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
   return std::max({deadline - kLastResortSlack - EstimateTransferTime(remaining_length),
-                   slots[slot].announced_time + kAnnouncementMargin,
+                   slots[slot].rate_limit_end_time + kAnnouncementMargin,
                    std::max(slots[slot].owed_since, progress_time_) + GetSilenceTimeout() + busy_time});
 }
 

@@ -13,7 +13,7 @@ struct SlotActivity {
   TimePoint silent_since;  // Its last message, or the end of the delay that it announced.
   TimePoint last_payload_time;
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
-  TimePoint announced_time;                 // The end of the last non-zero delay that it announced.
+  TimePoint rate_limit_end_time;            // The end of the last delay that it announced for the rate limit.
   size_t partial_slice_length = 0;          // What has arrived of an incomplete slice.
   TimePoint deadline;                       // Of its first missing unit, while the stream plays.
 };

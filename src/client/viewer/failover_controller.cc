@@ -107,7 +107,9 @@ std::vector<SlotActivity> FailoverController::GetSlotActivities() const {
     if (HasSlot(session_.links.failed_slots(), sender)) continue;
     TimePoint& owed_since = activities[sender].owed_since;
     if (owed_since == TimePoint::max() && session_.state.schedule().state() == proto::Schedule::PLAYING) {
-      activities[sender].deadline = session_.state.GetDeadline(unit);
+      // While another slot is faulty, a timeout could only restart the transfer from the same sender.
+      const bool would_restart = session_.links.GetFaultySlots() != 0 && session_.assembler.transfers().contains(unit);
+      activities[sender].deadline = would_restart ? TimePoint::max() : session_.state.GetDeadline(unit);
     }
     owed_since = std::min(owed_since, std::max(release_time, notification_times_[sender]));
   }

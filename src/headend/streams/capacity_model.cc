@@ -18,6 +18,10 @@ constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
 constexpr double kMaxInPhaseBacklogSeconds = 0.5;
 constexpr double kMaxSkewShare = 0.035;
+// Acknowledgements of reports, announcements and short packets, which do not shrink with the bitrate.
+constexpr double kStreamOverheadBitsPerSecond = 10'000;
+// The margin that `utilization` leaves covers the overhead up to this share of the bitrate.
+constexpr double kCoveredOverheadShare = 0.01;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
 double GetLinkGoodput(const GroupResources& resources) { return resources.link_mbit * 1e6 * kLinkGoodputShare; }
@@ -59,7 +63,8 @@ StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
   const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.has_prefix_xor);
   const double rate = profile.bits_per_second;
   const double stripe_variance = std::pow(profile.stripe_bits_per_second_deviation, 2);
-  return {.link_rate = rate * cost.transfer_count,
+  const double overhead = std::max(0.0, kStreamOverheadBitsPerSecond - (kCoveredOverheadShare * rate));
+  return {.link_rate = (rate * cost.transfer_count) + overhead,
           .disk_rate = rate * cost.read_count,
           .stripe_variance = stripe_variance,
           .unit_second_moment = (rate * rate) + ((group_size - 1) * stripe_variance),

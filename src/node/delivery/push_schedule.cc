@@ -11,6 +11,8 @@ constexpr Duration kReleaseMargin = 20ms;
 constexpr int kDriftDivisor = 100;
 // A seek overtakes the starts that came up to this much earlier.
 constexpr Duration kStartDelay = 100ms;
+// Starts and seeks likewise overtake the units that stalled viewers wait for.
+constexpr Duration kStallDelay = 5s;
 constexpr Duration kMaxTransferMargin = 1s;
 
 }  // namespace
@@ -50,7 +52,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
       push.priority = {WorkClass::kStartup, schedule_.generation() > 1 ? now : now + kStartDelay};
     } else if (schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead) {
       // After an outage, the units of all stalled viewers together would stall those that still play.
-      push.priority = {WorkClass::kStartup, now};
+      push.priority = {WorkClass::kStartup, now + kStallDelay};
     } else {
       const Duration margin = std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
       push.priority = {WorkClass::kScheduled, now + planner_.GetDeadline(unit) - playhead - margin};

@@ -26,8 +26,9 @@ StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, c
 
 }  // namespace
 
-void AnnounceDelay(Channel& channel, Duration delay) {
+void AnnounceDelay(Channel& channel, Duration delay, bool is_rate_limited) {
   proto::NodeMessage message;
+  message.set_is_rate_limited(is_rate_limited);
   message.set_announced_delay_ms(delay / 1ms);
   if (!channel.IsBlocked()) channel.Send(message);
 }
@@ -59,7 +60,7 @@ void StreamPusher::OnTimerExpired() {
       delay = std::clamp(delivery.push().priority.deadline - kCriticalSlack - now, Duration::zero(), delay);
     }
     if (stream_.channel.IsBlocked()) delay = Duration::zero();
-    AnnounceDelay(stream_.channel, delay);
+    AnnounceDelay(stream_.channel, delay, is_rate_limited_);
     stream_.context.data_path.egress().RecordControlPacket(now);
     announcement_time_ = now + delay + kAnnouncementInterval;
   }
@@ -70,7 +71,7 @@ void StreamPusher::StartPushes() {
   const TimePoint now = loop_.Now();
   auto unfinished_count =
       std::ranges::count_if(deliveries_, [](const auto& entry) { return !entry.second.is_finished(); });
-  bool is_rate_limited = false;
+  is_rate_limited_ = false;
   TimePoint next_push_time = TimePoint::max();
 
   for (auto push = schedule_.FindPush(0, now); push; push = schedule_.FindPush(push->unit + 1, now)) {
@@ -81,8 +82,8 @@ void StreamPusher::StartPushes() {
       break;
     }
     const Duration delay = stream_.context.rate_limiter.TryAcquire(MakeRateRequest(stream_, *push), now);
-    is_rate_limited = delay > Duration::zero();
-    if (is_rate_limited) {
+    is_rate_limited_ = delay > Duration::zero();
+    if (is_rate_limited_) {
       next_push_time = now + delay;
       break;
     }
@@ -90,7 +91,7 @@ void StreamPusher::StartPushes() {
     ++unfinished_count;
   }
 
-  const bool owes_unit = unfinished_count > 0 || is_rate_limited;
+  const bool owes_unit = unfinished_count > 0 || is_rate_limited_;
   announcement_time_ = owes_unit ? std::min(announcement_time_, now + kAnnouncementInterval) : TimePoint::max();
   timer_.StartAt(std::min(next_push_time, announcement_time_));
 }

@@ -10,7 +10,7 @@ namespace stripecast {
 // While a node owes a viewer something, it is never silent for longer than this plus the delay that it last announced.
 constexpr Duration kAnnouncementInterval = 200ms;
 
-void AnnounceDelay(Channel& channel, Duration delay);
+void AnnounceDelay(Channel& channel, Duration delay, bool is_rate_limited = false);
 
 // Pushes this node's units of one stream on a timer, as the viewer's latest schedule dictates. Not thread-safe.
 class StreamPusher {
@@ -34,6 +34,7 @@ class StreamPusher {
   UnitDelivery::Stream stream_;
   std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
   PauseTolerantTimer timer_;                      // After a pause, the viewer has probably closed the connection.
+  bool is_rate_limited_ = false;
   TimePoint announcement_time_ = TimePoint::max();
 };
 
