@@ -64,9 +64,9 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, MarkerSender& marker_s
 }
 
 void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler) {
-  const bool is_publication = suffix.ends_with("/publish");
+  const bool changes_version = suffix.empty() || suffix.ends_with("/publish");
   context_.headend.api.AddRoute(
-      method, "/v1/titles/{name}" + suffix, role, [this, handler, is_publication](const ApiCall& call) {
+      method, "/v1/titles/{name}" + suffix, role, [this, handler, changes_version](const ApiCall& call) {
         const std::string name = call.GetParameter("name");
         if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
         const auto response = std::make_shared<Json>();
@@ -77,10 +77,10 @@ void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix
           *response = std::move(*result);
           return {};
         };
-        context_.store.UpdateTitle(name, edit, [this, name, call, response, is_publication](const Result<>& result) {
+        context_.store.UpdateTitle(name, edit, [this, name, call, response, changes_version](const Result<>& result) {
           if (!result) return call.Fail(ForwardError(result));
-          AnnounceChange(name, [call, response, is_publication](const Result<>& announced) {
-            if (is_publication && !announced) return call.Fail(ForwardError(announced));
+          AnnounceChange(name, [call, response, changes_version](const Result<>& announced) {
+            if (changes_version && !announced) return call.Fail(ForwardError(announced));
             call.Reply(std::move(*response));
           });
         });

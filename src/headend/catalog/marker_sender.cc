@@ -25,13 +25,14 @@ void PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMa
   const auto possible_count = std::make_shared<uint32_t>(group.slots_size());
   for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
     *request.mutable_target() = GetSlotTarget(group, slot);
-    client.Call<proto::Empty>(GetSlotAddress(group, slot), request, kAttemptTimeout,
-                              [=, index = group.group()](const Result<proto::Empty>& reply) {
-                                if (reply || --*possible_count >= min_node_count) return on_reply({});
-                                on_reply(MakeError(ErrorCode::kUnavailable,
-                                                   "fewer than {} nodes of group {} have the title's commit marker: {}",
-                                                   min_node_count, index, reply.error().message));
-                              });
+    client.Call<proto::Empty>(
+        GetSlotAddress(group, slot), request, kAttemptTimeout,
+        [=, index = group.group()](const Result<proto::Empty>& reply) {
+          if (reply || --*possible_count >= min_node_count) return on_reply({});
+          on_reply(MakeError(ErrorCode::kUnavailable,
+                             "the change is in the catalog, but on fewer than {} nodes of group {}: {}", min_node_count,
+                             index, reply.error().message));
+        });
   }
 }
 
@@ -70,19 +71,20 @@ void MarkerSender::SendPendingMarkers() {
 
 void MarkerSender::SendTitleMarkers(const proto::TitleRecord& title, Completion<> done) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
-  std::set<GroupIndex> serving_groups;
+  std::set<GroupIndex> required_groups;
   for (const auto& replica : title.replicas()) {
     if (replica.pending_marker_revision() == 0) continue;
     *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
-    if (replica.state() == proto::REPLICA_STATE_SERVING && replica.version() == title.current_version()) {
-      serving_groups.insert(replica.info().group());
+    if (replica.version() == title.last_version() &&
+        (replica.state() == proto::REPLICA_STATE_SERVING || title.current_version() == 0)) {
+      required_groups.insert(replica.info().group());
     }
   }
   if (requests.empty()) return done({});
   const auto on_sent = JoinCompletions(requests.size(), std::move(done));
   for (auto& [index, request] : requests) {
     const GroupView* group = context_.cluster.FindGroup(index);
-    const bool is_required = serving_groups.contains(index);
+    const bool is_required = required_groups.contains(index);
     if (group == nullptr) {
       on_sent(is_required ? MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", index) : Result<>());
       continue;

@@ -17,7 +17,7 @@ class MarkerSender {
   void SendPendingMarkers();
 
   // Makes one attempt to send the pending markers of one title, in any group. It fails unless a write quorum
-  // has those of the current version, which then survives the loss of etcd.
+  // has those that publish or delete the last version, so that this change survives the loss of etcd.
   void SendTitleMarkers(const proto::TitleRecord& title, Completion<> done);
 
  private:
