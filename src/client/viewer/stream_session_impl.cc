@@ -100,8 +100,9 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
 }
 
 Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& slice, size_t length) {
-  if (slice.generation() != state_.schedule().generation() || slice.unit() >= GetTimeline().unit_count()) return {};
+  // The bytes of an earlier generation also count as use of the downlink, so they need the bound too.
   arrival_monitor_.SetBitrate(slice.mean_bytes_per_second());
+  if (slice.generation() != state_.schedule().generation() || slice.unit() >= GetTimeline().unit_count()) return {};
   return assembler_.BeginSlice(slot, slice, length, loop_.Now());
 }
 
