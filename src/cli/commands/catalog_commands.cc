@@ -27,12 +27,13 @@ struct TitlesCommand {
     Json titles = Json::array();
     Table table = {{"DURATION", "UNITS", "MBIT/S", "SIZE", "NAME"}};
     for (const proto::TitleInfo& info : ListTitles(context.OpenSession(Role::kBackend), is_damaged_only)) {
-      const Json& title = titles.emplace_back(ConvertTitleToJson(info));
+      Json title = ConvertTitleToJson(info);
       std::vector<double> bitrates;
       for (const Json& rendition : title["renditions"]) bitrates.push_back(rendition["bitrate_mbit"]);
       table.push_back({FormatDuration(title["duration_s"]), title["unit_count"].dump(),
                        fmt::format("{:.1f}", fmt::join(bitrates, "/")), FormatBytes(title["total_bytes"]),
                        info.name()});
+      if (context.is_json()) titles.push_back(std::move(title));
     }
     context.PrintResult(titles, FormatTable(std::move(table)));
   }
