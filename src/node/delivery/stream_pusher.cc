@@ -42,7 +42,9 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (message.schedule().generation() != schedule_.schedule().generation()) deliveries_.clear();
-  if (auto updated = schedule_.Update(message.schedule(), loop_.Now()); !updated) return updated;
+  // The first message may have waited seconds for the manifest, during which the playhead has advanced.
+  if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
+    return updated;
   for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
   std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
   StartPushes();
