@@ -79,12 +79,29 @@ void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix
         };
         context_.store.UpdateTitle(name, edit, [this, name, call, response, changes_version](const Result<>& result) {
           if (!result) return call.Fail(ForwardError(result));
-          AnnounceChange(name, [call, response, changes_version](const Result<>& announced) {
-            if (changes_version && !announced) return call.Fail(ForwardError(announced));
-            call.Reply(std::move(*response));
-          });
+          const auto reply = [call, response](const Result<>& replicated) {
+            replicated ? call.Reply(std::move(*response)) : call.Fail(ForwardError(replicated));
+          };
+          if (changes_version) return ReplicateChange(name, reply);
+          AnnounceChange(name, [reply](const Result<>&) { reply({}); });
         });
       });
+}
+
+void IngestRoutes::ReplicateChange(const std::string& name, Completion<> done) {
+  const auto get_revision = [this, name] {
+    const proto::TitleRecord* title = context_.store.FindByName(name);
+    return title == nullptr ? 0 : title->revision();
+  };
+  // After a loss of etcd, the restore may have read the nodes' markers just before these arrived.
+  auto confirm = [get_revision, revision = get_revision(), done = std::move(done)](const Result<>& result) mutable {
+    if (!result || get_revision() >= revision) return done(result);
+    done(MakeError(ErrorCode::kUnavailable, "etcd has lost revision {} of the title", revision));
+  };
+  AnnounceChange(name, lifetime_.Bind([this, confirm = std::move(confirm)](const Result<>& announced) mutable {
+    if (!announced) return confirm(announced);
+    context_.store.Refresh(std::move(confirm));
+  }));
 }
 
 void IngestRoutes::AnnounceChange(const std::string& name, Completion<> done) {

@@ -15,6 +15,8 @@ class IngestRoutes {
 
   // Adds a route under /v1/titles/{name} whose handler runs as a catalog edit.
   void AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler);
+  // Succeeds once a committed publication or deletion would survive the loss of etcd.
+  void ReplicateChange(const std::string& name, Completion<> done);
   // Makes one attempt to tell the nodes of a committed change, and the other head-ends if they may admit to an old
   // version.
   void AnnounceChange(const std::string& name, Completion<> done);
@@ -24,6 +26,7 @@ class IngestRoutes {
 
   const CatalogContext& context_;
   MarkerSender& marker_sender_;
+  Lifetime lifetime_;
 };
 
 }  // namespace stripecast
