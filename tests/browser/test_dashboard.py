@@ -28,7 +28,10 @@ def test_shows_a_dead_node_its_replacement_and_a_dead_headend(
     wait_for_text(browser, ".group:first-child .slot.critical", name)
     cluster.run("nodes", "replace", name)
     wait_for_text(browser, "#events", f"replaces {name}")
-    wait_for_text(browser, "#banner", "without a free spare")
+    wait_for_text(browser, "#banner.warning", "without a free spare")
+    cluster.run("nodes", "maintenance", cluster.get_node(0, 1)["name"])
+    name = cluster.kill_node(0, 1)["name"]
+    wait_for_text(browser, "#banner.warning", f"{name} (in maintenance)")
 
     cluster.kill_all("headends")
     wait_for_text(browser, "#banner.critical", "does not answer")

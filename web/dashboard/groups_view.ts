@@ -10,7 +10,7 @@ import {
   formatRate,
   formatSlack,
 } from "./elements.js";
-import { compareSeverities, GROUP_SEVERITY, NODE_SEVERITY } from "./health.js";
+import { compareSeverities, getGroupSeverity, getNodeSeverity } from "./health.js";
 import { type ClusterStatus, findMinSlack, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
 
 function renderSlot(node: NodeStatus): HTMLElement {
@@ -20,7 +20,7 @@ function renderSlot(node: NodeStatus): HTMLElement {
       : `maintenance, ${formatDuration(node.maintenance_remaining_s)}`;
   const slot = createElement(
     "div",
-    `slot ${NODE_SEVERITY[node.state]}`,
+    `slot ${getNodeSeverity(node)}`,
     createElement("span", "name", node.name),
     createElement("strong", "", node.state === "active" ? formatPercent(node.link_load) : node.state),
     createMeter(node.link_load),
@@ -36,9 +36,9 @@ function renderSlot(node: NodeStatus): HTMLElement {
 
 function renderChain(nodes: NodeStatus[]): HTMLElement[] {
   const rate = sumBy(nodes, (node) => node.reconstructions_per_second);
-  if (rate === 0 && nodes.every((node) => node.active_chain_count === 0)) return [];
+  if (rate === 0 && nodes.every((node) => node.state === "active" && node.active_chain_count === 0)) return [];
   const hops = nodes.map((node) => createElement("span", node.state === "active" ? "hop" : ""));
-  const caption = `XOR chain through the survivors: ${formatCount(rate)} units per second`;
+  const caption = `XOR chain through the survivors: ${rate < 10 ? rate.toFixed(1) : formatCount(rate)} units per second`;
   return [createElement("div", "chain", ...hops), createElement("p", "chain-caption", caption)];
 }
 
@@ -71,10 +71,10 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
   const slots = createElement("div", "slots", ...nodes.map(renderSlot));
   return createElement(
     "article",
-    `panel group ${GROUP_SEVERITY[group.redundancy]}`,
+    `panel group ${getGroupSeverity(group, nodes)}`,
     heading,
     slots,
-    ...renderChain(nodes),
+    ...(group.redundancy === "unavailable" ? [] : renderChain(nodes)),
     ...nodes.flatMap(renderRebuild),
   );
 }
@@ -83,6 +83,6 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
 export function renderGroups({ groups, nodes }: ClusterStatus): HTMLElement[] {
   const findNodes = (group: GroupStatus): NodeStatus[] => nodes.filter((node) => node.group === group.group);
   return [...groups]
-    .sort((first, second) => compareSeverities(GROUP_SEVERITY[first.redundancy], GROUP_SEVERITY[second.redundancy]))
+    .sort((first, second) => compareSeverities(getGroupSeverity(first, nodes), getGroupSeverity(second, nodes)))
     .map((group) => renderGroup(group, findNodes(group)));
 }

@@ -10,7 +10,7 @@ export interface Problem {
   message: string;
 }
 
-export const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
+const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
   active: "ok",
   spare: "ok",
   rebuilding: "warning",
@@ -20,12 +20,23 @@ export const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
   down: "critical",
 };
 
-export const GROUP_SEVERITY: Record<GroupStatus["redundancy"], Severity> = {
+const GROUP_SEVERITY: Record<GroupStatus["redundancy"], Severity> = {
   full: "ok",
   rebuilding: "warning",
   degraded: "critical",
   unavailable: "critical",
 };
+
+/** An outage is critical only if the node holds a slot and is not in maintenance. */
+export function getNodeSeverity(node: NodeStatus): Severity {
+  const isNeeded = node.slot !== null && node.maintenance_remaining_s === null;
+  return NODE_SEVERITY[node.state] === "critical" && !isNeeded ? "warning" : NODE_SEVERITY[node.state];
+}
+
+export function getGroupSeverity(group: GroupStatus, nodes: NodeStatus[]): Severity {
+  const hasFailed = (node: NodeStatus): boolean => node.group === group.group && getNodeSeverity(node) === "critical";
+  return group.redundancy === "degraded" && !nodes.some(hasFailed) ? "warning" : GROUP_SEVERITY[group.redundancy];
+}
 
 export function compareSeverities(first: Severity, second: Severity): number {
   return SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second);
@@ -41,8 +52,10 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
   };
   const findGroups = (matches: (group: GroupStatus) => boolean): string[] =>
     status.groups.filter(matches).map((group) => `group ${group.group}`);
-  const findServers = (state: string): string[] =>
-    [...status.nodes, ...status.headends].filter((server) => server.state === state).map((server) => server.name);
+  const findNodes = (state: string, severity: Severity): string[] =>
+    status.nodes
+      .filter((node) => node.state === state && getNodeSeverity(node) === severity)
+      .map((node) => node.name + (node.maintenance_remaining_s === null ? "" : " (in maintenance)"));
 
   addProblem(
     "critical",
@@ -51,14 +64,18 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
   );
   if (damagedTitleCount > 0)
     problems.push({ severity: "critical", message: `titles with lost units: ${damagedTitleCount}` });
-  addProblem("critical", findServers("down"), "down");
-  addProblem("critical", findServers("suspected"), "unresponsive");
+  const downHeadends = status.headends.filter((headend) => headend.state === "down").map((headend) => headend.name);
+  addProblem("critical", downHeadends, "down");
   addProblem("critical", status.is_metadata_available ? [] : ["etcd"], "unavailable");
-  addProblem(
-    "critical",
-    findGroups((group) => group.redundancy === "degraded"),
-    "playing without redundancy",
-  );
+  for (const severity of ["critical", "warning"] as const) {
+    addProblem(severity, findNodes("down", severity), "down");
+    addProblem(severity, findNodes("suspected", severity), "unresponsive");
+    addProblem(
+      severity,
+      findGroups((group) => group.redundancy === "degraded" && getGroupSeverity(group, status.nodes) === severity),
+      "playing without redundancy",
+    );
+  }
   addProblem(
     "warning",
     findGroups((group) => group.redundancy === "rebuilding"),
@@ -76,5 +93,5 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
   );
   if (status.groups.length === 0)
     problems.push({ severity: "warning", message: "no group is formed; run `stripecast groups add`" });
-  return problems;
+  return problems.sort((first, second) => compareSeverities(first.severity, second.severity));
 }

@@ -1,7 +1,7 @@
 // The servers that hold no slot, and the recent events.
 
 import { createElement, formatTime } from "./elements.js";
-import { NODE_SEVERITY, type Severity } from "./health.js";
+import { getNodeSeverity, type Severity } from "./health.js";
 import type { ClusterStatus } from "./status.js";
 
 const MAX_EVENT_COUNT = 12;
@@ -25,7 +25,7 @@ export function renderServers({ headends, nodes }: ClusterStatus): HTMLElement[]
     ...headends.map(({ name, state }) => renderServer(name, state, state === "up" ? "ok" : "critical")),
     ...nodes
       .filter(({ slot }) => slot === null)
-      .map(({ name, state }) => renderServer(name, state, NODE_SEVERITY[state])),
+      .map((node) => renderServer(node.name, node.state, getNodeSeverity(node))),
   ];
 }
 
