@@ -18,6 +18,8 @@ constexpr Duration kMinRetransmissionSlack = 1700ms;
 constexpr uint32_t kFailoverTransferCount = 4;
 // The nodes' slack guard covers a transfer of this duration.
 constexpr Duration kGuardedTransferTime = 500ms;
+// A transfer with a longer gap no longer counts as about to complete.
+constexpr Duration kMaxTransferGap = 200ms;
 // A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
 constexpr Duration kAnnouncementMargin = 300ms;
 // Other nodes may have a longer queue than the one that sent the last unit.
@@ -57,8 +59,8 @@ TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, Sl
                     timeout + kRetransmissionTime);
 }
 
-TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t remaining_length,
-                                      TimePoint deadline) const {
+TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot,
+                                      const TransferProgress& transfer, TimePoint deadline) const {
   if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
   size_t received_length = received_length_;
   for (const SlotActivity& activity : slots) received_length += activity.partial_slice_length;
@@ -67,9 +69,16 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
       sample_count_ == 0 ? 1 : std::ranges::min(samples_, {}, &Sample::seconds_per_byte).seconds_per_byte;
   if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, max_seconds_per_byte_);
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
-  return std::max({deadline - kLastResortSlack - EstimateTransferTime(remaining_length),
+  return std::max({deadline - kLastResortSlack - EstimateTransferTime(transfer.length - transfer.received_length),
+                   std::min(GetRestartTime(transfer), slots[slot].last_payload_time + kMaxTransferGap),
                    slots[slot].rate_limit_end_time + kAnnouncementMargin,
                    std::max(slots[slot].owed_since, progress_time_) + GetSilenceTimeout() + busy_time});
+}
+
+TimePoint ArrivalMonitor::GetRestartTime(const TransferProgress& transfer) const {
+  const auto remaining_length = static_cast<double>(std::max<size_t>(transfer.length - transfer.received_length, 1));
+  return transfer.start_time + FromSeconds(ToSeconds(EstimateTransferTime(transfer.length)) *
+                                           static_cast<double>(transfer.received_length) / remaining_length);
 }
 
 Duration ArrivalMonitor::GetTransferMargin() const {

@@ -18,6 +18,13 @@ struct SlotActivity {
   TimePoint deadline;                       // Of its first missing unit, while the stream plays.
 };
 
+// How far the transfer of a unit has come; all zero before its first slice.
+struct TransferProgress {
+  TimePoint start_time;
+  size_t received_length = 0;
+  size_t length = 0;
+};
+
 // Judges whether a missing unit is the fault of its sender. A node that is working on a unit keeps announcing it, so
 // silence is a fault and lateness alone is not. No time counts against a slot while other slots' data occupies the
 // viewer's downlink. It does no I/O. Not thread-safe.
@@ -44,10 +51,10 @@ class ArrivalMonitor {
   [[nodiscard]] TimePoint GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const;
 
   // The last resort against a slow node that its group does not suspect. Returns the time from which `slot` counts as
-  // too slow for the `remaining_length` bytes (0 if unknown) of the first missing unit: when only a reconstruction can
-  // still meet `deadline`, and the downlink does not explain the delay.
-  [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot, size_t remaining_length,
-                                      TimePoint deadline) const;
+  // too slow for the first missing unit: when only a reconstruction can still meet `deadline`, the downlink does not
+  // explain the delay, and `transfer` is not about to complete.
+  [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot,
+                                      const TransferProgress& transfer, TimePoint deadline) const;
 
   // See StreamSession::GetFailoverBudget.
   [[nodiscard]] Duration GetFailoverBudget(uint32_t hop_count) const;
@@ -60,6 +67,8 @@ class ArrivalMonitor {
     double seconds_per_byte = 0;
   };
 
+  // Returns from when a new transfer would finish before the rest of `transfer` does at its mean rate so far.
+  [[nodiscard]] TimePoint GetRestartTime(const TransferProgress& transfer) const;
   [[nodiscard]] Duration GetSilenceTimeout() const;
   // A `length` of 0 stands for the longest unit that is known.
   [[nodiscard]] Duration EstimateTransferTime(size_t length) const;

@@ -37,26 +37,33 @@ TEST_F(ArrivalMonitorTest, RetransmissionsGetTimeOnlyWhileSlackRemains) {
 
 TEST_F(ArrivalMonitorTest, AFastViewerExcludesASlowNodeBeforeTheDeadline) {
   monitor_.RecordTransfer(1000, 100ms);
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 0, kRelease + 4s), kRelease + 2800ms);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 4s), kRelease + 2800ms);
+}
+
+TEST_F(ArrivalMonitorTest, AnAlmostCompleteTransferContinuesWhileItsBytesArrive) {
+  monitor_.RecordTransfer(1000, 500ms);
+  slots_[0].last_payload_time = kRelease + 3s;
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {kRelease + 2s, 900, 1000}, kRelease + 4s), kRelease + 3200ms);
+  EXPECT_LT(monitor_.GetLateTime(slots_, 0, {kRelease + 2s, 100, 1000}, kRelease + 4s), kRelease + 2500ms);
 }
 
 TEST_F(ArrivalMonitorTest, ALaterUnitExplainsOnlyItsOwnTransferTime) {
   monitor_.RecordTransfer(1024, 250ms);
   monitor_.RecordPayload(1024);
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 0, kRelease + 2s), kRelease + 875ms);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 2s), kRelease + 875ms);
 }
 
 TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotExcludeANodeThatFillsItsDownlink) {
   monitor_.SetBitrate(500);
   monitor_.RecordTransfer(1000, 4s);
   slots_[0].partial_slice_length = 900;
-  EXPECT_GT(monitor_.GetLateTime(slots_, 0, 100, kRelease + 2s), kRelease + 5s);
+  EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 2s), kRelease + 5s);
 }
 
 TEST_F(ArrivalMonitorTest, ANewViewerExcludesOnlyTheFirstSenderThatIsFarBelowTheBitrate) {
   monitor_.SetBitrate(500);
   slots_[0].partial_slice_length = 100;
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, 900, kRelease + 3s), kRelease + 1900ms);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 3s), kRelease + 1900ms);
   monitor_.RecordLateSender();
   EXPECT_GT(monitor_.GetLateTime(slots_, 0, 900, kRelease + 3s), kRelease + 60s);
 }

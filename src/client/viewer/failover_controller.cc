@@ -120,12 +120,11 @@ TimePoint FailoverController::GetLateTime(std::span<const SlotActivity> activiti
   const UnitIndex unit = session_.assembler.next_unit();
   if (session_.links.GetFaultySlots() != 0 || unit >= session_.state.timeline().unit_count()) return TimePoint::max();
   const UnitPlan plan = session_.state.planner().PlanUnit(unit);
-  const auto transfer = session_.assembler.transfers().find(unit);
-  const size_t remaining_length = transfer == session_.assembler.transfers().end()
-                                      ? 0
-                                      : transfer->second.data.size() - transfer->second.received_length;
-  return session_.arrival_monitor.GetLateTime(activities, plan.sender, remaining_length,
-                                              session_.state.GetDeadline(unit));
+  TransferProgress progress;
+  if (const auto entry = session_.assembler.transfers().find(unit); entry != session_.assembler.transfers().end()) {
+    progress = {entry->second.start_time, entry->second.received_length, entry->second.data.size()};
+  }
+  return session_.arrival_monitor.GetLateTime(activities, plan.sender, progress, session_.state.GetDeadline(unit));
 }
 
 void FailoverController::OnTimerExpired() {

@@ -17,7 +17,7 @@ constexpr Duration kCatchUpDuration = 100ms;
 // The time that one slice may occupy the link, and the pause between sends on a saturated link.
 constexpr double kSliceSeconds = 0.004;
 constexpr Duration kSaturatedBacklog = 25ms;
-constexpr size_t kMinSliceLength = 4096;
+constexpr size_t kMinSliceLength = 8192;
 // A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
 constexpr double kSliceOverheadBytes = 200;
 
