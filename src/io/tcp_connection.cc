@@ -11,6 +11,7 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxUnsentBytes = 512 << 10;
+constexpr int kRemoteReceiveWindow = 1 << 20;
 constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a saturated link.
 // A connection to a host that has disappeared is closed after about two minutes.
 constexpr int kKeepAliveIdleSeconds = 60;
@@ -20,13 +21,22 @@ void SetCongestionControl(int descriptor, std::string_view name) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
+// The initial receive window is shorter than a unit, and a lost window update then stops the sender for up to seconds.
+// Unlike SO_RCVBUF, a large SO_RCVLOWAT enlarges the buffer without ending its automatic tuning.
+void EnlargeReceiveBuffer(int descriptor) {
+  for (const int watermark : {kRemoteReceiveWindow, 1}) {
+    setsockopt(descriptor, SOL_SOCKET, SO_RCVLOWAT, &watermark, sizeof watermark);
+  }
+}
+
 // BBR keeps its rate on a long, lossy path, but arms a timer for each packet, which a local path does not need. Sockets
 // start with cubic, because one that has used BBR keeps those timers. See journal/cpu-per-viewer.md.
-void EnableBbrOnRemotePath(int descriptor) {
+void TuneRemotePath(int descriptor) {
   tcp_info info{};
   socklen_t length = sizeof info;
   if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_rtt > kMaxLocalRoundTripUs) {
     SetCongestionControl(descriptor, "bbr");
+    EnlargeReceiveBuffer(descriptor);
   }
 }
 
@@ -47,7 +57,7 @@ Result<size_t> TransferBytes(auto transfer, int descriptor, std::span<const Span
 class TcpConnection final : public Connection {
  public:
   explicit TcpConnection(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
-    EnableBbrOnRemotePath(socket_->descriptor());
+    TuneRemotePath(socket_->descriptor());
   }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {

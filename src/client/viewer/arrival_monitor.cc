@@ -12,10 +12,13 @@ constexpr Duration kLastResortSlack = 1100ms;
 constexpr double kDownlinkTolerance = 1.5;
 // With the silence timeout, this covers three consecutive retransmission timeouts of TCP.
 constexpr Duration kRetransmissionTime = 1s;
+constexpr int kRetransmissionHandshakeCount = 6;
 // Waiting for a retransmission leaves this slack, plus the time of one transfer.
 constexpr Duration kMinRetransmissionSlack = 1700ms;
 // A failover costs the transfers of the following unit, of a part of the lost one, and of its reconstruction.
-constexpr uint32_t kFailoverTransferCount = 4;
+constexpr int kFailoverTransferCount = 4;
+// Enough to require a second unit before the first frame, which gives the next one the slack of steady playback.
+constexpr Duration kMaxFailoverTransferTime = 1500ms;
 // The nodes' slack guard covers a transfer of this duration.
 constexpr Duration kGuardedTransferTime = 500ms;
 // A transfer with a longer gap no longer counts as about to complete.
@@ -55,7 +58,10 @@ TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, Sl
   if (slots[slot].owed_since == TimePoint::max()) return TimePoint::max();
   const TimePoint timeout =
       std::max(GetExclusiveWaitStart(slots, slot), slots[slot].silent_since) + GetSilenceTimeout();
-  return std::clamp(slots[slot].deadline - kMinRetransmissionSlack - EstimateTransferTime(0), timeout,
+  // A start or seek cannot stall, but the viewer waits, so only a long path gets more time.
+  if (!slots[slot].deadline)
+    return timeout + std::min(kRetransmissionHandshakeCount * handshake_time_, kRetransmissionTime);
+  return std::clamp(*slots[slot].deadline - kMinRetransmissionSlack - EstimateTransferTime(0), timeout,
                     timeout + kRetransmissionTime);
 }
 
@@ -69,10 +75,12 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
       sample_count_ == 0 ? 1 : std::ranges::min(samples_, {}, &Sample::seconds_per_byte).seconds_per_byte;
   if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, max_seconds_per_byte_);
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
+  const TimePoint wait_start = std::max(slots[slot].owed_since, progress_time_);
+  const TimePoint last_payload_time = std::ranges::max(slots, {}, &SlotActivity::last_payload_time).last_payload_time;
   return std::max({deadline - kLastResortSlack - EstimateTransferTime(transfer.length - transfer.received_length),
                    std::min(GetRestartTime(transfer), slots[slot].last_payload_time + kMaxTransferGap),
                    slots[slot].rate_limit_end_time + kAnnouncementMargin,
-                   std::max(slots[slot].owed_since, progress_time_) + GetSilenceTimeout() + busy_time});
+                   std::clamp(last_payload_time, wait_start, wait_start + busy_time) + GetSilenceTimeout()});
 }
 
 TimePoint ArrivalMonitor::GetRestartTime(const TransferProgress& transfer) const {
@@ -87,11 +95,12 @@ Duration ArrivalMonitor::GetTransferMargin() const {
 }
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
+  const Duration transfer_time = EstimateTransferTime(0);
   // However short it is, another slot's transfer restarts the silence timeout.
-  return GetSilenceTimeout() + kChainTime +
-         std::max<Duration>(std::max(kFailoverTransferCount, 2 * hop_count) * EstimateTransferTime(0),
-                            silence_timeout_) +
-         (kBacklogFactor * sender_backlog_);
+  const Duration total_transfer_time =
+      std::max<Duration>({silence_timeout_, 2 * hop_count * transfer_time,
+                          std::min(kFailoverTransferCount * transfer_time, kMaxFailoverTransferTime)});
+  return GetSilenceTimeout() + kChainTime + total_transfer_time + (kBacklogFactor * sender_backlog_);
 }
 
 Duration ArrivalMonitor::GetSilenceTimeout() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "base/ids.h"
@@ -15,7 +16,7 @@ struct SlotActivity {
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
   TimePoint rate_limit_end_time;            // The end of the last delay that it announced for the rate limit.
   size_t partial_slice_length = 0;          // What has arrived of an incomplete slice.
-  TimePoint deadline;                       // Of its first missing unit, while the stream plays.
+  std::optional<TimePoint> deadline;        // Of its first missing unit, while the stream plays.
 };
 
 // How far the transfer of a unit has come; all zero before its first slice.

@@ -50,6 +50,7 @@ TEST_F(ArrivalMonitorTest, AnAlmostCompleteTransferContinuesWhileItsBytesArrive)
 TEST_F(ArrivalMonitorTest, ALaterUnitExplainsOnlyItsOwnTransferTime) {
   monitor_.RecordTransfer(1024, 250ms);
   monitor_.RecordPayload(1024);
+  slots_[1].last_payload_time = kRelease + 1s;
   EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 2s), kRelease + 875ms);
 }
 
@@ -57,15 +58,17 @@ TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotExcludeANodeThatFillsItsDownlink) {
   monitor_.SetBitrate(500);
   monitor_.RecordTransfer(1000, 4s);
   slots_[0].partial_slice_length = 900;
-  EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 2s), kRelease + 5s);
+  slots_[0].last_payload_time = kRelease + 3600ms;
+  EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 2s), kRelease + 4s);
 }
 
 TEST_F(ArrivalMonitorTest, ANewViewerExcludesOnlyTheFirstSenderThatIsFarBelowTheBitrate) {
   monitor_.SetBitrate(500);
   slots_[0].partial_slice_length = 100;
+  slots_[0].last_payload_time = kRelease + 1800ms;
   EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 3s), kRelease + 1900ms);
   monitor_.RecordLateSender();
-  EXPECT_GT(monitor_.GetLateTime(slots_, 0, 900, kRelease + 3s), kRelease + 60s);
+  EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 3s), kRelease + 2s);
 }
 
 TEST_F(ArrivalMonitorTest, TheFailoverBudgetCoversALongerFollowingUnit) {

@@ -1,0 +1,67 @@
+# Slow nodes, and what random fault combinations found
+
+## Problem
+
+On commit `ec41bbf`, all 31 files of `scenarios/faults` passed, and so did seven soaks (four of 480 s, three of 1,800 s).
+They nearly all use 1 Mbit/s titles, unlimited downlinks and a warm cache. A throwaway generator therefore drew 140 s
+scenarios over group size (3 to 12), bitrate and link (0.05 on 10 Mbit/s up to 8 on 400), `vbr_peak_ratio` (1 to 3),
+`downlink_mbit`, `full_chain`, disk and memory limits and load (most above the admitted limit), with about five node
+faults each, many of them together with a seek burst, reconnects or a flash crowd. Each 8-core virtual machine ran four to
+seven at once, often with 7 cores busy.
+
+| Build | Runs | Failed |
+|---|---|---|
+| `ec41bbf` | 40 new draws | 8: six with stalls, two with a node killed for exceeding `cache_mib` |
+| First version of the changes below | 50 new draws; 10 repeated | 7; 1 |
+| With corrections 1 to 5 | 20 new; 18 repeated | 1; 2, both with a downlink below the limit at the end of this page |
+| With 5 kbit/s of overhead in admission | 60 new | 2 |
+| With 10 kbit/s | 30 new; 2 repeated | 1; 1 |
+SWEEP_ROWS
+
+From the third row on, downlinks were drawn from 2.67 times the peak unit's rate upward, not from 3 times the mean.
+Seven failing draws are now files in `scenarios/faults`, unchanged but for their names.
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A node cannot see a slow link: sockets accept 512 KiB each, so it sends "at full speed" | A throttle to 65% was suspected after 6 s, through lost heartbeats; 5 stalls | Viewers confirm 4 to 40 sampled transfers a second |
+| A node that is partitioned from its viewers keeps their units until the 30 s idle timeout | Killed at 160 MiB after 6 and 10 s | It finds itself lagging and ends its subscriptions |
+| An excluded node has no late units, so it recovered within a second, and never got a spare | A disk at 0.25 MiB/s stalled 29 viewers over 45 s | It lags until it passes a throughput probe |
+| The arrival of a later unit restarted the viewer's wait for a slow sender | A second unit was given up 2 s after its deadline | Bytes explain only the time that they take |
+| The failover budget assumed units as long as the first | Stalls without any fault at `vbr_peak_ratio` 3 | The first slices give the length of the next two units |
+| A node sent a new configuration to all viewers at once | With 860 viewers on 10 Mbit/s, healthy connections were reset about 8 s later. That fits 15 synchronized probes of TCP, 500 ms apart, which the shaper drops; no packet trace was taken | The broadcast is paced |
+| Pacing and admission ignored control packets | 50 kbit/s streams filled links to 100.4% | Both charge them |
+
+Options for the slow link: the kernel's count of unacknowledged bytes needs a new call in `Connection` and in the simulator;
+position reports already confirm units, but up to 4 s late; complaints from viewers would let a few of them remove a node.
+For the recovery, a hold that doubles with each relapse is simpler than a probe, but keeps a healthy node excluded while
+the next fault begins. None of these was built.
+
+## Corrections to the first version
+
+1. A popular, large unit on slow downlinks made a healthy node lag. Only units of about the mean length are sampled.
+2. Peers that were late at full speed no longer vetoed the disk symptom, and on a saturated host a healthy node lagged.
+   The veto is back, and the disk must be busy.
+3. Slow viewers switched senders up to 69 times, because abandoned transfers filled their downlinks but were not counted.
+4. With slow downlinks, the 1.5 s slack guard did not cover two units at once. The schedule now carries a margin.
+5. Late reads and late transfers shared one figure in heartbeats, so either vetoed the other.
+6. An announcement that the slow link had delayed postponed the last resort: 0.19 s of slack. Only rate limits do now (1.12 s).
+7. A viewer discarded a transfer at 93% and stalled. A transfer that will finish sooner than a new one now continues.
+
+## Recovery from a double fault
+
+Two full groups, one node killed and another partitioned for 20 s. The guess had been that stalled viewers continue in
+phase. The returned node's link in fact runs at 95% for the whole 13 s: each stalled viewer needs a unit through it, and
+440 units of 250 KB alone take 9 s. What could be fixed was the order. Those units had the earliest deadlines, so viewers that
+still played stalled in turn: 28 of them more than 5 s after the group had recovered. They now have the class of starts,
+behind real starts, and no such stall remains. The longest stall grew from 23 to 29 s.
+
+## Open
+
+- A failover restarts a unit from its first byte, and two units share a downlink equally, not by deadline. With a
+  downlink of 1.6 times the peak unit's rate, 4 of 428 viewers stalled; 2.4 times passed with 0.33 s of slack.
+- Ten nodes at 10 Mbit/s with eight short titles, 60 s sessions, no spare and a node out: 16 starts waited over 10 s
+  behind scheduled units. SMALL_RESULT
+- A link at about half the needed rate may stay unsuspected, because most transfers are still on time. Viewers then
+  exclude it one by one, with 0.6 to 1.1 s of slack.
