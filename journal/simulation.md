@@ -73,35 +73,65 @@ seed of that sweep refused a viewer "for capacity" in an adopted group whose nod
 | A reordered unit is judged by the playhead at its arrival | As strict: the limit is the same, and the test covers both sides of it |
 | Early play is a buffer overrun | As strict: the limit is the same, and either key fails a run |
 
-## Open
+## The last failures of 10,000 seeds
 
-In 2 of 10,000 seeds, a viewer that had restarted at the same units many times waited over 8 s for a first frame. The logs
-fit the stream rate limit: after a burst of 16 s of media, one 3 s unit takes 13.5 s to earn in a group of 10. That is the
-intended penalty for a seek loop, but the liveness check does not allow for it. Capping the wait at 4 s would let a looping
-viewer take about three times as much, so neither was changed.
+**Five waits of over 8 s for a first frame.** A log of the limiter's delays confirmed the stream rate limit in all five. A
+start inside a long GOP fetches its pre-roll, so about ten seeks or resumes used up a node's burst of 16 s of media, and each
+further unit took up to 14 s to earn. A person who scrubs does the same, so the limit was at fault, not the check.
 
-The sweep after these fixes had no "not found" failure, and 7 others in 10,000 seeds:
+| Option | Why not |
+|---|---|
+| Cap the wait at 4 s | A seek loop takes three times as much, also from a full node |
+| Send such units in the idle class | A rebuild starves that class for hours. The viewer could not tell such a wait from a slow node |
+| Start a stream that is in debt whenever the node is idle | Its next units would stall if the node became busy |
 
-- Five waits of over 8 s. Their viewers had started 7 to 17 times; the rate limit is not confirmed as the cause.
-- An export failed on corrupt parity after the final kill. The log shows the parity corrupted at 38 s, during an ingest whose head-end was
-  paused until 53 s, and no verification of that replica. The kill was therefore a second fault, and the harness is at fault.
-- A viewer could not continue, because a unit and the parity of one stripe were both corrupt, on two nodes. The run had
-  deleted a title, which verification skips; that it is the same title is not confirmed.
+Chosen: once a stream has used half of its burst, its units are not charged while the node's backlog is under 50 ms. All such
+streams share a tenth of the node. The thresholds are unchanged, so no stream waits longer than before. The gain was measured
+only in the simulator and a unit test, not at full load, where a node is less often idle.
+
+**Two corruptions that outlasted their episode.** The harness repaired titles by name, which missed one that was not yet
+published (seed 1366) and, probably, a deleted one (seed 8089, which no longer failed on the next commit). It now waits for
+running uploads and scrubs every replica on a corrupted disk. That made a stricter check possible: corruption no longer excuses
+any stall of a deleted title.
+
+## Bugs beyond 10,000 seeds
+
+Any change of timing gives each seed a new run, so 10,000 passing seeds say little about a bug that 1 in 30,000 finds. A seed
+costs 0.15 to 0.3 CPU-seconds, and sweeps of 30,000 to 60,000 found these:
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 1 | **Data loss.** After a loss of etcd, the old report of a replaced node was the only one with a configuration. Its adoption removed two current holders | No adoption while a node reports a later version |
+| 4 | **Lost title.** An ingest was acknowledged although no node had its commit marker, and then etcd was lost | The marker must be on a write quorum |
+| 1 | The same for a deletion, so the title returned | The same |
+| 1 | **Lost title.** The restore read the markers just before an acknowledged title's arrived | The head-end reads the catalog again before it answers |
+| 1 | An abandoned connection delivered heartbeats 23 s after a partition, and the group suspected a healthy node | Heartbeats have sequence numbers |
+| About 20 | A new viewer waited without bound for a slow node, since it had no sample of its downlink | The title's bitrate bounds the wait |
+| 2 | Bytes that had arrived in milliseconds still explained a wait of many seconds | They explain no time after their arrival |
+| 1 | A renewal cleared the hold-downs | They stay within one group |
+| 1 | A node applied a schedule as new after 3 s of loading a manifest, and announced delays past the deadline | A schedule dates from its arrival |
+
+Two failures were the checker's. A viewer noticed a connection that an earlier, ended fault had broken, so a slot in hold-down
+returned as designed, and failed again within 8 s. That return no longer counts if the other slot really had a fault since
+the viewer started or last excluded it. A false exclusion of a healthy slot still fails, as the heartbeat bug did.
+
+A passing seed proves nothing after a fix that changes the run before the failure. Where a fix left the run unchanged up to
+that point, it was replayed on the failing commit, and the two logs were compared.
 
 ## Mutations
 
-`tests/simulation/check_mutations.py --count 60`; all 60 seeds pass without a mutation.
+`tests/simulation/check_mutations.py`; all 300 seeds pass without a mutation.
 
 | Deliberate bug | Seeds that catch it |
 |---|---|
-| No fsync before acknowledging a replica | 9 |
-| No fsync before acknowledging a position | 1 |
-| No fencing of the previous viewer | 17 |
-| No hold-down | 1 |
-| Positions merged by highest unit | 55 |
-| Reconstruction from unverified parity | 1 |
-
-Three are caught rarely, so the script's default is 300 seeds. Fencing of a replaced node has no mutation.
+| No fsync before acknowledging a replica | 59 |
+| No fsync before acknowledging a position | 13 |
+| No fencing of the previous viewer | 104 |
+| No fencing of a replaced node | 70 |
+| No fencing of a delayed resume | 34 |
+| No hold-down | 29 |
+| Positions merged by highest unit | 23 |
+| Reconstruction from unverified parity | 20 |
 
 ## Fuzzing
 
