@@ -111,9 +111,11 @@ costs 0.15 to 0.3 CPU-seconds, and sweeps of 30,000 to 60,000 found these:
 | 1 | A renewal cleared the hold-downs | They stay within one group |
 | 1 | A node applied a schedule as new after 3 s of loading a manifest, and announced delays past the deadline | A schedule dates from its arrival |
 
-Two failures were the checker's. A viewer noticed a connection that an earlier, ended fault had broken, so a slot in hold-down
+Three failures were the checker's. In two, a viewer noticed a connection that an earlier, ended fault had broken, so a slot in hold-down
 returned as designed, and failed again within 8 s. That return no longer counts if the other slot really had a fault since
-the viewer started or last excluded it. A false exclusion of a healthy slot still fails, as the heartbeat bug did.
+the viewer started or last excluded it. A false exclusion of a healthy slot still fails, as the heartbeat bug did. In the
+third, a reconstruction from before a slot's return was late, and the viewer gave that unit to the slot too, which no event
+reports. Bytes in flight are now allowed after that handover as after any other, once for each return.
 
 A passing seed proves nothing after a fix that changes the run before the failure. Where a fix left the run unchanged up to
 that point, it was replayed on the failing commit, and the two logs were compared.

@@ -37,6 +37,8 @@ class PlaybackChecker final : public ViewerObserver {
   void OnEnded() override;
   void OnError(const Error& error) override;
 
+  // Call when bytes of `unit` arrive.
+  void DetectLateHandover(UnitIndex unit);
   void CheckProgress();
   [[nodiscard]] bool MayStall() const { return is_fencing_expected_ || is_in_outage_(); }
 
@@ -51,6 +53,7 @@ class PlaybackChecker final : public ViewerObserver {
   std::set<UnitIndex> received_units_;
   std::map<SlotIndex, TimePoint> exclusion_times_;
   std::pair<SlotIndex, TimePoint> last_return_;
+  Duration handover_end_time_{};  // The media time up to which units may have been released before that return.
   TimePoint schedule_change_time_;
   bool is_paused_ = false;
   bool has_paused_ = false;
