@@ -40,6 +40,11 @@ class QuorumCounter {
                        answer.error().message));
   }
 
+  void RecordWriteAnswer(const Result<proto::Empty>& answer) {
+    RecordAnswer(answer);
+    if (HasQuorum()) Complete({});
+  }
+
   void Complete(Result<> result) {
     if (done_) std::exchange(done_, nullptr)(std::move(result));
   }
@@ -77,11 +82,18 @@ class PageMerger {
   std::map<StreamId, SlotMask> stale_slots_;
 };
 
-auto CountWriteAnswer(std::shared_ptr<QuorumCounter> counter) {
-  return [counter = std::move(counter)](const Result<proto::Empty>& answer) {
-    counter->RecordAnswer(answer);
-    if (counter->HasQuorum()) counter->Complete({});
-  };
+// Returns the addresses of the healthy slots from `first_slot` on, and then those of the faulty ones.
+std::vector<std::string> ListAddresses(const GroupView& view, SlotIndex first_slot) {
+  const uint32_t group_size = view.config.slots_size();
+  std::vector<std::string> addresses;
+  addresses.reserve(group_size);
+  for (const SlotMask slots : {~view.GetFaultySlots(), view.GetFaultySlots()}) {
+    for (uint32_t offset = 0; offset < group_size; ++offset) {
+      const SlotIndex slot = (first_slot + offset) % group_size;
+      if (HasSlot(slots, slot)) addresses.push_back(view.config.slots(static_cast<int>(slot)).internal_address());
+    }
+  }
+  return addresses;
 }
 
 bool FencesTickets(const proto::StreamRecord& record) {
@@ -94,9 +106,19 @@ void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const 
                      Duration timeout, Completion<> done) {
   const auto counter = std::make_shared<QuorumCounter>(config, GetWriteQuorum(config.slots_size()), std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
-    client.Call<proto::Empty>(slot.internal_address(), request, timeout, CountWriteAnswer(counter));
+    client.Call<proto::Empty>(slot.internal_address(), request, timeout,
+                              std::bind_front(&QuorumCounter::RecordWriteAnswer, counter));
   }
 }
+
+// Owned by the calls in flight.
+struct PositionQuorum::PendingWrite {
+  proto::WriteStreams request;
+  std::vector<std::string> addresses;
+  QuorumCounter counter;
+  size_t sent_count = 0;
+  std::unique_ptr<Timer> hedge_timer;
+};
 
 PositionQuorum::PositionQuorum(StreamContext context, GroupIndex group)
     : context_(context),
@@ -143,7 +165,7 @@ void PositionQuorum::FlushWrites() {
   writes_.set_needs_sync(!write_completions_.empty());
   const GroupView& view = *context_.cluster.FindGroup(fence_.group());
   const uint32_t group_size = view.config.slots_size();
-  const auto counter = std::make_shared<QuorumCounter>(
+  QuorumCounter counter(
       view.config, GetWriteQuorum(group_size),
       lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {
         for (auto& [record, done] : completions) {
@@ -151,28 +173,25 @@ void PositionQuorum::FlushWrites() {
         }
       }));
 
-  std::deque<std::string> addresses;  // Healthy nodes come first, from a random slot on.
-  const uint32_t first_slot = context_.loop.GenerateRandom() % group_size;
-  for (uint32_t offset = 0; offset < group_size; ++offset) {
-    const SlotIndex slot = (first_slot + offset) % group_size;
-    addresses.insert(HasSlot(view.GetFaultySlots(), slot) ? addresses.end() : addresses.begin(),
-                     view.config.slots(static_cast<int>(slot)).internal_address());
-  }
   const size_t first_count =
       std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : GetWriteQuorum(group_size) + 1;
-  auto hedge_timer =
-      context_.loop.CreateTimer(lifetime_.Bind([this, counter, addresses, first_count, request = writes_] {
-        for (size_t index = first_count; index < addresses.size() && !counter->HasQuorum(); ++index) {
-          context_.rpc_client.Call<proto::Empty>(addresses[index], request, kNodeTimeout, CountWriteAnswer(counter));
-        }
-      }));
-  hedge_timer->StartAfter(kHedgeDelay);
-  while (!hedge_timers_.empty() && !hedge_timers_.front()->IsRunning()) hedge_timers_.pop_front();
-  hedge_timers_.push_back(std::move(hedge_timer));
-  for (size_t index = 0; index < first_count; ++index) {
-    context_.rpc_client.Call<proto::Empty>(addresses[index], writes_, kNodeTimeout, CountWriteAnswer(counter));
+  const auto write = std::make_shared<PendingWrite>(
+      std::exchange(writes_, {}), ListAddresses(view, context_.loop.GenerateRandom() % group_size), std::move(counter));
+  write->hedge_timer = context_.loop.CreateTimer(lifetime_.Bind(
+      [this, weak_write = std::weak_ptr(write), group_size] { SendWrite(weak_write.lock(), group_size); }));
+  write->hedge_timer->StartAfter(kHedgeDelay);
+  SendWrite(write, first_count);
+}
+
+void PositionQuorum::SendWrite(const std::shared_ptr<PendingWrite>& write, size_t node_count) {
+  for (; write->sent_count < std::min(node_count, write->addresses.size()) && !write->counter.HasQuorum();
+       ++write->sent_count) {
+    context_.rpc_client.Call<proto::Empty>(write->addresses[write->sent_count], write->request, kNodeTimeout,
+                                           lifetime_.Bind([this, write](const Result<proto::Empty>& answer) {
+                                             if (!answer) SendWrite(write, write->sent_count + 1);
+                                             write->counter.RecordWriteAnswer(answer);
+                                           }));
   }
-  writes_.Clear();
 }
 
 void PositionQuorum::FlushReads() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -27,8 +26,12 @@ class PositionQuorum {
   void WriteRecord(const proto::StreamRecord& record, RecordCompletion done = nullptr);
 
  private:
+  struct PendingWrite;
+
   void ScheduleFlush();
   void FlushWrites();
+  // Sends `write` to further nodes, up to `node_count` in total, and to one more after each failure.
+  void SendWrite(const std::shared_ptr<PendingWrite>& write, size_t node_count);
   void FlushReads();
   void CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done);
 
@@ -36,7 +39,6 @@ class PositionQuorum {
   proto::OwnerFence fence_;
   TokenBucket immediate_batches_;
   std::unique_ptr<Timer> flush_timer_;
-  std::deque<std::unique_ptr<Timer>> hedge_timers_;
   proto::WriteStreams writes_;
   std::vector<std::pair<proto::StreamRecord, RecordCompletion>> write_completions_;
   std::vector<std::pair<StreamId, RecordCompletion>> reads_;
