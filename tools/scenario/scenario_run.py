@@ -19,7 +19,10 @@ from tools.scenario.server import Server, kill_servers, measure_disk_bytes
 from tools.scenario.testbed import Testbed, print_progress, time_phase
 from tools.scenario_file import Event, ScenarioError
 
-SCRAPE_INTERVAL_S = 4
+# Sampling and scraping share one core with the events, which must start on time in a cluster of any size.
+MAX_SAMPLED_NODES_PER_S = 250
+MAX_SCRAPE_BATCH_SIZE = 32
+MIN_SCRAPE_BATCH_COUNT = 4
 DISK_SAMPLE_INTERVAL_S = 60
 # The time that restarted servers get before a title that does not read back counts as lost.
 RECOVERY_TIMEOUT_S = 30
@@ -83,15 +86,22 @@ class ScenarioRun:
             tasks.create_task(self._load.run_viewers())
             event_tasks = [(event, tasks.create_task(self._run_event(event))) for event in self._scenario.events]
             endless_tasks = [tasks.create_task(self._poll_status()), tasks.create_task(self._poll_disk_use())]
-            for second in range(math.ceil(self._scenario.duration_s) + 1):
-                await asyncio.sleep(min(second, self._scenario.duration_s) - self._get_time())
-                self._sampler.sample_counters()
-                self._record_crashes()
-                nodes = self._cluster.nodes[second % SCRAPE_INTERVAL_S :: SCRAPE_INTERVAL_S]
-                tasks.create_task(self._sampler.scrape_nodes(self._ledger.list_reachable(nodes)))
+            await self._sample_until_end(tasks)
             await self._record_final_state()
             for task in endless_tasks + [task for event, task in event_tasks if event.for_s]:
                 task.cancel()
+
+    async def _sample_until_end(self, tasks: asyncio.TaskGroup) -> None:
+        """After each sample, starts to scrape the next batch of nodes."""
+        nodes, duration_s = self._cluster.nodes, self._scenario.duration_s
+        interval_s = math.ceil(len(nodes) / MAX_SAMPLED_NODES_PER_S)
+        batch_count = max(MIN_SCRAPE_BATCH_COUNT, math.ceil(len(nodes) / MAX_SCRAPE_BATCH_SIZE))
+        for index, sample_time in enumerate([*range(0, math.ceil(duration_s), interval_s), duration_s]):
+            await asyncio.sleep(sample_time - self._get_time())
+            self._sampler.sample_counters()
+            self._record_crashes()
+            batch = nodes[index % batch_count :: batch_count]
+            tasks.create_task(self._sampler.scrape_nodes(self._ledger.list_reachable(batch)))
 
     async def _run_event(self, event: Event) -> None:
         await asyncio.sleep(event.at_s - self._get_time())
