@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--headends", type=int, default=5, help="head-ends, each with one client")
     parser.add_argument("--titles", type=int, default=2000, help="equally popular titles")
     parser.add_argument("--streams", type=int, default=300_000, help="streams to admit and hold")
-    parser.add_argument("--rate", type=float, default=10_000, help="admissions each second")
+    parser.add_argument("--rate", type=float, default=10_200, help="admissions each second")
     parser.add_argument("--resumes", type=int, default=2400, help="simultaneous resumes at the end")
     return parser.parse_args()
 
@@ -101,14 +101,15 @@ def measure_requests(cluster: LocalCluster, node_pids: list[int], arguments: arg
         rows = [line.split() for line in "".join(executor.map(run_client, cluster.headend_urls)).splitlines()]
     cpu_s, rss_mib = read_usage(pids)
     duration_s = time.monotonic() - start_time
+    admission_times_s = [float(time_s) for kind, _, time_s in rows if kind == "admit"]
     report = {
-        "requests_per_s": len(rows) / duration_s,
+        "admissions_per_s": len(admission_times_s) / max(admission_times_s),
         "headend_cores": (cpu_s - start_cpu_s) / duration_s,
         "node_cores": (read_usage(node_pids)[0] - start_node_cpu_s) / duration_s,
         "max_headend_rss_mib": rss_mib,
     }
     for kind in ("admit", "resume"):
-        latencies_ms = [1000 * float(latency_s) for row_kind, latency_s in rows if row_kind == kind]
+        latencies_ms = [1000 * float(latency_s) for row_kind, latency_s, _ in rows if row_kind == kind]
         report[f"{kind}_p50_ms"] = statistics.median(latencies_ms)
         report[f"{kind}_p99_ms"] = statistics.quantiles(latencies_ms, n=100)[-1]
         report[f"{kind}_max_ms"] = max(latencies_ms)

@@ -1,5 +1,6 @@
 // Admits streams at a fixed rate, whatever the latency, and then resumes some of them at once. For each request it
-// prints "admit" or "resume" and the seconds from its due time to its response. It exits with 1 at the first failure.
+// prints "admit" or "resume", and the seconds to its response from its due time and from that of the first request. It
+// exits with 1 at the first failure.
 
 #include <CLI/CLI.hpp>
 
@@ -47,7 +48,7 @@ class AdmissionClient {
       if (!std::exchange(has_failed_, true)) fmt::print(stderr, "{} failed: {}\n", kind, admission.error().message);
       return system_->Stop();
     }
-    fmt::print("{} {}\n", kind, ToSeconds(loop_.Now() - due_time));
+    fmt::print("{} {} {}\n", kind, ToSeconds(loop_.Now() - due_time), ToSeconds(loop_.Now() - start_time_));
     stream_ids_.push_back(admission->stream_id);
     if (stream_ids_.size() == options_.stream_count + options_.resume_count) return system_->Stop();
     if (stream_ids_.size() != options_.stream_count) return;
