@@ -349,6 +349,7 @@ components:
         data_bytes: {type: integer}
         parity_bytes: {type: integer}
         max_unit_length: {type: integer}
+        allows_look_ahead: {type: boolean}
         peak_stripe_bits_per_second: {type: number}
         stripe_bits_per_second_deviation: {type: number}
     Title:

@@ -29,7 +29,7 @@ class HeadendImpl final : public Headend {
     if (!streams) return ForwardError(streams);
     streams_ = std::move(*streams);
     auto catalog = CatalogService::Start(context_, cluster_.view(), catalog_store_, *streams_, options_.catalog,
-                                         /*has_prefix_xor=*/!options_.admission.IsBaseline());
+                                         options_.admission.GetViewerXor());
     if (!catalog) return ForwardError(catalog);
     catalog_ = std::move(*catalog);
     return {};

@@ -49,6 +49,14 @@ std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirro
   return pieces;
 }
 
+std::vector<PieceId> PlanViewerReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
+                                              ViewerXor viewer_xor) {
+  const UnitIndex prefix_begin = viewer_xor == ViewerXor::kNone ? unit : GetSegment(map, mirror_level, unit).begin;
+  auto pieces = PlanUnitReconstruction(map, mirror_level, unit, prefix_begin);
+  if (viewer_xor == ViewerXor::kLookAhead) std::erase(pieces, PieceId::ForUnit(unit + 1));
+  return pieces;
+}
+
 std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece) {
   if (!piece.is_parity) return PlanUnitReconstruction(map, 0, piece.index, piece.index);
   std::vector<PieceId> pieces;
@@ -56,13 +64,12 @@ std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece
   return pieces;
 }
 
-DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, bool has_prefix_xor) {
+DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, ViewerXor viewer_xor) {
   const StripeMap one_stripe{.group_size = group_size, .unit_count = group_size - 1};
   const double unit_loss_share = 1.0 / (group_size * one_stripe.unit_count);
   DegradedCost cost{.transfer_count = 1, .read_count = 1};
   for (UnitIndex unit = 0; unit < one_stripe.unit_count; ++unit) {
-    const UnitIndex prefix_begin = has_prefix_xor ? GetSegment(one_stripe, mirror_level, unit).begin : unit;
-    const auto pieces = PlanUnitReconstruction(one_stripe, mirror_level, unit, prefix_begin);
+    const auto pieces = PlanViewerReconstruction(one_stripe, mirror_level, unit, viewer_xor);
     // The parities share one slot, whose transfer replaces that of the lost unit.
     const auto extra_transfer_count = std::ranges::count(pieces, false, &PieceId::is_parity);
     cost.transfer_count += unit_loss_share * static_cast<double>(extra_transfer_count);

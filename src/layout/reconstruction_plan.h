@@ -15,6 +15,14 @@ UnitRange GetSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit
 std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
                                             UnitIndex prefix_begin);
 
+// The units of a segment that a viewer XORs into a reconstruction itself: none, those before the lost unit, or those
+// and the next one.
+enum class ViewerXor : uint8_t { kNone, kPrefix, kLookAhead };
+
+// Returns the pieces that the group XORs for a viewer that has played from the start of the segment of `unit`.
+std::vector<PieceId> PlanViewerReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
+                                              ViewerXor viewer_xor);
+
 // Returns pieces of layer 0, all on other slots, whose XOR is `piece`.
 std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece);
 
@@ -25,6 +33,6 @@ struct DegradedCost {
   double read_count = 0;
 };
 
-DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, bool has_prefix_xor);
+DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, ViewerXor viewer_xor);
 
 }  // namespace stripecast

@@ -76,12 +76,14 @@ TEST(ReconstructionPlanTest, EveryPieceIsOnOneSlotAndHasTheDerivedChecksum) {
 }
 
 TEST(ReconstructionPlanTest, DegradedCostFallsWithPrefixXorAndMirrorLevel) {
-  EXPECT_NEAR(GetDegradedCost(8, 0, false).transfer_count, 1 + (42.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 0, true).transfer_count, 1 + (21.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 1, true).transfer_count, 1 + (9.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 1, true).read_count, 1 + (12.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 2, true).transfer_count, 1 + (5.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 6, false).transfer_count, 1, 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kNone).transfer_count, 1 + (42.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kPrefix).transfer_count, 1 + (21.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).transfer_count, 1 + (9.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).read_count, 1 + (12.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 2, ViewerXor::kPrefix).transfer_count, 1 + (5.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kLookAhead).transfer_count, 1 + (15.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 2, ViewerXor::kLookAhead).transfer_count, 1 + (1.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(8, 6, ViewerXor::kNone).transfer_count, 1, 1e-9);
 }
 
 }  // namespace

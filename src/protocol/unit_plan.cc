@@ -11,6 +11,10 @@ constexpr Duration kMinLookAheadSlack = 1900ms;
 
 }  // namespace
 
+bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit) {
+  return timeline.GetStartTime(unit) - timeline.GetReleaseTime(unit + 1) >= kMinLookAheadSlack;
+}
+
 UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
   UnitPlan plan{.sender = map_.GetSlot(PieceId::ForUnit(unit)), .xor_units = {GetPrefixBegin(unit), unit + 1}};
   if (plan.sender != schedule_.excluded_slot() || unit >= schedule_.exclusion_end_unit()) return plan;
@@ -59,8 +63,7 @@ std::vector<PieceId> UnitPlanner::ListInputPieces(UnitIndex unit, UnitRange xor_
 bool UnitPlanner::CanLookAhead(UnitIndex unit) const {
   return ticket_.has_look_ahead() && unit > schedule_.startup_end_unit() &&
          schedule_.state() != proto::Schedule::STARTING &&
-         unit + 1 < GetSegment(map_, GetMirrorLevel(unit), unit).end &&
-         timeline_.GetStartTime(unit) - timeline_.GetReleaseTime(unit + 1) >= kMinLookAheadSlack;
+         unit + 1 < GetSegment(map_, GetMirrorLevel(unit), unit).end && HasLookAheadSlack(timeline_, unit);
 }
 
 }  // namespace stripecast

@@ -18,6 +18,9 @@ struct UnitPlan {
   auto operator<=>(const UnitPlan&) const = default;
 };
 
+// Returns whether the unit after `unit` is released early enough to take part in its reconstruction.
+bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit);
+
 // Derives each unit's plan from a stream's schedule. The viewer and every node run this same function on the same
 // schedule, so each unit has one sender without any coordination between nodes. It only refers to its arguments.
 class UnitPlanner {

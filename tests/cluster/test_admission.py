@@ -54,6 +54,26 @@ def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
     playback.assert_ends_without_stall()
 
 
+def test_look_ahead_adds_capacity_and_plays_through_a_failure(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+) -> None:
+    def measure_capacity(cluster: LocalCluster) -> int:
+        cluster.run("ingest", make_film(), "--title", "film")
+        assert Backend(cluster).admit(title="film", has_prefix_xor=True).status == 200
+        wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 1, "the stream is counted")
+        return cluster.get_status()["groups"][0]["capacity_viewers"]
+
+    default_capacity = measure_capacity(start_cluster(spares=0, gateways=0, link_mbit=1000))
+    cluster = start_cluster({"headend.admission.look_ahead": True}, spares=0, gateways=0, link_mbit=1000)
+    assert measure_capacity(cluster) / default_capacity == pytest.approx(1.375 / 1.268, rel=0.01)
+
+    playback = cluster.play("film", output=tmp_path / "played.mp4")
+    playback.wait_for_unit(0)
+    cluster.kill_node(0, 3)
+    playback.assert_ends_without_stall()
+    assert (tmp_path / "played.mp4").read_bytes() == make_film().read_bytes()
+
+
 def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
     start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
 ) -> None:

@@ -62,7 +62,7 @@ class SizeCommand {
     const StreamProfile profile{.bits_per_second = 1e6 * bitrate_mbit_,
                                 .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
                                 .mirror_level = mirror_level_,
-                                .has_prefix_xor = true};
+                                .viewer_xor = ViewerXor::kPrefix};
     const uint32_t capacity = ComputeMaxStreamCount(resources_, PriceStream(resources_.group_size, profile));
     if (capacity == 0)
       ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);

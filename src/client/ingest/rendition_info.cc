@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/sha256.h"
 #include "layout/piece_info.h"
+#include "protocol/unit_plan.h"
 
 namespace stripecast {
 namespace {
@@ -28,6 +30,9 @@ proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group
   info.set_duration_us(manifest.timeline.duration().count());
   info.set_unit_count(manifest.unit_count());
   info.set_max_unit_length(std::ranges::max(manifest.unit_lengths));
+  info.set_allows_look_ahead(
+      std::ranges::all_of(std::views::iota(UnitIndex{0}, manifest.unit_count() - 1),
+                          [&](UnitIndex unit) { return HasLookAheadSlack(manifest.timeline, unit); }));
 
   const StripeMap map{.group_size = group_size, .unit_count = manifest.unit_count()};
   const auto lengths = manifest.unit_lengths.begin();

@@ -20,6 +20,13 @@ TEST(RenditionInfoTest, BitratesCoverOnlyWholeStripes) {
   EXPECT_DOUBLE_EQ(info.stripe_bits_per_second_deviation(), 800);
 }
 
+TEST(RenditionInfoTest, OneLongUnitPreventsLookAhead) {
+  Manifest manifest = CreateManifest({100, 100, 100, 100});
+  EXPECT_TRUE(SummarizeRendition(manifest, 8).allows_look_ahead());
+  manifest.AddUnit(100, 0, 2200ms, true);
+  EXPECT_FALSE(SummarizeRendition(manifest, 8).allows_look_ahead());
+}
+
 TEST(RenditionInfoTest, AShortRenditionCountsAsOneStripe) {
   EXPECT_DOUBLE_EQ(SummarizeRendition(CreateManifest({100}), 8).peak_stripe_bits_per_second(), 400);
 }

@@ -14,8 +14,8 @@ constexpr Duration kMonitoringInterval = 1s;
 
 class CatalogServiceImpl final : public CatalogService {
  public:
-  CatalogServiceImpl(CatalogContext context, bool has_prefix_xor)
-      : context_(std::move(context)), planner_(context_, has_prefix_xor) {
+  CatalogServiceImpl(CatalogContext context, ViewerXor viewer_xor)
+      : context_(std::move(context)), planner_(context_, viewer_xor) {
     AddCatalogRoutes(context_, restorer_);
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return CheckRemoval(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
@@ -84,13 +84,13 @@ class CatalogServiceImpl final : public CatalogService {
 
 Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterView& cluster,
                                                               CatalogStore& store, DemandSource& demand,
-                                                              CatalogOptions options, bool has_prefix_xor) {
+                                                              CatalogOptions options, ViewerXor viewer_xor) {
   if (options.mirrors != "graded" && options.mirrors != "full" && options.mirrors != "off") {
     return MakeError(ErrorCode::kInvalidArgument, R"(catalog.mirrors is "{}", expected "graded", "full" or "off")",
                      options.mirrors);
   }
   return std::make_unique<CatalogServiceImpl>(
-      CatalogContext{headend, headend.runtime.loop, cluster, store, demand, std::move(options)}, has_prefix_xor);
+      CatalogContext{headend, headend.runtime.loop, cluster, store, demand, std::move(options)}, viewer_xor);
 }
 
 }  // namespace stripecast

@@ -7,6 +7,7 @@
 #include "headend/catalog/demand_source.h"
 #include "headend/cluster/cluster_view.h"
 #include "headend/headend_context.h"
+#include "layout/reconstruction_plan.h"
 
 namespace stripecast {
 
@@ -14,10 +15,10 @@ namespace stripecast {
 class CatalogService {
  public:
   // The referents must outlive the service, and must be destroyed before the event loop runs again after it is.
-  // Without `has_prefix_xor`, streams are priced for the full chain and no mirrors are built.
+  // Mirror layers are chosen for viewers with `viewer_xor`. With kNone, none are built.
   static Result<std::unique_ptr<CatalogService>> Start(HeadendContext headend, ClusterView& cluster,
                                                        CatalogStore& store, DemandSource& demand,
-                                                       CatalogOptions options, bool has_prefix_xor);
+                                                       CatalogOptions options, ViewerXor viewer_xor);
   virtual ~CatalogService() = default;
 };
 

@@ -44,9 +44,9 @@ void LogActions(const DemandSnapshot& snapshot, const std::vector<PolicyAction>&
 
 }  // namespace
 
-ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, bool has_prefix_xor)
+ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_xor)
     : context_(context),
-      cost_model_{has_prefix_xor, has_prefix_xor && context.options.mirrors != "off"},
+      cost_model_{viewer_xor, viewer_xor != ViewerXor::kNone && context.options.mirrors != "off"},
       timer_(context.loop.CreateTimer([this] { CollectDemand(); })) {
   timer_->StartAfter(kMinRoundInterval);
 }

@@ -13,7 +13,7 @@ namespace stripecast {
 // catalog which replicas and layers should exist; each group's ReplicaReconciler does the work.
 class ReplicaPlanner {
  public:
-  ReplicaPlanner(const CatalogContext& context, bool has_prefix_xor);
+  ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_xor);
 
  private:
   void CollectDemand();

@@ -24,7 +24,7 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     group.writable_bytes = group.is_healthy ? space.free_bytes : 0;
     group.level_costs.resize(cost_model.has_mirrors ? GetMaxMirrorLevel(space.group_size) + 1 : 1);
     for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
-      group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.has_prefix_xor).transfer_count;
+      group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.viewer_xor).transfer_count;
     }
   }
   for (const auto& [id, title] : index.pending_replicas()) {

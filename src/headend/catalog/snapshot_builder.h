@@ -5,12 +5,13 @@
 #include "headend/catalog/demand.pb.h"
 #include "headend/catalog/placement.h"
 #include "headend/catalog/policy/snapshot.h"
+#include "layout/reconstruction_plan.h"
 
 namespace stripecast {
 
 // What the cluster's reconstruction method lets the policy assume and build.
 struct CostModel {
-  bool has_prefix_xor = true;
+  ViewerXor viewer_xor = ViewerXor::kPrefix;
   bool has_mirrors = true;
 };
 

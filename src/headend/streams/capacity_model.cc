@@ -5,7 +5,6 @@
 #include <limits>
 #include <ranges>
 
-#include "layout/reconstruction_plan.h"
 #include "protocol/capacity.h"
 
 namespace stripecast {
@@ -60,7 +59,7 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
 }
 
 StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
-  const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.has_prefix_xor);
+  const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.viewer_xor);
   const double rate = profile.bits_per_second;
   const double stripe_variance = std::pow(profile.stripe_bits_per_second_deviation, 2);
   const double overhead = std::max(0.0, kStreamOverheadBitsPerSecond - (kCoveredOverheadShare * rate));

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "layout/reconstruction_plan.h"
+
 namespace stripecast {
 
 // What a group offers. The rates are those of its weakest node, which survives the worst single failure.
@@ -17,7 +19,7 @@ struct StreamProfile {
   double bits_per_second = 0;
   double stripe_bits_per_second_deviation = 0;
   uint32_t mirror_level = 0;
-  bool has_prefix_xor = false;
+  ViewerXor viewer_xor = ViewerXor::kNone;
 };
 
 // The work that a set of streams gives a whole group while one slot is excluded, in bits per second. Loads add up.

@@ -8,7 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr StreamProfile kFullChain{.bits_per_second = 4e6};
-constexpr StreamProfile kPrefixXor{.bits_per_second = 4e6, .has_prefix_xor = true};
+constexpr StreamProfile kPrefixXor{.bits_per_second = 4e6, .viewer_xor = ViewerXor::kPrefix};
 
 GroupResources MakeResources(double link_mbit, double disk_mib_s = 1000, bool reserves_rebuild = false) {
   return {8, link_mbit, disk_mib_s, reserves_rebuild, AdmissionOptions().utilization};
@@ -25,8 +25,8 @@ double ComputeLinkEfficiency(double link_mbit, const StreamProfile& profile) {
 TEST(CapacityModelTest, ChargesEachDesignItsDegradedCost) {
   EXPECT_NEAR(ComputeLinkEfficiency(1400, kFullChain), 0.456, 0.001);
   EXPECT_NEAR(ComputeLinkEfficiency(1400, kPrefixXor), 0.580, 0.001);
-  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 2, true}), 0.733, 0.001);
-  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 6, true}), 0.798, 0.001);
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 2, ViewerXor::kPrefix}), 0.733, 0.001);
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 6, ViewerXor::kPrefix}), 0.798, 0.001);
 }
 
 TEST(CapacityModelTest, CarriesTheEveningPeakOnTheFullChainBesideARebuild) {

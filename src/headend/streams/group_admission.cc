@@ -109,8 +109,8 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity() const {
   const GroupResources resources = GetResources();
   StreamLoad mean_load;
   if (table_.size() == 0) {
-    mean_load = PriceStream(resources.group_size, {.bits_per_second = kTypicalBitsPerSecond,
-                                                   .has_prefix_xor = !context_.options.IsBaseline()});
+    mean_load = PriceStream(resources.group_size,
+                            {.bits_per_second = kTypicalBitsPerSecond, .viewer_xor = context_.options.GetViewerXor()});
   } else {
     mean_load.Add(table_.load(), 1 / static_cast<double>(table_.size()));
   }

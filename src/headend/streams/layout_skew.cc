@@ -18,9 +18,8 @@ std::vector<double> CountTransferShares(const StripeMap& map, const StreamProfil
   std::vector<double> shares(group_size * group_size);
   for (UnitIndex unit = 0; unit < map.unit_count; ++unit) {
     const SlotIndex unit_slot = map.GetSlot(PieceId::ForUnit(unit));
-    const UnitIndex prefix_begin = profile.has_prefix_xor ? GetSegment(map, profile.mirror_level, unit).begin : unit;
     SlotMask chain_slots = 0;
-    for (const PieceId piece : PlanUnitReconstruction(map, profile.mirror_level, unit, prefix_begin)) {
+    for (const PieceId piece : PlanViewerReconstruction(map, profile.mirror_level, unit, profile.viewer_xor)) {
       chain_slots |= GetSlotBit(map.GetSlot(piece));
     }
     for (SlotIndex slot = 0; slot < group_size; ++slot) {
@@ -40,7 +39,7 @@ void LayoutSkew::AddStream(ReplicaId replica, const StripeMap& map, const Stream
   if (map.GetStripeCount() > kMaxCountedStripes) {
     even_link_rate_ += sign * load.link_rate / survivor_count;
   } else {
-    std::vector<double>& shares = state.transfer_shares[{profile.mirror_level, profile.has_prefix_xor}];
+    std::vector<double>& shares = state.transfer_shares[{profile.mirror_level, profile.viewer_xor}];
     if (shares.empty()) shares = CountTransferShares(map, profile);
     for (size_t index = 0; index < shares.size(); ++index)
       link_rates_[index] += sign * load.played_rate * shares[index];

@@ -28,8 +28,8 @@ class LayoutSkew {
   struct ReplicaState {
     int stream_count = 0;
     double deviation = 0;  // Of one link's rate, from the lengths of its units.
-    // By mirror level and prefix XOR; indexed like link_rates_.
-    std::map<std::pair<uint32_t, bool>, std::vector<double>> transfer_shares;
+    // By mirror level and viewer; indexed like link_rates_.
+    std::map<std::pair<uint32_t, ViewerXor>, std::vector<double>> transfer_shares;
   };
 
   std::map<ReplicaId, ReplicaState> replicas_;

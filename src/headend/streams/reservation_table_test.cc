@@ -13,7 +13,8 @@ constexpr GroupResources kResources{.link_mbit = 1000, .disk_mib_s = 1000, .util
 // Offers `stream_count` streams of one replica with phases `interval` apart.
 void OfferStreams(ReservationTable& table, uint64_t stream_count, Duration interval) {
   for (uint64_t index = 0; index < stream_count; ++index) {
-    const Reservation reservation{1, ReplicaId{1}, 0, 3000, {4e6, 0, 0, true}, WallTime(24h + index * interval)};
+    const Reservation reservation{
+        1, ReplicaId{1}, 0, 3000, {4e6, 0, 0, ViewerXor::kPrefix}, WallTime(24h + index * interval)};
     if (table.HasCapacity(reservation, kResources)) table.PutReservation(StreamId{index}, reservation);
   }
 }
@@ -21,7 +22,7 @@ void OfferStreams(ReservationTable& table, uint64_t stream_count, Duration inter
 TEST(ReservationTableTest, FillsTheGroupWhenPhasesAreSpread) {
   ReservationTable table(8);
   OfferStreams(table, 2000, 20ms);
-  EXPECT_EQ(table.size(), ComputeMaxStreamCount(kResources, PriceStream(8, {4e6, 0, 0, true})));
+  EXPECT_EQ(table.size(), ComputeMaxStreamCount(kResources, PriceStream(8, {4e6, 0, 0, ViewerXor::kPrefix})));
 }
 
 TEST(ReservationTableTest, LimitsACrowdInPhaseToOneSecondOfOneLink) {
@@ -39,7 +40,8 @@ TEST(ReservationTableTest, ShortTitleIsLimitedByItsBusiestSlot) {
   for (const auto& [unit_count, expected_count] : {std::pair(7U, 1596), std::pair(8U, 945)}) {
     ReservationTable table(8);
     for (uint64_t index = 0; index < 2000; ++index) {
-      const Reservation reservation{1, ReplicaId{1}, 0, unit_count, {4e6, 0, 6, true}, WallTime(index * 1s)};
+      const Reservation reservation{
+          1, ReplicaId{1}, 0, unit_count, {4e6, 0, 6, ViewerXor::kPrefix}, WallTime(index * 1s)};
       if (table.HasCapacity(reservation, kResources)) table.PutReservation(StreamId{index}, reservation);
     }
     EXPECT_NEAR(table.size(), expected_count, 1);

@@ -16,6 +16,12 @@ constexpr Duration kPollRound = 1s;
 constexpr Duration kExpirySlack = 2s;
 constexpr Duration kRecoveryRetryDelay = 100ms;
 
+// Look-ahead is priced only if it applies to every unit.
+ViewerXor GetViewerXor(const proto::Ticket& ticket, const proto::RenditionInfo& rendition) {
+  if (!ticket.has_prefix_xor()) return ViewerXor::kNone;
+  return ticket.has_look_ahead() && rendition.allows_look_ahead() ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
+}
+
 }  // namespace
 
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket) {
@@ -35,7 +41,7 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Rend
           .profile = {.bits_per_second = 8 * static_cast<double>(rendition.data_bytes()) / duration_s,
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
-                      .has_prefix_xor = ticket.has_prefix_xor()},
+                      .viewer_xor = GetViewerXor(ticket, rendition)},
           .phase = GetUpdateTime(record) - Duration(record.position_us())};
 }
 

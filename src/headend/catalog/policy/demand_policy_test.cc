@@ -36,7 +36,7 @@ TEST(DemandPolicyTest, GradedMirrorsAdmitMoreThanFullMirrors) {
 
 TEST(DemandPolicyTest, BalancesARampWithoutRefusals) {
   const ClusterModel model =
-      RunModel({.link_bitrate = 2500e6, .has_prefix_xor = false, .has_mirrors = false, .viewer_count = 12000});
+      RunModel({.link_bitrate = 2500e6, .viewer_xor = ViewerXor::kNone, .has_mirrors = false, .viewer_count = 12000});
   const auto [min_utilization, max_utilization] = std::ranges::minmax(model.GetUtilizations());
   EXPECT_LT(max_utilization - min_utilization, 0.06);
   EXPECT_EQ(model.avoidable_refusal_count, 0);

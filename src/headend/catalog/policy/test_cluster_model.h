@@ -18,7 +18,7 @@ struct ModelSettings {
   double link_bitrate = 1400e6;
   // The share of seven links that admission may reserve.
   double admission_share = 0.91;
-  bool has_prefix_xor = true;
+  ViewerXor viewer_xor = ViewerXor::kPrefix;
   bool has_mirrors = true;
   size_t title_count = 400;
   double parity_ratio = 0.149;
@@ -37,7 +37,7 @@ class ClusterModel {
   explicit ClusterModel(const ModelSettings& settings) : settings_(settings), random_(settings.seed) {
     GroupSnapshot group{7 * settings.link_bitrate * settings.admission_share, {}, true, uint64_t{1} << 50};
     for (uint32_t level = 0; level <= (settings.has_mirrors ? GetMaxMirrorLevel(8) : 0); ++level) {
-      group.level_costs.push_back(GetDegradedCost(8, level, settings.has_prefix_xor).transfer_count);
+      group.level_costs.push_back(GetDegradedCost(8, level, settings.viewer_xor).transfer_count);
     }
     built_.groups.assign(settings.group_count, group);
     jobs_.resize(settings.group_count);
