@@ -8,6 +8,7 @@
 
 #include <array>
 #include <random>
+#include <utility>
 
 #include "cli/config/exceptions.h"
 
@@ -15,6 +16,8 @@ namespace stripecast {
 namespace {
 
 constexpr size_t kMaxSmallFileSize = 1 << 20;
+constexpr off_t kWritebackStepBytes = 8 << 20;
+constexpr off_t kMaxCachedBytes = 32 << 20;
 
 std::filesystem::path MakeTemporaryPath(const std::filesystem::path& path) {
   if (access(path.parent_path().c_str(), W_OK) != 0) ThrowSystemError("cannot write {}", path.string());
@@ -49,9 +52,11 @@ void AtomicFile::Discard() const { unlink(temporary_path_.c_str()); }
 
 void AtomicFile::Write(std::string_view data) {
   WriteToDescriptor(descriptor_.get(), data, path_);
-  // Starts the writeback now, so that the disk does not stay idle until Commit.
-  sync_file_range(descriptor_.get(), length_, 0, SYNC_FILE_RANGE_WRITE);
   length_ += std::ssize(data);
+  if (length_ - writeback_offset_ < kWritebackStepBytes) return;
+  // Keeps the disk busy before Commit, and reuses a few pages instead of filling the page cache.
+  sync_file_range(descriptor_.get(), std::exchange(writeback_offset_, length_), 0, SYNC_FILE_RANGE_WRITE);
+  if (length_ > kMaxCachedBytes) posix_fadvise(descriptor_.get(), 0, length_ - kMaxCachedBytes, POSIX_FADV_DONTNEED);
 }
 
 void AtomicFile::Commit() {

@@ -55,6 +55,7 @@ class AtomicFile {
   std::filesystem::path temporary_path_;
   FileDescriptor descriptor_;
   off_t length_ = 0;
+  off_t writeback_offset_ = 0;
 };
 
 // `path` names the descriptor in errors.
