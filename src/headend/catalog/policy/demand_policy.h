@@ -8,7 +8,7 @@ namespace stripecast {
 
 struct PolicySettings {
   // The storage budget: all stored bytes over title bytes.
-  double max_storage_overhead = 1.37;
+  double max_storage_overhead = 1;
   // Build all of a replica's mirror layers or none.
   bool has_full_mirrors_only = false;
 };

@@ -11,8 +11,6 @@ using testing::Each;
 using testing::Gt;
 using Kind = PolicyAction::Kind;
 
-constexpr double kBudget = PolicySettings().max_storage_overhead;
-
 ClusterModel RunModel(const ModelSettings& settings, int duration_s = 60) {
   ClusterModel model(settings);
   model.RunUntil(duration_s);
@@ -24,12 +22,14 @@ TEST(DemandPolicyTest, FillsEveryGroupWithinTheBudget) {
     const ClusterModel model = RunModel({.seed = seed});
     EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.98)));
     EXPECT_GT(model.GetLinkEfficiency(), 0.735);
-    EXPECT_LE(model.GetStorageOverhead(), kBudget);
+    EXPECT_LE(model.GetStorageOverhead(), kModelStorageBudget);
   }
 }
 
 TEST(DemandPolicyTest, GradedMirrorsAdmitMoreThanFullMirrors) {
-  const double full_efficiency = RunModel({.policy = {.has_full_mirrors_only = true}}).GetLinkEfficiency();
+  const double full_efficiency =
+      RunModel({.policy = {.max_storage_overhead = kModelStorageBudget, .has_full_mirrors_only = true}})
+          .GetLinkEfficiency();
   EXPECT_GT(RunModel({}).GetLinkEfficiency(), full_efficiency + 0.01);
   EXPECT_GT(full_efficiency, RunModel({.has_mirrors = false}).GetLinkEfficiency() + 0.1);
 }
@@ -48,10 +48,10 @@ TEST(DemandPolicyTest, CopiesTheOnlyTitleBeyondTheBudgetUntilItsDemandEnds) {
   ClusterModel model = RunModel({.title_count = 1});
   EXPECT_EQ(model.action_counts[Kind::kCopy], 5);
   EXPECT_THAT(model.GetUtilizations(), Each(Gt(0.99)));
-  EXPECT_GT(model.GetStorageOverhead(), kBudget);
+  EXPECT_GT(model.GetStorageOverhead(), kModelStorageBudget);
   model.RemoveViewers();
   model.RunUntil(1200);
-  EXPECT_LE(model.GetStorageOverhead(), kBudget);
+  EXPECT_LE(model.GetStorageOverhead(), kModelStorageBudget);
 }
 
 TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefusesViewers) {
@@ -61,7 +61,8 @@ TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefuse
     const RenditionSnapshot rendition{
         .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = admitted_bitrate}}, .demand = demand};
     return PlanForDemand(
-        {}, {.groups = {group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 100});
+        {kModelStorageBudget},
+        {.groups = {group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 100});
   };
   const auto actions = plan_actions(450, 600);
   ASSERT_EQ(actions.size(), 1);
@@ -80,7 +81,7 @@ TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   model.RunUntil(2200);
   EXPECT_GT(model.action_counts[Kind::kRetire], 0);
   EXPECT_GT(model.GetLinkEfficiency(), initial_efficiency - 0.03);
-  EXPECT_LE(model.GetStorageOverhead(), kBudget);
+  EXPECT_LE(model.GetStorageOverhead(), kModelStorageBudget);
 }
 
 }  // namespace

@@ -12,6 +12,8 @@
 
 namespace stripecast {
 
+constexpr double kModelStorageBudget = 1.37;
+
 struct ModelSettings {
   uint64_t seed = 1;
   uint32_t group_count = 6;
@@ -27,7 +29,7 @@ struct ModelSettings {
   double ramp_s = 30;
   // The share of a group's idle link capacity that copies and mirror layers achieve.
   double background_efficiency = 0.4;
-  PolicySettings policy;
+  PolicySettings policy{kModelStorageBudget};
 };
 
 // A model of groups of eight under the demand policy, in steps of one second. Viewers behave as in a scenario file: one
