@@ -137,6 +137,16 @@ def test_seeks_into_a_long_gop(cluster: LocalCluster, browser: WebDriver, tmp_pa
     assert page.evaluate_script("video.played.start(video.played.length - 1)") == pytest.approx(38, abs=0.1)
 
 
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_plays_a_capture_that_starts_inside_a_gop(
+    cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    capture = encode_media(tmp_path / "capture.ts", f"{H264} {AAC}")
+    capture.write_bytes(capture.read_bytes()[188 * 150 :])
+    cluster.run("ingest", capture, "--title", TITLE)
+    PlayerPage(browser, cluster, engine).wait_for("video.currentTime > 3")
+
+
 def test_encrypted_title_plays_with_its_key(cluster: LocalCluster, browser: WebDriver) -> None:
     # A test pattern, encrypted by Shaka Packager (scheme cenc) with 16 bytes 0x11 as the key id and 0x22 as the key.
     source = Path(__file__).with_name("encrypted.mp4")

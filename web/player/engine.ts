@@ -47,6 +47,8 @@ export const attachHls: Engine = (options) => {
     backBufferLength: 30,
   });
   hls.once(Hls.Events.FRAG_BUFFERED, () => {
+    // hls.js skips to a late first keyframe only while playing. If the browser refuses, the viewer presses Play.
+    options.video.play().catch(() => undefined);
     options.onMenus({
       audio: {
         labels: hls.audioTracks.map((track) => track.name),
