@@ -50,6 +50,15 @@ def test_greedy_player_is_paced_and_only_reports_move_the_position(cluster: Loca
     wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
 
 
+def test_segment_can_be_fetched_again_at_once_and_later(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    for path in ("0/0/0.m4s", "0/1/0.m4s", "0/0/1.m4s"):
+        expected_segment = client.fetch_body(path)
+        for delay_s in (0, 1):
+            time.sleep(delay_s)
+            assert client.fetch_body(path) == expected_segment
+
+
 @pytest.mark.sanitized
 def test_another_gateway_takes_over_in_a_full_cluster(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster({"gateway.max_playbacks_per_url": 1000}, gateways=2, link_mbit=20, with_tls=True)

@@ -5,6 +5,8 @@ namespace {
 
 // A player that changes its audio track asks for it from its playhead, which is behind the latest unit.
 constexpr Duration kRetention = 40s;
+// Covers a player that probes a segment before it fetches it. A later repetition is a seek.
+constexpr Duration kServedVideoRetention = 300ms;
 constexpr Duration kRequestTimeout = 25s;
 constexpr size_t kMaxRequestCount = 64;
 
@@ -70,6 +72,7 @@ void SegmentFeed::SeekToSegment(const Segment& segment) {
   seek_unit_ = next_received_unit_ = segment.first_unit;
   requested_end_unit_ = segment.last_unit + 1;
   player_time_ = {};
+  eviction_time_ = TimePoint::max();
   buffer_ = FragmentBuffer(rendition_.media->track_count());
   clock_.emplace(rendition_.timeline.GetStartTime(seek_unit_), GetMaxLead(rendition_), loop_.Now());
   session_.Seek(seek_unit_, /*needs_pre_roll=*/false);
@@ -80,11 +83,11 @@ void SegmentFeed::SeekToSegment(const Segment& segment) {
 }
 
 void SegmentFeed::CompleteRequests() {
-  UnitIndex served_video_unit = 0;
+  std::optional<Segment> served_video;
   requests_.remove_if([&](Request& request) {
     if (!buffer_.FindMissingUnit(request.track, request.segment)) {
       request.done(buffer_.GetSegment(request.track, request.segment));
-      if (request.track == kVideoTrack) served_video_unit = request.segment.first_unit;
+      if (request.track == kVideoTrack) served_video = request.segment;
     } else if (!IsSequential(request.track, request.segment)) {
       request.done(MakeUnavailableError("the player has requested another position"));
     } else if (loop_.Now() >= request.expiry_time) {
@@ -94,13 +97,25 @@ void SegmentFeed::CompleteRequests() {
     }
     return true;
   });
-  // Video is most of the memory. The latest segment stays for a retry.
-  buffer_.RemoveUnitsBefore(kVideoTrack, served_video_unit);
+  EvictServedVideo(served_video);
   UpdateClock();
 }
 
+// Video is most of a gateway's memory.
+void SegmentFeed::EvictServedVideo(const std::optional<Segment>& served_segment) {
+  if (served_segment) {
+    buffer_.RemoveUnitsBefore(kVideoTrack, served_segment->first_unit);
+    served_end_unit_ = served_segment->last_unit + 1;
+    eviction_time_ = loop_.Now() + kServedVideoRetention;
+  } else if (loop_.Now() >= eviction_time_) {
+    buffer_.RemoveUnitsBefore(kVideoTrack, served_end_unit_);
+    eviction_time_ = TimePoint::max();
+  }
+}
+
 void SegmentFeed::UpdateClock() {
-  TimePoint next_update_time = requests_.empty() ? TimePoint::max() : requests_.front().expiry_time;
+  TimePoint next_update_time =
+      requests_.empty() ? eviction_time_ : std::min(eviction_time_, requests_.front().expiry_time);
   // A takeover fetches ahead only when the player asks for its next segment. Filling the buffers of all playbacks of a
   // dead gateway at once would delay the units that are needed first.
   if (next_received_unit_ > seek_unit_ && (!may_be_takeover_ || requested_end_unit_ > seek_unit_ + 1)) {

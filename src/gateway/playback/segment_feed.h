@@ -35,6 +35,7 @@ class SegmentFeed {
   [[nodiscard]] bool IsSequential(TrackIndex track, const Segment& segment) const;
   void SeekToSegment(const Segment& segment);
   void CompleteRequests();
+  void EvictServedVideo(const std::optional<Segment>& served_segment);
   void UpdateClock();
 
   EventLoop& loop_;
@@ -52,6 +53,8 @@ class SegmentFeed {
   UnitIndex next_received_unit_ = 0;
   UnitIndex requested_end_unit_ = 0;
   Duration player_time_{};
+  UnitIndex served_end_unit_ = 0;  // The video before it is removed at `eviction_time_`.
+  TimePoint eviction_time_ = TimePoint::max();
 };
 
 }  // namespace stripecast
