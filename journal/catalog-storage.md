@@ -34,6 +34,31 @@ One host, two groups of three nodes, two head-ends, titles of 1 kB through the r
 | Head-end peak memory | 147 MiB |
 | Restore after a wipe of etcd | 88 s, with 65 s of etcd CPU time |
 
+## A faster start
+
+A head-end read the records in pages of 2,000, one after the other. etcd 3.4 walks the whole remaining range for each page,
+whatever the limit, and encodes a page as JSON on one core while the head-end waits. The reader now bisects the range of
+sequence numbers after each page of 500, and has six reads in flight at one revision. Bisection needs no knowledge of
+where the records are, and the numbers of a long-lived catalog are mostly unused.
+
+`python3 -m tools.bench.catalog` on an idle 8-core machine: six groups of three nodes, tmpfs, and three head-ends that restart
+together. A node then holds as many replicas as one of 48 nodes would. The old and the new reader ran alternately.
+
+| Three runs each | 9,000 titles | 100,000 titles |
+|---|---|---|
+| Head-ends' start to the first admission, before | 1.1 s (one run) | 6.3, 5.7, 5.1 s |
+| The same, now | 0.6, 1.1, 1.1 s | 2.2, 2.7, 2.2 s |
+| A node's start until it is active | 0.4 to 0.9 s | 0.8 to 1.2 s |
+| 500 sequential admissions: median, p99 | 7 to 8 ms, 13 to 15 ms | 3 to 4 ms, 6 to 8 ms |
+| One page of 1,000 titles | 22 to 31 ms | 14 to 25 ms |
+| `titles --json` | 0.6 to 0.7 s | 8.4 to 9.3 s |
+| Largest head-end, largest node | 28 MiB, 19 MiB | 142 MiB, 48 MiB |
+
+The runs with 9,000 titles came after the 10 ms batches of [resume-bursts.md](resume-bursts.md), which sequential
+admissions exhaust; before that change they took 2.5 ms. What remains of a start is mostly JSON: etcd spends about 8
+CPU-seconds for the three head-ends, and they spend 5. A third of the time of `titles --json` is page faults in the CLI,
+which holds the whole list as JSON values.
+
 ## Faults that tests found
 
 - A drain with one dead node never ended, because tombstones waited for that node. Its peers now pass them on.

@@ -52,3 +52,22 @@ each row. CPU is the share of one core, for the whole process.
 | 240 | 5.9 s | 0.57%, 15 MiB | 3.8%, 17 MiB | 15% | 2.5 s |
 
 With three head-ends, a viewer was admitted 2.3 s after the owner was killed and 4.1 s after it was paused (one run each).
+
+## Cost up to 1,000 nodes
+
+`python3 -m tools.scenario.scaling`, one run each on one 32-core host: five head-ends, and 20 viewers and 5 titles for each
+node. The smaller sizes had 8 of its cores, beside other work. [The plot](../docs/images/scaling.svg) has the same figures.
+
+| Nodes | Node: CPU, memory, control traffic | Head-end: CPU, memory, traffic |
+|---|---|---|
+| 8 | 2.1%, 17 MiB, 196 kbit/s | 1.1%, 15 MiB, 0.2 Mbit/s |
+| 48 | 2.0%, 17 MiB, 194 kbit/s | 2.1%, 15 MiB, 0.6 Mbit/s |
+| 240 | 1.8%, 16 MiB, 191 kbit/s | 6.3%, 21 MiB, 2.3 Mbit/s |
+| 1,000 | 1.9%, 17 MiB, 203 kbit/s | 21.5%, 32 MiB, 8.9 Mbit/s |
+
+- A node's profile shows no waste: it is wakeups, sends and receives, for heartbeats and viewers.
+- A head-end rebuilt its view of every node about eight times a second, with new strings, and collected a group's reports
+  once for each slot. It now overwrites the view before last. At 240 nodes on another machine, alternately, a head-end
+  took 5.8, 5.9 and 5.4% of a core before, and 4.6, 4.4 and 4.5% after.
+- At 1,000 nodes the runner started events up to 5 s late. Each second it read every process's counters and scraped 250
+  nodes, from threads that share one interpreter lock. Both rates are now bounded. The row above predates that.
