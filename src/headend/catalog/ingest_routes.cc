@@ -82,7 +82,9 @@ void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix
           const auto reply = [call, response](const Result<>& replicated) {
             replicated ? call.Reply(std::move(*response)) : call.Fail(ForwardError(replicated));
           };
-          if (changes_version) return ReplicateChange(name, reply);
+          // The answer that the title exists acknowledges an ingest too.
+          if (changes_version || response->value("existing_title", Json()).is_object())
+            return ReplicateChange(name, reply);
           AnnounceChange(name, [reply](const Result<>&) { reply({}); });
         });
       });

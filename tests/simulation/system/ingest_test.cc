@@ -82,7 +82,11 @@ TEST_P(IngestPowerLossTest, LeavesTheTitleAbsentOrComplete) {
   }
 }
 
-TEST(IngestTest, IsAcknowledgedOnlyAfterNodesHaveTheCommitMarker) {
+// The parameter is whether the client restarts, and then finds the title in the catalog.
+using CommitMarkerTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(ClientRestart, CommitMarkerTest, testing::Bool());
+
+TEST_P(CommitMarkerTest, IngestIsAcknowledgedOnlyAfterNodesHaveIt) {
   IngestRun run;
   run.StartIngest();
   ASSERT_TRUE(run.world.RunUntil([&] { return run.CountReplicaFiles() > 0; }));
@@ -90,7 +94,12 @@ TEST(IngestTest, IsAcknowledgedOnlyAfterNodesHaveTheCommitMarker) {
     for (SimulatedServer* node : run.cluster.ListServers("node"))
       headend->host().blocked_destinations.insert(node->host().name);
   }
-  run.world.RunFor(4s);
+  run.world.RunFor(1s);
+  if (GetParam()) {
+    run.RestartClient();
+    run.StartIngest();
+  }
+  run.world.RunFor(3s);
   EXPECT_FALSE(run.result);
   for (SimulatedServer* headend : run.cluster.ListServers("headend")) headend->host().blocked_destinations.clear();
   ASSERT_TRUE(run.world.RunUntil([&] { return run.result.has_value(); }));
