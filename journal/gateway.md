@@ -4,8 +4,8 @@
 
 Units hold all tracks, while dash.js and audio selection need one track in a segment. Filtering PIDs would have served
 MPEG-TS over HLS only, and libavformat would need a demuxer and a muxer for every stream. Instead both containers are parsed
-to sample lists and written by one `moof` writer, so HLS and DASH share their segments. Fragmented MP4 costs one copy and
-MPEG-TS three.
+to sample lists and written by one `moof` writer, so HLS and DASH share their segments. MP4 video is sent from the unit's own
+memory; MPEG-TS costs three copies.
 
 The MPD first stated the timeline's duration. With Opus or Matroska timing, the media was a few milliseconds longer, and
 dash.js stayed 0.5 s before the end. It now states the end of the longest track, and the Opus sample that was retried ends.
@@ -42,3 +42,68 @@ memory, and the single HTTP thread at 8 Gbit/s, for which a listener in each wor
 
 Four browser tests reported rebuffering once, while a full-size scenario with higher priority ran on the host and while
 every seek, not only a takeover, skipped its prefetch. Seeks now prefetch again, and the tests have passed since.
+
+## The causes of the stalls
+
+The runs below used `--phase-s 15` on 8 cores of the shared host, for the cluster, both gateways, nginx and the viewers.
+The host's speed varied by a third, so CPU is given as the gateways' cores over nginx's, which were 0.8 to 1.1.
+
+| Version, each adding to the one above | Stalls in each run | CPU ratio, healthy | Peak RSS, MiB |
+|---|---|---|---|
+| One HTTP thread | 7 | 2.00 | 4,525 |
+| A listener in each worker (`SO_REUSEPORT`) | 21, 192, 1, 155 | 2.05 to 2.25 | 4,619 to 4,798 |
+| MP4 video without a copy | 0, 40, 0, 25 | 1.96 to 2.04 | 4,024 to 4,126 |
+| Served video is kept for 300 ms, not until the next segment | 0, 6, 0, 0 | 1.94 to 1.98 | 2,718 to 2,996 |
+
+Most of these runs had a sampler or `perf` beside them; the first two and the last three did not.
+
+1. **One HTTP thread** was at 100% after the takeover, while the workers were at 16%. With a listener in each worker, the
+   busiest thread is at 60 to 75%. That alone removed no stall on 8 cores.
+2. **The 8 cores are saturated in the ramp and the takeover.** With 133 starts a second, the 16 nodes use 2.4 cores instead
+   of 1.3. `schedstat` showed the viewers' and nginx's threads runnable 97 to 100% of the time while a viewer thread ran 36%.
+   A new viewer has only 2 s of media, so its second segment is late. From the third row on, every stall was of this
+   kind: the least slack of later segments was positive.
+
+Tried on the third row, or just after it, and rejected; one run each:
+
+| Change | Result |
+|---|---|
+| Workers collect posted tasks for up to 6 ms | Ratio 1.90; too little for a second mode of the event loop |
+| Two workers | Ratio 1.77, but 115 stalls and a least slack of -1 s after the takeover |
+| Huge pages, with glibc or with jemalloc | 4,262 and 3,616 stalls, and 3 to 5 cores while the heap grew; on this virtual machine, first touches are slow |
+
+I expected the copy to be the main cost, but it was 7%. What remains is `sendmsg` 30% and `recvmsg` 15%, together about
+nginx's whole cost, then the gateway's own code 15% with no function above 1%, libc 14% (mostly `malloc`), XOR and CRC 6%,
+and HMAC 4%. Unlike a proxy, a gateway verifies each unit and has eight node connections for each viewer.
+
+## Keys
+
+A gateway used to hold the cluster's key file. It now holds keys that are derived from it by HMAC, which sign only URLs
+and backend tokens. It then cannot verify an administrator's token, and should never see one, so `POST /v1/urls` moved to
+the head-ends. Public-key signatures would also have worked, but every node would pay for one at each subscription. The
+gateway has its own system user, so that it cannot read a node's key file on a shared host.
+
+The package was installed in a Debian 12 root with systemd 252 as the init process of private namespaces. A head-end,
+three nodes and a gateway ran from the packaged units and example configurations, with TLS. Ingest, `play` and HLS worked,
+a killed node was restarted, and removing the package stopped them all.
+
+## Review against RFC 8216 and DASH
+
+The specifications were available only in excerpts, so most of this was checked from memory and against FFmpeg 5.1,
+hls.js and dash.js. No Apple player or conformance validator was available.
+
+| Rule | Finding |
+|---|---|
+| An init segment has the brand `iso6`, zero durations, and `mvex` after the tracks | The source's values passed through; fixed |
+| Playlists are in normalization form C, without C1 control characters | Track names were not; fixed |
+| `FRAME-RATE` is the maximum | It was the mean; fixed. DASH's `frameRate` is the mean |
+| A WebVTT cue ends after it starts | Cues before time 0 did not; they are now left out |
+| `default_KID` is that of each representation | All renditions had the first one's; fixed, but no sample with two keys was available |
+| Relative `BaseURL` elements nest | Ours were valid, but FFmpeg then failed on any title with subtitles; each URL is now complete |
+| All audio groups have the same members | Still violated, on purpose, by the AAC-only group. Mapping an AC-3 track to another language's AAC would be worse |
+| Text should be served with gzip; autoselected tracks should have distinct languages | Not done. A 2 h playlist has 96 kB |
+| Equal target durations, peak `BANDWIDTH`, `CODECS`, `CHANNELS`, the order of MPD elements | Already right |
+
+36 files were also played to their end in Chromium with both libraries, and 61 of the 72 plays were flawless. One fault
+was ours: the page never started a capture whose first keyframe came after 1 s. Two plays skipped a gap in the source's
+audio, one lacked AC-3, and the others are the limits in docs/players.md.

@@ -51,3 +51,21 @@ closes the stream and removes temporary files, and then exits without destroying
   one title, and `ingest` turns that parsing off.
 - JSON encoding replaces invalid UTF-8, so the head-end would have seen, and accepted, another name than the user gave.
   The CLI validates names before it sends them.
+
+## Time of each command and route
+
+On 8 cores, with data on tmpfs and a film of 0.3 Mbit/s; the large catalogs were on a separate 8-core machine.
+
+| Operation | Small input | Large input |
+|---|---|---|
+| `cluster up`, `cluster down` | 0.9 s, 0.17 s | 49 nodes: 1.1 s, 0.22 s |
+| `status`, `url`, `delete`, `size`, `token`, `catalog summary`, `streams lookup` | 70 to 95 ms | 2 h film or 100,000 titles: 50 to 115 ms |
+| `play` until its first unit | 0.10 s | 2 h: 0.10 s |
+| Master playlist with admission; media playlist or MPD; first segment or seek | 10, 2 and 3 ms | 2 h: 9 to 37, 3 and 3 ms |
+| `ingest`, `export`, `verify` | 0.12, 0.10, 0.09 s | 2 h MP4: 1.5, 0.43, 0.16 s |
+| `ingest` of a saved file | 0.11 s | 2 h MP4: 1.65 s, now 0.61 s |
+| `ingest DIRECTORY -j 32` of one-frame files | 9,000 in 13 s | 91,000 in 147 s |
+| `titles`, `titles --json` | 9,000: 0.5 s each | 100,000: 3.8 to 5.6 s, 5.4 to 6.2 s |
+
+The worst gap was resuming an ingest, which remuxed each saved file only to get its hash. `stripecast --version` takes
+70 ms, which is the floor for every command.
