@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMinBatchBytes = size_t{3} << 20;
 constexpr size_t kMaxBatchUnitCount = 8192;
 // The source bytes that have been read and not yet acknowledged.
-constexpr size_t kWindowBytes = size_t{64} << 20;
+constexpr size_t kWindowBytes = size_t{40} << 20;
 
 struct Batch {
   std::vector<SourceUnit> units;
