@@ -56,7 +56,7 @@ so each replica has a histogram of phases. A seek does not update a stream's pha
   smaller, but a full list needs no recovery protocol. Polls are staggered, so a close is seen within 125 ms.
 - A stream is repriced when its viewer reports a higher mirror level, not when the catalog has it: until then it would
   still be reconstructed at the old cost.
-- `look_ahead` is only copied to the ticket. Its saving is not priced, so it adds no capacity.
+- `look_ahead` was at first only copied to the ticket. [look-ahead.md](look-ahead.md) describes its pricing.
 
 ## Admission rate
 

@@ -41,7 +41,7 @@ One group of 8 at 1,400 Mbit/s, 100 titles, 2,400 viewers offered, a kill and a 
 Two more runs on those machines stalled: prefix XOR before reads were gated (see `cpu-per-viewer.md`), and graded once,
 with stalls from 34 s on, long before the fault, while the machine was short of CPU time.
 
-Look-ahead works but stays off. Admission does not price it, so it gained nothing here and cost 0.8 s of slack. Priced, it
+Look-ahead works but stays off. Admission did not price it [yet](look-ahead.md), so it gained nothing here and cost 0.8 s of slack. Priced, it
 could at best take the mean cost from 1.07 to about 1.02, and it spends the slack that absorbs a seek burst.
 
 ## A budget that was too tight

@@ -11,6 +11,36 @@ A comparison is only fair if all systems get the same links, library, viewers, f
 
 ## Results
 
+`scripts/benchmark` with default settings, on idle 8-core virtual machines of one kind. MinIO's trials with over 100 viewers
+ran alone, and all others three at once. Cells list seeds 1, 2 and 3; bold counts passed all three.
+
+| System | Fault | Viewers | Stalled viewers |
+|---|---|---|---|
+| Stripecast | kill | **577 / 588 / 588** of 800 offered | 0 / 0 / 0 |
+| | cut | **587 / 588 / 586** | 0 / 0 / 0 |
+| | pause | **586 / 591 / 584** | 0 / 0 / 0 |
+| nginx | kill | **660**; 680 | 0 / 0 / 0; 72 / 73 / 62 |
+| | cut | **660**; 680 | 0 / 0 / 0; 67 / 77 / 44 |
+| | pause | **700**; 720 | 0 / 0 / 0; 3 / 1 / 0 |
+| MinIO | kill | **340**; 360 | 0 / 0 / 0; 8 / 1 / 5 |
+| | cut | **70**; 90; 110; 130; 150 | 0 / 0 / 0; 1 / 0 / 0; 2 / 2 / 1; 4 / 3 / 1; 4 / 1 / 3 |
+| | pause | **10**; 20; 40 | 0 / 0 / 0; 0 / 1 / 0; 0 / 1 / 1 |
+
+| Stripecast's worst trial over | Kill | Cut | Pause | Storage (1.37) |
+|---|---|---|---|---|
+| MinIO | 1.70 | 8.4 | 58 | 1.16 |
+| MinIO at 340, 150 and 40, which the separate load program gave it | 1.70 | 3.9 | 14.6 | |
+| nginx | 0.87 | 0.89 | 0.835 | 0.68 |
+
+The goal of 0.84 of nginx is missed through a pause by three viewers. nginx's 700 exceed what seven links carry, so it would stall
+if the pause turned out to be a crash; Stripecast admits only what survives that. With a storage budget of 1.395, which is
+0.70 of nginx's storage, the ratio is 0.85, and with look-ahead it is 0.89 ([look-ahead.md](look-ahead.md)).
+
+The MinIO stall that I inspected, at 90 viewers through a cut, was a new viewer's second unit, which waited for the progress timeout.
+Servers played 2.8 to 2.9 Gbit for each CPU-second with Stripecast, 13 to 17 with nginx and 0.3 to 0.4 with MinIO.
+
+## Earlier results on a busy host
+
 `scripts/benchmark`: 8 nodes at 400 Mbit/s, 4 Mbit/s titles on tmpfs, no TLS, 90 s with the fault at 50 s. Six to eleven
 trials ran at once on a 32-core host that also compiled. Cells list seeds 1, 2 and 3; `-` was not run.
 

@@ -49,3 +49,14 @@ cancellation is destruction, as the simulator requires. The push path keeps call
   are the markers of the hottest titles, which would have been rebuilt last. Found by review; the queue now raises a job's rank.
 - With two disks of a group replaced, a repeated ingest of the lost title succeeded as "already saved". The rebuild had
   ended, and the damage was not yet in etcd. Found by `test_rebuild.py`.
+
+## Tombstones
+
+An expiry would need a bound on how long a disk may be away. After a loss of etcd, a disk that has been away longer would bring a
+deleted title back. Tombstones therefore stay, without the title's renditions. For one rendition and a name of 30 bytes, that
+took each from 879 to 351 bytes of memory, and its message from 281 to 73 bytes.
+
+## The stored cluster
+
+Its position expires after 32 days, so the test sets the wall clock. Under libfaketime 0.9.10 the head-end stopped responding
+after a second, probably because that library also shifts `timerfd_settime`. A preloaded `clock_gettime` of four lines works.

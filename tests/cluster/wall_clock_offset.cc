@@ -1,5 +1,4 @@
-// A library for LD_PRELOAD that adds OFFSET_S seconds to the wall clock. libfaketime cannot be used: it also intercepts
-// timerfd_settime, and a head-end stops responding under it.
+// A library for LD_PRELOAD that adds OFFSET_S seconds to the wall clock. Under libfaketime, a head-end hangs.
 #include <sys/syscall.h>
 #include <unistd.h>
 
