@@ -57,6 +57,7 @@ demuxer's libavformat callbacks. The muxing code was not read.
   55 s; 27 viewers stalled after 49 s, nearly all of them not for the first time. The likely cause is that the stalled
   viewers continue in phase. To reproduce: two full groups, kill `node:0.1` at 15 s, partition `node:0.5` from 20 to 40 s.
   At light load (`double_failure.json`) no stall begins later, but the last one still ends 9 s after the restart.
+  [Slow nodes](slow-nodes.md#recovery-from-a-double-fault) has the real cause and the fix.
 - A group whose owner dies while etcd is down admits and resumes no one until etcd returns (37 s in the run), although
   other head-ends are up. The checker counts that as head-end downtime. [positions.md](positions.md) has the reason, and
   the fixes of two other findings: a delayed resume of a crashed client, and a stale disk in a group of three.

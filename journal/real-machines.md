@@ -90,3 +90,36 @@ against 25 on a healthy one, yet kept its slot, and admission does not lower a g
 Large packets flatter run 1, because a unit is only about 17 of them. Run 9 repeated it with 160 viewers, 16 titles and a later
 build, for 75 s. It passed with 160 correct exclusions and no false one, a least slack of 2.89 s, and the first frame after
 1.3 s (p99 1.6 s).
+
+## False exclusions, second attempt
+
+Run 1 again (800 viewers, 60 ms, 0.5% loss each way, TLS, MTU 60,000), on eight 3-core nodes, one head-end with one etcd
+member, no spare, and four load machines. The hypervisor stole up to 1.2 cores of a machine.
+
+| Run | Build | Fault at 45 s | Stalled | False exclusions | Least slack | First frame, median and p99 |
+|---|---|---|---|---|---|---|
+| 10 | `ec41bbf` | Partition | 0 | 1 | 1.80 s | 1.71, 3.37 s |
+| 11 | Changes 1 and 2 | None: a race in the script had left the node dead from the start | **1** | Cannot occur; about 9 transfers restarted | -4.2 s | 2.45, 4.34 s |
+| 12 | The same | The same | 0 | Cannot occur | 1.00 s | 2.39, 3.78 s |
+| 13 | The same | Partition | 0 | 0; one transfer restarted | 1.49 s | 2.36, 4.14 s |
+| 14 | All three | Partition | 0 | 0 | 2.64 s | 0.67, 1.29 s |
+| 15 | The same | Partition from the viewers only | 0 | 0 | 1.05 s | 0.54, 2.72 s |
+| 16 | The same | Partition | 0 | 0 | 2.90 s | 0.61, 1.17 s |
+| 17 | The same | Partition | 0 | 0 | 2.86 s | 0.63, 1.20 s |
+
+In runs 14 to 17, no transfer was restarted except at the fault.
+
+The guess had been consecutive retransmission timeouts. Sampling `ss` on the nodes during run 13 caught two stuck
+connections of a healthy node. One was in a retransmission timeout. The other was in the backoff of the persist timer, and had
+been limited by the receive window for 80% of its life: a new connection's window is shorter than a unit, and a lost window
+update is not retransmitted.
+
+1. The silence timeout grows by up to 1 s while the unit keeps 1.7 s of slack. The group reports a dead, paused or
+   partitioned node sooner anyway. The cost falls on a node that only viewers cannot reach: the least slack of
+   `partial_partitions.json` went from 3.15 to 1.38 s, and of `one_way_partitions.json` from 3.10 to 1.74 s.
+2. `TCP_THIN_LINEAR_TIMEOUTS`. It was not measured alone.
+3. A socket on a long path starts with a receive buffer for 1 MiB. The same build gave starts a longer silence timeout on
+   such paths, and stopped fetching a third unit before the first frame, which had slowed the starts of runs 11 to 13.
+
+Most of run 11's restarts, and its stall, fell between 71 and 77 s, and one node lost 0.9 of its 3 cores throughout. Its
+sockets were not sampled, so the cause is not known.

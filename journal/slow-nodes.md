@@ -62,6 +62,13 @@ behind real starts, and no such stall remains. The longest stall grew from 23 to
 - A failover restarts a unit from its first byte, and two units share a downlink equally, not by deadline. With a
   downlink of 1.6 times the peak unit's rate, 4 of 428 viewers stalled; 2.4 times passed with 0.33 s of slack.
 - Ten nodes at 10 Mbit/s with eight short titles, 60 s sessions, no spare and a node out: 16 starts waited over 10 s
-  behind scheduled units. SMALL_RESULT
+  behind scheduled units. One run passed after the least slice had grown from 4 to 8 KiB; the margin is thin.
 - A link at about half the needed rate may stay unsuspected, because most transfers are still on time. Viewers then
   exclude it one by one, with 0.6 to 1.1 s of slack.
+- A node that is paused for 0.45 s of every 0.7 s has neither symptom. Viewers exclude it one by one, with 0.74 s of slack.
+- In one draw, four new viewers stalled on a healthy node whose link stayed saturated for 7 s while another node was
+  excluded. The hypervisor was stealing 1.0 to 1.7 cores, which may have slowed the shaper; that is unproven. The draw
+  passed on a later build.
+- `flash_crowd.json` misses its bound of 950 mean viewers in 2 of 8 runs (935 to 975), and on `ec41bbf` in 4 of 8 (909 to 972),
+  with no stall. The crowd's title ends after about 40 s, and its viewers start it again at up to 55 a second. Refusals begin
+  while the busiest links are at 95%, which points to admission's limit for streams in phase. The bound is unchanged.
