@@ -48,6 +48,9 @@ the next fault begins. None of these was built.
 5. Late reads and late transfers shared one figure in heartbeats, so either vetoed the other.
 6. An announcement that the slow link had delayed postponed the last resort: 0.19 s of slack. Only rate limits do now (1.12 s).
 7. A viewer discarded a transfer at 93% and stalled. A transfer that will finish sooner than a new one now continues.
+8. A lightly loaded node at 2% of its link got a spare in time in only 5 of 14 runs of `small_slow_node.json`. It missed its
+   group's short suspicions, and its peers forgot that it lagged whenever its heartbeats were late. Heartbeats now carry the
+   suspicion, and the flag stays until the next heartbeat.
 
 ## Recovery from a double fault
 

@@ -33,6 +33,7 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }
+  [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return {}; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   void AddObserver(Callback<>) override {}
   void SetLoad(NodeLoad) override {}

@@ -85,13 +85,13 @@ void LoadMonitor::UpdateDetector() {
       .is_at_full_speed =
           GetRate(&Sample::egress_bytes) > full_link_rate || GetRate(&Sample::device_read_bytes) > full_disk_rate,
       .is_cpu_overloaded = GetRate(&Sample::cpu_overload_seconds) > kMinCpuOverloadShare,
-      .is_suspected = (membership_.GetSuspectedSlots() & own_slot) != 0,
+      .is_suspected = membership_.GetLastSuspicionTime() >= samples_[samples_.size() - 2].time,
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
       .peer_load = peer_load.value_or(NodeLoad{})};
   detector_.Update(conditions, current_.time);
 
   // While its viewers exclude another slot, they need all of this node.
-  const bool is_needed = conditions.is_peer_suspected && !conditions.is_suspected;
+  const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
   probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->egress_bytes_per_second}),
                [this](bool has_passed) { detector_.RecordProbe(has_passed); });

@@ -26,6 +26,7 @@ SlotMask FailureDetector::SelectSlots(Predicate predicate) const {
 void FailureDetector::RecordHeartbeat(SlotIndex slot, const PeerHealth& health) {
   peers_[slot].missed_interval_count = 0;
   peers_[slot].health = health;
+  peers_[slot].is_lagging = health.is_lagging;
 }
 
 void FailureDetector::AdvanceInterval() {
@@ -57,9 +58,8 @@ bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging) {
   const int majority = GetMajority(static_cast<int>(peers_.size()));
   const SlotMask unreachable_slots =
       SelectSlots([&](SlotIndex slot) { return CountFailedLinks(slot, silent_slots) >= majority; });
-  const SlotMask lagging_slots = SelectSlots([&](SlotIndex slot) {
-    return slot == own_slot_ ? is_own_slot_lagging : peers_[slot].health && peers_[slot].health->is_lagging;
-  });
+  const SlotMask lagging_slots =
+      SelectSlots([&](SlotIndex slot) { return slot == own_slot_ ? is_own_slot_lagging : peers_[slot].is_lagging; });
   const SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
   for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
     auto& start_time = peers_[slot].suspicion_start_time;

@@ -59,6 +59,7 @@ class FailureDetector {
   struct Peer {
     uint32_t missed_interval_count = 0;
     std::optional<PeerHealth> health;  // Absent before the first heartbeat and after a long silence.
+    bool is_lagging = false;           // Outlasts `health`, because a slow link also delays heartbeats.
     std::optional<TimePoint> suspicion_start_time;
   };
 

@@ -70,6 +70,7 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot_; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config_; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return detector_.GetSuspectedSlots(); }
+  [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return last_suspicion_time_; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return slot_ ? config_.owner().rpc_address() : ""; }
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
   void SetLoad(NodeLoad load) override { load_ = load; }
@@ -137,6 +138,7 @@ class MembershipImpl final : public Membership {
     heartbeat.set_internal_address(properties_.internal_address());
     heartbeat.set_viewer_address(properties_.viewer_address());
     heartbeat.set_silent_slots(detector_.GetSilentSlots());
+    heartbeat.set_suspected_slots(detector_.GetSuspectedSlots());
     heartbeat.set_is_lagging(is_lagging_);
     heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
     heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
@@ -176,6 +178,7 @@ class MembershipImpl final : public Membership {
       const bool is_about_former_holder = config_.slots(slot).epoch() > heartbeat.config_version();
       if (is_about_former_holder) health.silent_slots &= ~GetSlotBit(slot);
     }
+    if (slot_ && HasSlot(heartbeat.suspected_slots() & health.silent_slots, *slot_)) last_suspicion_time_ = loop_.Now();
     detector_.RecordHeartbeat(*sender_slot, health);
     PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
   }
@@ -221,6 +224,7 @@ class MembershipImpl final : public Membership {
   proto::GroupConfig config_;  // A spare keeps that of its last group, to reject older versions.
   std::optional<SlotIndex> slot_;
   FailureDetector detector_;
+  TimePoint last_suspicion_time_ = TimePoint::min();
   NodeLoad load_;
   bool is_lagging_ = false;
   uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());

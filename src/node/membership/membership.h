@@ -33,6 +33,8 @@ class Membership {
   [[nodiscard]] virtual const proto::GroupConfig& GetGroupConfig() const = 0;
   // Returns the slots that a majority of the group cannot hear, or that lag far behind their peers.
   [[nodiscard]] virtual SlotMask GetSuspectedSlots() const = 0;
+  // Returns when a peer last reported that the group suspects this node, which the node may never see by itself.
+  [[nodiscard]] virtual TimePoint GetLastSuspicionTime() const = 0;
   // The RPC address of the head-end that owns the group; empty while unknown.
   [[nodiscard]] virtual std::string GetOwnerAddress() const = 0;
 
