@@ -60,8 +60,8 @@ so each replica has a histogram of phases. A seek does not update a stream's pha
 
 ## Admission rate
 
-The target is 250,000 streams held and 10,000 admissions a second with p99 under 50 ms. **It has not been shown.**
-`python3 -m tools.bench.admission /dev/shm` runs it with five real head-ends and 1,000 stand-in nodes. Both recorded runs
+The target is 250,000 streams held and 10,000 admissions a second with p99 under 50 ms.
+`python3 -m tools.bench.admission /dev/shm` runs it with five real head-ends and 1,000 stand-in nodes. The first two runs
 ended in timeouts, on a 32-core host whose other work held the load average at 130 to 190.
 
 One head-end's share (`--groups 25 --headends 1 --titles 400 --streams 50000 --resumes 480`), which has no forwarding
@@ -75,4 +75,32 @@ between head-ends, held all 50,000 streams in 33 MiB. One run each, with logs on
 
 Wrong guess: that calls to nodes dominate the head-end's CPU. Halving them changed nothing measurable, and the host's load
 may explain the lower latency. It stays because it halves the nodes' syncs. The profile is flat: 32% kernel and about 16%
-allocator. The first thing to try is a grant with less JSON, since it lists every field of every slot.
+allocator.
+
+Later changes were measured alternately on idle 8-core machines, with two head-ends, 50 groups (70 for the last row) and
+4,000 admissions a second:
+
+| Change | Head-end cores before | After | Kept |
+|---|---|---|---|
+| A grant lists only the slots' addresses | 1.32, 1.30, 1.31 | 1.19, 1.17, 1.18 | Yes |
+| Batches of all groups on one 10 ms grid; p99 rose from 19 to 24 ms | 1.19, 1.17, 1.18 | 1.06, 1.03, 1.05 | Yes |
+| A write's request and timer end with its last answer | 1.09, 1.10, 1.10 | 0.96, 1.01, 1.10 | Yes |
+| Writes to three nodes instead of four | 0.96, 1.01, 1.10 | 0.98, 1.04, 0.97 | No |
+| A larger thread cache in glibc | 0.96, 1.08 | 1.03, 1.08 | No |
+| No batching of wakeups; p99 fell from about 40 to 31 ms, and one run gave no result | 1.04, 1.09, 1.03 | 1.28, 1.24 | No |
+
+The whole target on the 32-core host, with 300,000 streams held in at most 42 MiB for each head-end. The stand-in nodes
+take 7 to 9 cores and the five head-ends 3.4 to 4.0.
+
+| Version | Host | Rate | p50 | p99 |
+|---|---|---|---|---|
+| The remaining nodes are written after 30 ms | 16 cores, beside other work | 10,000/s | 28, 48 ms | 131, 294 ms |
+| After 200 ms, and with cheaper polls in the stand-ins | The same | 10,000/s | 20 ms | 71 ms |
+| The same | Quiet | 10,000/s | 19, 19, 18 ms | 49.7, 50.1, 49.2 ms |
+| **All kept changes** | Quiet | 10,192/s | 17 ms | **41.6 ms** |
+| The same | 16 cores, beside other work | 10,186/s | 25, 28 ms | 79, 259 ms |
+| No batching of wakeups | Quiet | 10,195/s | 13 ms | 47.9 ms |
+| The same | 16 cores, beside other work | 10,192 and 9,085/s | 23, 1,541 ms | 88, 3,750 ms |
+
+With a delay of 30 ms, nodes that were merely busy got twice the writes. Without batched wakeups the median falls, but
+the head-ends come too close to a whole core each.

@@ -56,3 +56,20 @@ Only the last was built.
   starts with 64 entries.
 - Without the lookup, the first grant came after 36 ms instead of 63, but the p99 did not improve. It stays because it
   halves the requests of a first resume. A later resume of the same stream costs three requests instead of two.
+
+## At full size
+
+**The bound has not been shown at full size.** One run each on the 32-core host:
+
+| Run | Cores | Start wait at p99 |
+|---|---|---|
+| `full_catalog.json`, where a rebuild runs during the burst | 16, beside other work | 0.65 s |
+| The burst alone: 6 groups, 600 titles, 2,454 resumes | The same | 0.53 s |
+| The same, under `perf` | 32, about 4 of them busy with other work | 0.29 s |
+
+In the last run, four groups were below 0.25 s. The slowest had 655 of the resumes, and its first grant came after 151 ms.
+The head-ends ran for about 60% of the time. With its closed and deferred connections, a burst takes about 10
+CPU-seconds in a flat profile, over half of it in the kernel.
+
+The next step would be to defer the second connection too. It was not built: a distant viewer needs its second unit before
+the first frame and would pay a second handshake, and the failover budget would have to include the delay.
