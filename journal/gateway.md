@@ -55,7 +55,7 @@ The host's speed varied by a third, so CPU is given as the gateways' cores over 
 | MP4 video without a copy | 0, 40, 0, 25 | 1.96 to 2.04 | 4,024 to 4,126 |
 | Served video is kept for 300 ms, not until the next segment | 0, 6, 0, 0 | 1.94 to 1.98 | 2,718 to 2,996 |
 
-Most of these runs had a sampler or `perf` beside them; the first two and the last three did not.
+Most of these runs had a sampler or `perf` beside them; the second and the last three did not.
 
 1. **One HTTP thread** was at 100% after the takeover, while the workers were at 16%. With a listener in each worker, the
    busiest thread is at 60 to 75%. That alone removed no stall on 8 cores.
