@@ -108,7 +108,7 @@ costs 0.15 to 0.3 CPU-seconds, and sweeps of 30,000 to 60,000 found these:
 | 1 | An abandoned connection delivered heartbeats 23 s after a partition, and the group suspected a healthy node | Heartbeats have sequence numbers |
 | About 20 | A new viewer waited without bound for a slow node, since it had no sample of its downlink | The title's bitrate bounds the wait |
 | 2 | Bytes that had arrived in milliseconds still explained a wait of many seconds | They explain no time after their arrival |
-| 2 | A node at a third to the whole of the bitrate passed for a slow downlink, and a start took over 8 s | A start excludes its only sender once, after 5 s |
+| 2 | A node at a third to the whole of the bitrate passed for a slow downlink, and a start took over 8 s | Open: excluding the only sender after 5 s [also hit slow viewers](slow-nodes.md) |
 | 1 | A renewal cleared the hold-downs | They stay within one group |
 | 1 | A node applied a schedule as new after 3 s of loading a manifest, and announced delays past the deadline | A schedule dates from its arrival |
 

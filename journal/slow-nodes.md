@@ -51,6 +51,10 @@ the next fault begins. None of these was built.
 8. A lightly loaded node at 2% of its link got a spare in time in only 5 of 14 runs of `small_slow_node.json`. It missed its
    group's short suspicions, and its peers forgot that it lagged whenever its heartbeats were late. Heartbeats now carry the
    suspicion, and the flag stays until the next heartbeat.
+9. Excluding the only sender of a start once, after 5 s, ended the long waits of 2 in 75,000 simulator seeds, in which a node ran
+   at 0.4 of the bitrate. But slow viewers look the same, and a quarter-size `pause_and_rebuild.json` then had 6 to 8 sender
+   switches in 7 of 7 runs, against a bound of 4. The rule was removed. In a flash crowd, a 50 Mbit/s viewer also reached its
+   last resort, so the schedule's margin is now at least one transfer.
 
 ## Recovery from a double fault
 

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kChainTime = 400ms;
 // Below the nodes' slack guard, so that a burst of seeks, which may use slack down to the guard, causes no failover.
 constexpr Duration kLastResortSlack = 1100ms;
-// A start or seek waits this long past the deadline for its only sender, plus the silence timeout.
-constexpr Duration kMaxUnexplainedDelay = 1500ms;
 // Bytes that have arrived explain this multiple of the time that the downlink needs for them.
 constexpr double kDownlinkTolerance = 1.5;
 // With the silence timeout, this covers three consecutive retransmission timeouts of TCP.
@@ -79,14 +77,10 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
   const TimePoint wait_start = std::max(slots[slot].owed_since, progress_time_);
   const TimePoint last_payload_time = std::ranges::max(slots, {}, &SlotActivity::last_payload_time).last_payload_time;
-  TimePoint busy_end_time = std::clamp(last_payload_time, wait_start, wait_start + busy_time);
-  // Without another sender to compare with, only an exclusion tells a slow node from a slow downlink.
-  if (!slots[slot].deadline && !has_had_late_sender_ && GetExclusiveWaitStart(slots, slot) <= wait_start) {
-    busy_end_time = std::clamp(deadline + kMaxUnexplainedDelay, wait_start, busy_end_time);
-  }
   return std::max({deadline - kLastResortSlack - EstimateTransferTime(transfer.length - transfer.received_length),
                    std::min(GetRestartTime(transfer), slots[slot].last_payload_time + kMaxTransferGap),
-                   slots[slot].rate_limit_end_time + kAnnouncementMargin, busy_end_time + GetSilenceTimeout()});
+                   slots[slot].rate_limit_end_time + kAnnouncementMargin,
+                   std::clamp(last_payload_time, wait_start, wait_start + busy_time) + GetSilenceTimeout()});
 }
 
 TimePoint ArrivalMonitor::GetRestartTime(const TransferProgress& transfer) const {
@@ -96,8 +90,9 @@ TimePoint ArrivalMonitor::GetRestartTime(const TransferProgress& transfer) const
 }
 
 Duration ArrivalMonitor::GetTransferMargin() const {
-  // The following unit may share the downlink.
-  return std::max((2 * EstimateTransferTime(0)) - kGuardedTransferTime, Duration::zero());
+  // One transfer keeps the last resort below the nodes' slack guard, and the following unit may share the downlink.
+  const Duration transfer_time = EstimateTransferTime(0);
+  return std::max(transfer_time, (2 * transfer_time) - kGuardedTransferTime);
 }
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {

@@ -55,7 +55,6 @@ TEST_F(ArrivalMonitorTest, ALaterUnitExplainsOnlyItsOwnTransferTime) {
 }
 
 TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotExcludeANodeThatFillsItsDownlink) {
-  slots_[0].deadline = kRelease + 2s;
   monitor_.SetBitrate(500);
   monitor_.RecordTransfer(1000, 4s);
   slots_[0].partial_slice_length = 900;
@@ -70,15 +69,6 @@ TEST_F(ArrivalMonitorTest, ANewViewerExcludesOnlyTheFirstSenderThatIsFarBelowThe
   EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 3s), kRelease + 1900ms);
   monitor_.RecordLateSender();
   EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 3s), kRelease + 2s);
-}
-
-TEST_F(ArrivalMonitorTest, AStartExcludesItsOnlySenderOnceAfterALongWait) {
-  monitor_.SetBitrate(500);
-  slots_[0].partial_slice_length = 900;
-  slots_[0].last_payload_time = kRelease + 5s;
-  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 3s), kRelease + 5s);
-  monitor_.RecordLateSender();
-  EXPECT_GT(monitor_.GetLateTime(slots_, 0, {}, kRelease + 3s), kRelease + 5s);
 }
 
 TEST_F(ArrivalMonitorTest, TheFailoverBudgetCoversALongerFollowingUnit) {
