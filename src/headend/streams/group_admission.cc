@@ -56,6 +56,10 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s,
                           group_));
   }
+  if (!overload_limit_.AllowsStream(context_.cluster.FindGroup(group_)->slots, table_.size(), context_.loop.Now())) {
+    return done(
+        MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
+  }
   const Reservation reservation = MakeReservation(record, *rendition);
   if (!table_.HasCapacity(reservation, resources)) {
     ExpireRefusals();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "headend/catalog/demand_source.h"
+#include "headend/streams/overload_limit.h"
 #include "headend/streams/reservation_tracker.h"
 #include "headend/streams/stream_router.h"
 
@@ -55,6 +56,7 @@ class GroupAdmission {
   PositionQuorum& quorum_;
   ReservationTable table_;
   ReservationTracker tracker_;
+  OverloadLimit overload_limit_;
   std::deque<Refusal> refusals_;
 };
 

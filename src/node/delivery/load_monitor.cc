@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace stripecast {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kWindowIntervalCount = 4;
 constexpr double kFullSpeedShare = 0.7;
 constexpr Duration kMinDiskBusyTime = 100ms;
 constexpr double kMinCpuOverloadShare = 0.4;
+constexpr double kMinSmoothedCpuOverloadShare = 0.2;
+constexpr double kCpuOverloadSampleWeight = 0.1;
 constexpr double kMinReadFailuresPerSecond = 7.5;
 constexpr double kMinReadFailureShare = 0.5;
 // An excluded node has no scheduled reads that could fail. This exceeds the default spare_delay_s.
@@ -66,12 +69,20 @@ double LoadMonitor::GetRate(double Sample::* total) const {
   return (current_.*total - samples_.front().*total) / ToSeconds(current_.time - samples_.front().time);
 }
 
+bool LoadMonitor::IsCpuOverloaded() const {
+  // The backlog of an overload outlasts the late timers.
+  return GetRate(&Sample::cpu_overload_seconds) > kMinCpuOverloadShare ||
+         status_.cpu_overload_share() > kMinSmoothedCpuOverloadShare;
+}
+
 void LoadMonitor::UpdateStatus() {
-  status_.Clear();
+  status_.set_cpu_overload_share(
+      std::lerp(status_.cpu_overload_share(), GetRate(&Sample::cpu_overload_seconds), kCpuOverloadSampleWeight));
   status_.set_egress_mbit(GetRate(&Sample::egress_bytes) * 8 / 1e6);
   status_.set_reconstructions_per_second(GetRate(&Sample::chain_count));
   status_.set_active_chain_count(data_path_.chain_executor().active_hop_count());
   const Duration min_slack = std::ranges::min(samples_, {}, &Sample::min_slack).min_slack;
+  status_.clear_min_slack_s();
   if (min_slack != Duration::max()) status_.set_min_slack_s(ToSeconds(min_slack));
 }
 
@@ -84,7 +95,7 @@ void LoadMonitor::UpdateDetector() {
       .is_disk_busy = data_path_.disk_scheduler().GetBusyTime(current_.time) > kMinDiskBusyTime,
       .is_at_full_speed =
           GetRate(&Sample::egress_bytes) > full_link_rate || GetRate(&Sample::device_read_bytes) > full_disk_rate,
-      .is_cpu_overloaded = GetRate(&Sample::cpu_overload_seconds) > kMinCpuOverloadShare,
+      .is_cpu_overloaded = IsCpuOverloaded(),
       .is_suspected = membership_.GetLastSuspicionTime() >= samples_[samples_.size() - 2].time,
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
       .peer_load = peer_load.value_or(NodeLoad{})};
@@ -93,8 +104,9 @@ void LoadMonitor::UpdateDetector() {
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
-  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->egress_bytes_per_second}),
-               [this](bool has_passed) { detector_.RecordProbe(has_passed); });
+  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->egress_bytes_per_second}), [this](bool has_passed) {
+    if (has_passed || !IsCpuOverloaded()) detector_.RecordProbe(has_passed);
+  });
 }
 
 void LoadMonitor::PublishHealth() {

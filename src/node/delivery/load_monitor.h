@@ -47,6 +47,7 @@ class LoadMonitor {
 
   void TakeSample();
   [[nodiscard]] double GetRate(double Sample::* total) const;
+  [[nodiscard]] bool IsCpuOverloaded() const;
   void UpdateStatus();
   void UpdateDetector();
   void PublishHealth();

@@ -1,0 +1,34 @@
+# A host that runs out of CPU time
+
+## Problem
+
+Admission counts links and disks. `thirty_thousand_viewers.json` fits both, and saturated a 32-core host at about 20,000 viewers
+in each of three runs. Five seconds later most viewers had stalled, and the host never recovered: it played 0.7 to 0.9 Gbit for
+each CPU-second instead of 2.5. Late units cause announcements, then exclusions, then reconstructions, and each costs more CPU
+time than the unit would have.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A setting for each node's CPU-limited rate | The cost of a unit differs by a factor of two between runs on one host. Operators can already lower `link_mbit` |
+| Extrapolating from the event loop's own CPU time | It misses a shared host, and ingest and rebuild use idle time by design |
+| Refusing on low slack | Slow viewers have low slack on a healthy node, and so does every viewer at the links' limit |
+| Refusing while most nodes of a group have late timers (chosen) | It reacts only once the overload has begun |
+
+The signal is the share of time within 100 ms of a timer that ran 15 ms late, smoothed over 2.5 s. On a 4-core machine with 4,000
+viewers it stayed below 0.15 at 85% CPU, reached 0.34 at a failover, and 0.5 to 0.9 at 98%.
+
+| Load | Stalled viewers without the limit | With it, at a threshold of 0.6 |
+|---|---|---|
+| 500 more viewers a second on 32 cores | 34,359, 34,901, 35,609 in 120 s; no recovery | 139 in 62 s (one run, on another host); 17,000 kept playing |
+| 155 more a second on 4 cores, then a node killed | 7,330, 7,772, 7,915; no recovery | 5,611, 5,258, 3,866; no stall in the last 8 s |
+
+On four cores the ramp passes the machine's limit before the signal rises, and viewers leave at only 1% a second. The
+threshold is now 0.5. Much lower, and every failover on a busy host would refuse viewers.
+
+## A false alarm on the way
+
+The 32-core run also had over 20,000 exclusions of healthy nodes. A node that defers reads for lack of CPU time looked like one with a slow
+disk as soon as its timers were punctual for a second, and its throughput probe then failed for the same reason. Both verdicts
+now wait until the smoothed signal is below 0.2.

@@ -1,0 +1,28 @@
+#include "headend/streams/overload_limit.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stripecast {
+namespace {
+
+constexpr double kMinOverloadShare = 0.5;
+constexpr double kInitialLimitShare = 0.95;
+constexpr double kDoublingSeconds = 30;
+constexpr Duration kLimitDuration = 60s;
+
+}  // namespace
+
+bool OverloadLimit::AllowsStream(std::span<const SlotView> slots, size_t stream_count, TimePoint now) {
+  const auto overloaded_count = std::ranges::count_if(
+      slots, [](const SlotView& slot) { return slot.status.delivery().cpu_overload_share() >= kMinOverloadShare; });
+  if (2 * overloaded_count > std::ssize(slots)) {
+    overload_time_ = now;
+    overload_stream_count_ = stream_count;
+  }
+  if (!overload_time_ || now - *overload_time_ > kLimitDuration) return true;
+  const double limit_share = kInitialLimitShare + std::pow(ToSeconds(now - *overload_time_) / kDoublingSeconds, 2);
+  return static_cast<double>(stream_count) <= limit_share * static_cast<double>(overload_stream_count_);
+}
+
+}  // namespace stripecast

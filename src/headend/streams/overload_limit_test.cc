@@ -1,0 +1,32 @@
+#include "headend/streams/overload_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+constexpr TimePoint kStart(1h);
+
+std::vector<SlotView> MakeSlots(int overloaded_count) {
+  std::vector<SlotView> slots(8);
+  for (int slot = 0; slot < overloaded_count; ++slot)
+    slots[slot].status.mutable_delivery()->set_cpu_overload_share(0.9);
+  return slots;
+}
+
+TEST(OverloadLimitTest, IgnoresAMinorityOfOverloadedNodes) {
+  EXPECT_TRUE(OverloadLimit().AllowsStream(MakeSlots(4), 1000, kStart));
+}
+
+TEST(OverloadLimitTest, RefusesDuringAnOverloadAndThenRisesGradually) {
+  OverloadLimit limit;
+  EXPECT_FALSE(limit.AllowsStream(MakeSlots(5), 1000, kStart));
+  EXPECT_TRUE(limit.AllowsStream(MakeSlots(0), 900, kStart + 1s));
+  EXPECT_FALSE(limit.AllowsStream(MakeSlots(0), 1000, kStart + 1s));
+  EXPECT_TRUE(limit.AllowsStream(MakeSlots(0), 1000, kStart + 10s));
+  EXPECT_FALSE(limit.AllowsStream(MakeSlots(0), 1200, kStart + 10s));
+  EXPECT_TRUE(limit.AllowsStream(MakeSlots(0), 100'000, kStart + 61s));
+}
+
+}  // namespace
+}  // namespace stripecast
