@@ -64,6 +64,9 @@ Most of these runs had a sampler or `perf` beside them; the second and the last 
    A new viewer has only 2 s of media, so its second segment is late. From the third row on, every stall was of this
    kind: the least slack of later segments was positive.
 
+With 16 cores, the last version had no stall and no failed request in three runs. The least slack was 3.26, 3.37 and
+3.28 s, and the longest start 0.12 s. The gateways used 1.84 to 2.10 cores and nginx 0.92 to 1.07.
+
 Tried on the third row, or just after it, and rejected; one run each:
 
 | Change | Result |
