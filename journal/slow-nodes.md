@@ -55,6 +55,8 @@ the next fault begins. None of these was built.
    at 0.4 of the bitrate. But slow viewers look the same, and a quarter-size `pause_and_rebuild.json` then had 6 to 8 sender
    switches in 7 of 7 runs, against a bound of 4. The rule was removed. In a flash crowd, a 50 Mbit/s viewer also reached its
    last resort, so the schedule's margin is now at least one transfer.
+10. Slow viewers in phase on one title supplied all samples of one node at a time, and healthy nodes lagged four times in
+    80 s. Transfers are no longer sampled for a viewer whose margin shows that its units take 0.75 s from most senders.
 
 ## Recovery from a double fault
 

@@ -14,11 +14,16 @@ constexpr Duration kStartDelay = 100ms;
 // Starts and seeks likewise overtake the units that stalled viewers wait for.
 constexpr Duration kStallDelay = 5s;
 constexpr Duration kMaxTransferMargin = 1s;
+// A unit is large if it has more bytes than this time at the mean bitrate.
+constexpr double kLargeUnitSeconds = 2.4;
 
 }  // namespace
 
 PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot)
-    : timeline_(replica.manifest.timeline), own_slot_(own_slot), planner_(ticket, replica.map, timeline_, schedule_) {}
+    : replica_(replica),
+      timeline_(replica.manifest.timeline),
+      own_slot_(own_slot),
+      planner_(ticket, replica.map, timeline_, schedule_) {}
 
 Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
   Duration playhead(schedule.playhead_us());
@@ -64,6 +69,11 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
 
 bool PushSchedule::IsExpected(const Push& push) const {
   return !IsReceived(push.unit) && planner_.PlanUnit(push.unit) == push.plan;
+}
+
+bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const {
+  return schedule_.transfer_margin_ms() * 1ms >= kMaxTransferMargin ||
+         replica_.manifest.unit_lengths[unit] > replica_.bytes_per_second * kLargeUnitSeconds;
 }
 
 Duration PushSchedule::GetPlayhead(TimePoint now) const {

@@ -31,6 +31,8 @@ class PushSchedule {
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
+  // Returns whether the viewer's downlink may explain a slow transfer of `unit`, which is then no sign of a slow node.
+  [[nodiscard]] bool IsLimitedByDownlink(UnitIndex unit) const;
 
   [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const UnitPlanner& planner() const { return planner_; }
@@ -39,6 +41,7 @@ class PushSchedule {
   [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
   [[nodiscard]] bool IsReceived(UnitIndex unit) const;
 
+  const ReplicaLayout& replica_;
   const Timeline& timeline_;
   SlotIndex own_slot_;
   proto::Schedule schedule_;

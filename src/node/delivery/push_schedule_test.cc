@@ -57,6 +57,17 @@ TEST_F(PushScheduleTest, AnExcludedSlotSendsNothing) {
   EXPECT_FALSE(schedule_.FindPush(0, kStart));
 }
 
+TEST_F(PushScheduleTest, OnlyALargeUnitOrASlowViewerIsLimitedByTheDownlink) {
+  replica_.bytes_per_second = 25;
+  EXPECT_TRUE(schedule_.IsLimitedByDownlink(kOwnUnit));
+  replica_.bytes_per_second = 50;
+  for (const uint32_t margin_ms : {0, 500, 5000}) {
+    message_.set_transfer_margin_ms(margin_ms);
+    ASSERT_TRUE(schedule_.Update(message_, kStart));
+    EXPECT_EQ(schedule_.IsLimitedByDownlink(kOwnUnit), margin_ms == 5000);
+  }
+}
+
 TEST_F(PushScheduleTest, RejectsAPlayheadOutsideTheTitle) {
   message_.set_playhead_us(Duration(15s).count());
   EXPECT_FALSE(schedule_.Update(message_, kStart));

@@ -5,12 +5,6 @@
 #include "protocol/error_info.h"
 
 namespace stripecast {
-namespace {
-
-// A unit with more bytes than this time at the mean bitrate may be late because of the downlink.
-constexpr double kMaxSampledSeconds = 2.4;
-
-}  // namespace
 
 UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished)
     : stream_(stream),
@@ -96,7 +90,7 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
   slice_message_.mutable_slice()->set_offset(offset);
   if (offset == 0 && push_.priority.work_class == WorkClass::kScheduled &&
-      static_cast<double>(data_.size()) <= stream_.replica->bytes_per_second * kMaxSampledSeconds) {
+      !stream_.schedule.IsLimitedByDownlink(push_.unit)) {
     slice_message_.mutable_slice()->set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
   }
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));
