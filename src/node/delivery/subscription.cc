@@ -12,6 +12,8 @@ constexpr Duration kActivationRetryInterval = 1s;
 constexpr double kMaxMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 500;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
+// The packets that open and close a connection, and the headers of the first reply.
+constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
 
 }  // namespace
 
@@ -119,6 +121,8 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   }
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
   channel_.Send(message);
+  context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
+                                                  kConnectionOverheadBytes + message.ByteSizeLong());
 
   pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_);
   ApplyMessage(std::exchange(deferred_message_, {}));

@@ -59,7 +59,9 @@ void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> o
   grants_.try_emplace(id, std::move(transfer), std::move(on_granted));
 }
 
-void EgressScheduler::RecordControlPacket(TimePoint now) { link_bytes_.Consume(kControlPacketLength, now); }
+void EgressScheduler::RecordControlPacket(TimePoint now, size_t length) {
+  link_bytes_.Consume(static_cast<double>(length), now);
+}
 
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
   const auto max_length = static_cast<size_t>(bytes_per_second_ * kSliceSeconds);

@@ -50,8 +50,8 @@ class EgressScheduler {
   // Runs `on_granted` once `byte_count` bytes, which the caller sends itself, have had their turn.
   void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
 
-  // Charges the link for a packet of kControlPacketLength. With small units, these add up to a tenth of its rate.
-  void RecordControlPacket(TimePoint now);
+  // Charges the link for `length` bytes that are not paced. With small units, these add up to a tenth of its rate.
+  void RecordControlPacket(TimePoint now, size_t length = kControlPacketLength);
 
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
