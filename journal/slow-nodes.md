@@ -57,6 +57,8 @@ the next fault begins. None of these was built.
    last resort, so the schedule's margin is now at least one transfer.
 10. Slow viewers in phase on one title supplied all samples of one node at a time, and healthy nodes lagged four times in
     80 s. Transfers are no longer sampled for a viewer whose margin shows that its units take 0.75 s from most senders.
+10. That scenario still failed 3 of 7 runs: stalled slow viewers now wait behind a crowd's starts, and excluded the busy node.
+    A viewer whose samples are all below the bitrate no longer uses the last resort.
 
 ## Recovery from a double fault
 

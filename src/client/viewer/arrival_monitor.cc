@@ -51,7 +51,7 @@ void ArrivalMonitor::RecordProgress(TimePoint now) {
 }
 
 void ArrivalMonitor::SetBitrate(double bytes_per_second) {
-  if (bytes_per_second > 0) max_seconds_per_byte_ = 2 / bytes_per_second;
+  if (bytes_per_second > 0) media_seconds_per_byte_ = 1 / bytes_per_second;
 }
 
 TimePoint ArrivalMonitor::GetSilenceTime(std::span<const SlotActivity> slots, SlotIndex slot) const {
@@ -73,7 +73,9 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   // The slower samples may have shared the downlink, or have come from the slow node.
   double seconds_per_byte =
       sample_count_ == 0 ? 1 : std::ranges::min(samples_, {}, &Sample::seconds_per_byte).seconds_per_byte;
-  if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, max_seconds_per_byte_);
+  // No other sender would help a viewer whose downlink is below the bitrate.
+  if (sample_count_ > 1 && seconds_per_byte > media_seconds_per_byte_) return TimePoint::max();
+  if (!has_had_late_sender_) seconds_per_byte = std::min(seconds_per_byte, 2 * media_seconds_per_byte_);
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
   const TimePoint wait_start = std::max(slots[slot].owed_since, progress_time_);
   const TimePoint last_payload_time = std::ranges::max(slots, {}, &SlotActivity::last_payload_time).last_payload_time;

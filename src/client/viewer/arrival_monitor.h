@@ -42,8 +42,8 @@ class ArrivalMonitor {
   void RecordPayload(size_t length) { received_length_ += length; }
   // Call when the first missing unit has arrived.
   void RecordProgress(TimePoint now);
-  // Until RecordLateSender, the downlink is assumed to carry half of `bytes_per_second`, whatever the samples say: the
-  // first of them may come from a slow node.
+  // The first sample may come from a slow node. Until a second one or RecordLateSender, the downlink is therefore
+  // assumed to carry half of `bytes_per_second`.
   void SetBitrate(double bytes_per_second);
   void RecordLateSender() { has_had_late_sender_ = true; }
 
@@ -80,7 +80,7 @@ class ArrivalMonitor {
   size_t following_unit_length_ = 0;
   TimePoint progress_time_;
   size_t received_length_ = 0;  // Since progress_time_.
-  double max_seconds_per_byte_ = 1;
+  double media_seconds_per_byte_ = 1;
   bool has_had_late_sender_ = false;
   std::array<Sample, 3> samples_;
   size_t sample_count_ = 0;

@@ -62,6 +62,13 @@ TEST_F(ArrivalMonitorTest, ASlowViewerDoesNotExcludeANodeThatFillsItsDownlink) {
   EXPECT_GT(monitor_.GetLateTime(slots_, 0, {.length = 1000}, kRelease + 2s), kRelease + 4s);
 }
 
+TEST_F(ArrivalMonitorTest, AViewerBelowTheBitrateDoesNotExcludeABusyNode) {
+  monitor_.SetBitrate(500);
+  monitor_.RecordTransfer(1000, 3s);
+  monitor_.RecordTransfer(1000, 3s);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 3s), TimePoint::max());
+}
+
 TEST_F(ArrivalMonitorTest, ANewViewerExcludesOnlyTheFirstSenderThatIsFarBelowTheBitrate) {
   monitor_.SetBitrate(500);
   slots_[0].partial_slice_length = 100;
