@@ -23,6 +23,10 @@ The gateway cannot see the player's playhead. A clock at exactly real time would
 and could not deliver a 10 s GOP ahead of time through a 6 s buffer. The clock may therefore jump by two segments after a
 seek, and then by 5% of real time.
 
+A browser test once rebuffered 0.4 s after a seek to 0.5 s before the end of a segment. The host was heavily loaded, and
+the logs do not show which process was late. It exposed a real gap either way: so little media cannot cover a failover of
+the next unit. A seek is now answered only when that unit has arrived too.
+
 ## 2,000 viewers
 
 `python3 -m tools.hls_load`: two groups, two gateways behind nginx, no TLS. After the ramp come three equal phases: healthy, a

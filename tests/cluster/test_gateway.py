@@ -1,5 +1,7 @@
 """Admission, pacing, takeover, positions and signatures, as an HLS player sees them."""
 
+import os
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -48,6 +50,16 @@ def test_greedy_player_is_paced_and_only_reports_move_the_position(cluster: Loca
         client.report_position(position_s, state)
         assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(position_s - 1, abs=0.03)
     wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
+
+
+def test_seek_is_answered_only_with_the_next_segment_buffered(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    pids = [node["pid"] for node in cluster.get_status()["nodes"]]
+    for index in (0, 7, 4):
+        client.fetch_body(f"0/0/{index}.m4s")
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    assert b"mdat" in client.fetch_body("0/0/5.m4s")
 
 
 def test_segment_can_be_fetched_again_at_once_and_later(cluster: LocalCluster, make_film: MakeFilm) -> None:

@@ -69,6 +69,8 @@ bool SegmentFeed::IsSequential(TrackIndex track, const Segment& segment) const {
 
 void SegmentFeed::SeekToSegment(const Segment& segment) {
   may_be_takeover_ = !clock_ && segment.first_unit > 0;
+  // The player may start at the very end of the segment, which would leave no time for a failover of the next unit.
+  startup_end_unit_ = clock_ ? std::min(segment.last_unit + 2, rendition_.timeline.unit_count()) : 0;
   seek_unit_ = next_received_unit_ = segment.first_unit;
   requested_end_unit_ = segment.last_unit + 1;
   player_time_ = {};
@@ -85,7 +87,7 @@ void SegmentFeed::SeekToSegment(const Segment& segment) {
 void SegmentFeed::CompleteRequests() {
   std::optional<Segment> served_video;
   requests_.remove_if([&](Request& request) {
-    if (!buffer_.FindMissingUnit(request.track, request.segment)) {
+    if (next_received_unit_ >= startup_end_unit_ && !buffer_.FindMissingUnit(request.track, request.segment)) {
       request.done(buffer_.GetSegment(request.track, request.segment));
       if (request.track == kVideoTrack) served_video = request.segment;
     } else if (!IsSequential(request.track, request.segment)) {
@@ -123,6 +125,8 @@ void SegmentFeed::UpdateClock() {
     Duration target = player_time_;
     for (const Request& request : requests_)
       target = std::max(target, timeline.GetReleaseTime(request.segment.last_unit));
+    if (next_received_unit_ < startup_end_unit_)
+      target = std::max(target, timeline.GetReleaseTime(startup_end_unit_ - 1));
     // A jump past the last received unit would give the next an earlier deadline than other viewers' units have.
     target = std::min(target, timeline.GetStartTime(next_received_unit_ - 1));
     const PlaybackClock::Demand demand{timeline.GetStartTime(requested_end_unit_),

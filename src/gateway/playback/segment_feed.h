@@ -50,6 +50,7 @@ class SegmentFeed {
   std::optional<PlaybackClock> clock_;
   bool may_be_takeover_ = false;
   UnitIndex seek_unit_ = 0;
+  UnitIndex startup_end_unit_ = 0;  // No segment is served until the units before it have arrived.
   UnitIndex next_received_unit_ = 0;
   UnitIndex requested_end_unit_ = 0;
   Duration player_time_{};
