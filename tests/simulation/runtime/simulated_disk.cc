@@ -60,6 +60,7 @@ class SimulatedDisk final : public Disk {
     const TimePoint now = loop_.world().Now();
     idle_time_ = std::max(idle_time_, now) +
                  FromSeconds(static_cast<double>(transfer_length) / (loop_.host().disk_mib_s * (1 << 20)));
+    if (idle_time_ - now > 1s) loop_.host().disk_backlog_end_time = idle_time_;
     loop_.PostAfter(
         idle_time_ - now + DrawLatency(), [this, done = std::move(done), operation = std::move(operation)]() mutable {
           loop_.PostAfter(DrawLatency(),
