@@ -14,17 +14,18 @@ StartCluster = Callable[..., LocalCluster]
 MakeFilm = Callable[..., Path]
 
 
+def request_streams(backend: Backend, name: str, stream_count: int, stream_ids: list[str]) -> bool:
+    """Requests the streams that `stream_ids` lacks, each at another position. Returns whether all are admitted."""
+    for start_s in range(stream_count - len(stream_ids)):
+        if (response := backend.admit(title=name, start_s=(len(stream_ids) + start_s) * 1.3 % 14)).status == 200:
+            stream_ids.append(response.json["stream_id"])
+    return len(stream_ids) == stream_count
+
+
 def admit_streams(backend: Backend, name: str, stream_count: int) -> list[str]:
-    """Repeats refused requests at other positions, and returns the stream ids."""
+    """Repeats refused requests, and returns the stream ids."""
     stream_ids: list[str] = []
-
-    def admit_remaining() -> bool:
-        for start_s in range(stream_count - len(stream_ids)):
-            if (response := backend.admit(title=name, start_s=(len(stream_ids) + start_s) * 1.3 % 14)).status == 200:
-                stream_ids.append(response.json["stream_id"])
-        return len(stream_ids) == stream_count
-
-    wait_until(admit_remaining, f"{stream_count} streams are admitted")
+    wait_until(lambda: request_streams(backend, name, stream_count, stream_ids), f"{stream_count} streams are admitted")
     return stream_ids
 
 
@@ -105,8 +106,15 @@ def test_rebalance_and_drain_stall_no_viewer(start_cluster: StartCluster, make_f
 def test_two_lost_disks_are_repaired_from_another_replica(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(groups=2, group_size=4, spares=2, gateways=0, link_mbit=40)
     cluster.run("ingest", make_film(), "--title", "film")
-    admit_streams(Backend(cluster), "film", 100)
-    wait_until(lambda: len(list_replicas(cluster, "film")) == 2, "the title is copied")
+    backend = Backend(cluster)
+    stream_ids: list[str] = []
+
+    def is_copied_under_demand() -> bool:
+        # Not all need to fit: with some seeds, one link carries six of this film's eight units after a failure.
+        request_streams(backend, "film", 100, stream_ids)
+        return len(list_replicas(cluster, "film")) == 2
+
+    wait_until(is_copied_under_demand, "the title is copied")
     for node in [cluster.kill_node(0, slot) for slot in (0, 1)]:
         shutil.rmtree(node["data_directory"])
         cluster.run("nodes", "replace", node["name"], "--force")
