@@ -16,7 +16,6 @@ seven at once, often with 7 cores busy.
 | With corrections 1 to 5 | 20 new; 18 repeated | 1; 2, both with a downlink below the limit at the end of this page |
 | With 5 kbit/s of overhead in admission | 60 new | 2 |
 | With 10 kbit/s | 30 new; 2 repeated | 1; 1 |
-SWEEP_ROWS
 
 From the third row on, downlinks were drawn from 2.67 times the peak unit's rate upward, not from 3 times the mean.
 Seven failing draws are now files in `scenarios/faults`, unchanged but for their names.

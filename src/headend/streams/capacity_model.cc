@@ -16,6 +16,8 @@ constexpr double kBitrateDeviationCount = 3;
 constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
 constexpr double kMaxInPhaseBacklogSeconds = 0.5;
+constexpr double kPeakDeviationCount = 2;
+constexpr double kMinCrowdShare = 0.1;
 constexpr double kMaxSkewShare = 0.035;
 // Acknowledgements of reports, announcements and short packets, which do not shrink with the bitrate.
 constexpr double kStreamOverheadBitsPerSecond = 10'000;
@@ -105,6 +107,18 @@ double ComputeInPhaseLimit(const GroupResources& resources, const StreamLoad& gr
   if (excess_s <= 0) return std::numeric_limits<double>::infinity();
   const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources);
   return (capacity * (window_s + kMaxInPhaseBacklogSeconds) - group_load.link_rate * window_s) / excess_s;
+}
+
+double ComputeCrowdLimit(const GroupResources& resources, const StreamLoad& group_load, const StreamLoad& stream_load,
+                         double window_s) {
+  const double relative_variance = (stream_load.unit_second_moment / std::pow(stream_load.played_rate, 2)) - 1;
+  const double peak_ratio = 1 + (kPeakDeviationCount * std::sqrt(std::max(0.0, relative_variance)));
+  const double period_s = window_s + kUnitSeconds;
+  const double excess_s = (2 * peak_ratio * kUnitSeconds * resources.group_size) - period_s;
+  if (excess_s <= 0) return std::numeric_limits<double>::infinity();
+  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources);
+  return std::max(kMinCrowdShare * capacity,
+                  (capacity * (period_s + kMaxPlacementBacklogSeconds) - group_load.link_rate * period_s) / excess_s);
 }
 
 }  // namespace stripecast

@@ -56,4 +56,9 @@ bool CanSendUnit(const GroupResources& resources, uint32_t unit_length);
 // time. Returns the highest sum of their link rates that leaves that node a harmless backlog.
 double ComputeInPhaseLimit(const GroupResources& resources, const StreamLoad& group_load, double window_s);
 
+// Like ComputeInPhaseLimit, for the worst case in a title with `stream_load`: two long units in a row on one node, at
+// the boundary of two stripes.
+double ComputeCrowdLimit(const GroupResources& resources, const StreamLoad& group_load, const StreamLoad& stream_load,
+                         double window_s);
+
 }  // namespace stripecast

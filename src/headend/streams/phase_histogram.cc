@@ -18,7 +18,8 @@ void PhaseHistogram::AddRate(WallTime phase, double link_rate) {
   if ((rates_by_bin_[GetBin(phase)] += std::llround(link_rate)) == 0) rates_by_bin_.erase(GetBin(phase));
 }
 
-bool PhaseHistogram::HasHeadroom(WallTime phase, const GroupResources& resources, const StreamLoad& group_load) const {
+bool PhaseHistogram::HasHeadroom(WallTime phase, const GroupResources& resources, const StreamLoad& group_load,
+                                 const StreamLoad& stream_load) const {
   // prefix_sums[kMaxWindowBinCount] ends with the bin of `phase`.
   const int64_t base_bin = GetBin(phase) - kMaxWindowBinCount;
   std::array<double, 2 * kMaxWindowBinCount> prefix_sums{};
@@ -29,7 +30,9 @@ bool PhaseHistogram::HasHeadroom(WallTime phase, const GroupResources& resources
   std::partial_sum(prefix_sums.begin(), prefix_sums.end(), prefix_sums.begin());
 
   for (int64_t width = 1; width <= kMaxWindowBinCount; width *= 2) {
-    const double limit = ComputeInPhaseLimit(resources, group_load, ToSeconds(width * kBinWidth));
+    const double window_s = ToSeconds(width * kBinWidth);
+    const double limit = std::min(ComputeInPhaseLimit(resources, group_load, window_s),
+                                  ComputeCrowdLimit(resources, group_load, stream_load, window_s));
     for (int64_t last = kMaxWindowBinCount; last < kMaxWindowBinCount + width; ++last) {
       if (prefix_sums[last] - prefix_sums[last - width] > limit) return false;
     }

@@ -15,7 +15,8 @@ class PhaseHistogram {
   void AddRate(WallTime phase, double link_rate);
 
   // Returns false if the streams in any window around `phase` have reached ComputeInPhaseLimit.
-  [[nodiscard]] bool HasHeadroom(WallTime phase, const GroupResources& resources, const StreamLoad& group_load) const;
+  [[nodiscard]] bool HasHeadroom(WallTime phase, const GroupResources& resources, const StreamLoad& group_load,
+                                 const StreamLoad& stream_load) const;
 
  private:
   std::map<int64_t, int64_t> rates_by_bin_;

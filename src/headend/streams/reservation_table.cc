@@ -21,7 +21,8 @@ bool ReservationTable::HasCapacity(const Reservation& candidate, const GroupReso
   load.Add(load_, 1);
   if (ComputeLoadShare(resources, load) > 1) return false;
   const auto usage = replicas_.find(candidate.replica);
-  if (usage != replicas_.end() && !usage->second.phases.HasHeadroom(candidate.phase, resources, load)) return false;
+  if (usage != replicas_.end() && !usage->second.phases.HasHeadroom(candidate.phase, resources, load, entry.load))
+    return false;
   AccountEntry(entry, 1);
   const bool has_capacity = GetLoadShare(resources) <= 1;
   AccountEntry(entry, -1);

@@ -35,6 +35,20 @@ TEST(ReservationTableTest, LimitsACrowdInPhaseToOneSecondOfOneLink) {
   EXPECT_TRUE(table.HasCapacity({1, ReplicaId{1}, 0, 3000, {4e6}, WallTime(24h + 1s)}, kResources));
 }
 
+TEST(ReservationTableTest, ACrowdFitsTwoLongUnitsInARowOnOneNode) {
+  ReservationTable table(8);
+  // Two standard deviations make a unit 1.53 times the mean.
+  const StreamProfile profile{.bits_per_second = 4e6, .stripe_bits_per_second_deviation = 0.4e6, .mirror_level = 6};
+  for (uint64_t index = 0; index < 2000; ++index) {
+    const Reservation reservation{1, ReplicaId{1}, 0, 3000, profile, WallTime(24h + (static_cast<int>(index) * 4ms))};
+    if (table.HasCapacity(reservation, kResources)) table.PutReservation(StreamId{index}, reservation);
+  }
+  // The crowd spans 8 s, so the node has 10 s for both units.
+  const double transfer_s = table.load().link_rate * 2 * 2 * 1.53 / 950e6;
+  EXPECT_GT(transfer_s, 8);
+  EXPECT_LT(transfer_s, 11.5);
+}
+
 TEST(ReservationTableTest, ShortTitleIsLimitedByItsBusiestSlot) {
   // With a full mirror, each survivor sends one unit of a whole stripe; one of them also sends the eighth unit.
   for (const auto& [unit_count, expected_count] : {std::pair(7U, 1596), std::pair(8U, 945)}) {
