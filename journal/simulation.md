@@ -86,8 +86,9 @@ further unit took up to 14 s to earn. A person who scrubs does the same, so the 
 | Start a stream that is in debt whenever the node is idle | Its next units would stall if the node became busy |
 
 Chosen: once a stream has used half of its burst, its units are not charged while the node's backlog is under 50 ms. All such
-streams share a tenth of the node. The thresholds are unchanged, so no stream waits longer than before. The gain was measured
-only in the simulator and a unit test, not at full load, where a node is less often idle.
+streams share a tenth of the node. The thresholds are unchanged, so no stream waits longer than before. In one run on real
+processes, three viewers with 90 seeks a minute each waited 7 ms at p99, through a kill. It was not measured at full load,
+where a node is less often idle.
 
 **Two corruptions that outlasted their episode.** The harness repaired titles by name, which missed one that was not yet
 published (seed 1366) and, probably, a deleted one (seed 8089, which no longer failed on the next commit). It now waits for
@@ -118,8 +119,14 @@ the viewer started or last excluded it. A false exclusion of a healthy slot stil
 third, a reconstruction from before a slot's return was late, and the viewer gave that unit to the slot too, which no event
 reports. Bytes in flight are now allowed after that handover as after any other, once for each return.
 
+One more was the fault injector's. The backlog of a slow disk outlasted its fault by about 30 s, so the next episode was a
+second fault. An episode now starts only when no such backlog remains.
+
 A passing seed proves nothing after a fix that changes the run before the failure. Where a fix left the run unchanged up to
 that point, it was replayed on the failing commit, and the two logs were compared.
+
+The last sweep, on commit 92d736b, passed seeds 1 to 10,000 and two ranges of 10,000 that had never run, from 600,001 and
+1,200,001. The open bug above remains, so a later build can fail a sweep of that size.
 
 ## Mutations
 
