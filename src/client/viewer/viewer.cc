@@ -121,11 +121,11 @@ class ViewerImpl final : public Viewer, private StreamObserver {
   void StartClock() {
     playhead_time_ = loop_.Now();
     session_->SetPlayback(playhead_, PlaybackState::kPlaying);
-    StartUnitEndTimer();
+    unit_end_timer_->StartAt(GetUnitEndTime());
   }
 
-  void StartUnitEndTimer() {
-    unit_end_timer_->StartAt(playhead_time_ + (GetTimeline().GetStartTime(next_unit_) - playhead_));
+  [[nodiscard]] TimePoint GetUnitEndTime() const {
+    return playhead_time_ + (GetTimeline().GetStartTime(next_unit_) - playhead_);
   }
 
   void PlayNextUnit() {
@@ -133,7 +133,9 @@ class ViewerImpl final : public Viewer, private StreamObserver {
       Close();
       return observer_.OnEnded();
     }
-    if (buffered_units_.empty()) {
+    // On a busy loop, a unit can arrive after its deadline but before the timer of that deadline runs.
+    if (buffered_units_.empty() ||
+        (phase_ == Phase::kInUnit && buffered_units_.front().arrival_time > GetUnitEndTime())) {
       phase_ = Phase::kBetweenUnits;
       playhead_ = GetTimeline().GetStartTime(next_unit_);
       ContinueBetweenUnits();
@@ -149,7 +151,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     ++next_unit_;
     const bool is_clock_stopped = std::exchange(phase_, Phase::kInUnit) == Phase::kBetweenUnits;
     if (is_clock_stopped) playhead_time_ = loop_.Now();
-    StartUnitEndTimer();
+    unit_end_timer_->StartAt(GetUnitEndTime());
     observer_.OnUnitPlaying(unit);
     // The time that the observer takes to show the first frame does not shorten the unit.
     if (is_clock_stopped && phase_ == Phase::kInUnit && !is_paused_) StartClock();
