@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinRoundInterval = 500ms;
 // Keeps planning below a few percent of the event loop's time.
 constexpr Duration kIntervalPerRendition = 200us;
+// A rebalance lasts until this head-end has read any group that another one formed just before the request.
+constexpr Duration kMinBalancedDuration = 2s;
 constexpr Duration kDemandTimeout = 1s;
 constexpr size_t kScannedTitlesPerRound = 2000;
 
@@ -91,7 +93,13 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
                       lifetime_.Bind([this, interval](const Result<>&) { timer_->StartAfter(interval); }));
   for (const PolicyAction& action : actions) RecordAction(action, {}, on_recorded);
   for (const ReplicaMove& move : move_plan.moves) RecordMove(move, on_recorded);
-  if (!is_rebalancing || !move_plan.is_complete) return on_recorded({});
+  if (!is_rebalancing || !move_plan.is_complete) {
+    balanced_since_.reset();
+    return on_recorded({});
+  }
+  if (!balanced_since_) balanced_since_ = now;
+  if (now - *balanced_since_ < kMinBalancedDuration) return on_recorded({});
+  balanced_since_.reset();
   context_.store.UpdateState([](proto::CatalogState& state) { state.set_is_rebalancing(false); }, on_recorded);
 }
 

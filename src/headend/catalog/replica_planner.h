@@ -27,6 +27,7 @@ class ReplicaPlanner {
   CostModel cost_model_;
   // Absent while another head-end plans.
   std::optional<DemandHistory> history_;
+  std::optional<TimePoint> balanced_since_;  // Set while a rebalance has nothing to move.
   // The first name of the next titles that are examined for replicas and layers to reclaim.
   std::string scan_cursor_;
   std::unique_ptr<Timer> timer_;
