@@ -58,6 +58,11 @@ std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
   if (needs_next_unit) {
     if (!HasArrived(next_unit_ + 1)) return std::nullopt;
     const Transfer& following = transfers_.at(next_unit_ + 1);
+    // After a change of the excluded slot, each of the two payloads may need the other unit.
+    if (following.xor_units != UnitRange{next_unit_ + 1, next_unit_ + 2}) {
+      Discard(next_unit_);
+      return std::nullopt;
+    }
     XorBytes(transfer.data.span(), following.data.span(), transfer.data.mutable_span());
     transfer.arrival_time = std::max(transfer.arrival_time, following.arrival_time);
   }

@@ -100,6 +100,24 @@ TEST(UnitAssemblerTest, ProducesExactUnitsInOrderForAnyPlanAndArrivalOrder) {
   }));
 }
 
+TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextIsReconstructedToo) {
+  proto::Ticket ticket;
+  ticket.set_has_prefix_xor(true);
+  ticket.set_has_look_ahead(true);
+  StreamFixture stream(ticket, 8, 0);
+  for (UnitIndex unit = 0; unit < 4; ++unit) {
+    if (unit >= 2) stream.state.ExcludeSlot(stream.state.planner().PlanUnit(unit).sender);
+    stream.SendUnit(unit);
+    EXPECT_EQ(stream.assembler.PopUnit().has_value(), unit < 2);
+  }
+  EXPECT_TRUE(stream.corrupt_units.empty());
+  for (const UnitIndex unit : {2, 4}) stream.SendUnit(unit);
+  for (const UnitIndex unit : {2, 3}) {
+    const ReceivedUnit received = stream.assembler.PopUnit().value_or(ReceivedUnit{});
+    EXPECT_TRUE(std::ranges::equal(received.data.span(), stream.units[unit].span()));
+  }
+}
+
 TEST(UnitAssemblerTest, DiscardsACorruptUnitAndAcceptsItsRetransmission) {
   StreamFixture stream({}, 8, 0);
   stream.SendUnit(0, /*is_corrupt=*/true);
