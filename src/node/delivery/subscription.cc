@@ -17,6 +17,14 @@ constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
 
 }  // namespace
 
+proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config) {
+  proto::GroupConfig viewer_config;
+  viewer_config.set_group(config.group());
+  viewer_config.set_version(config.version());
+  for (const auto& slot : config.slots()) viewer_config.add_slots()->set_viewer_address(slot.viewer_address());
+  return viewer_config;
+}
+
 Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
                            std::unique_ptr<Connection> connection)
     : context_(context),
@@ -117,7 +125,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
     subscribed.set_media_description(replica->manifest.media_description);
   }
   if (request_.config_version() < context_.membership.GetGroupConfig().version()) {
-    *subscribed.mutable_view()->mutable_config() = context_.membership.GetGroupConfig();
+    *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
   }
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
   channel_.Send(message);

@@ -63,9 +63,9 @@ void ViewerService::OnMembershipChanged() {
   if (!slot_) return;
 
   view_message_.mutable_view()->set_suspected_slots(membership.GetSuspectedSlots());
-  const std::string config = membership.GetGroupConfig().SerializeAsString();
-  if (std::exchange(announced_config_, config) != config) {
-    *view_message_.mutable_view()->mutable_config() = membership.GetGroupConfig();
+  const proto::GroupConfig config = MakeViewerConfig(membership.GetGroupConfig());
+  if (const std::string bytes = config.SerializeAsString(); std::exchange(announced_config_, bytes) != bytes) {
+    *view_message_.mutable_view()->mutable_config() = config;
   }
   broadcast_.emplace(BroadcastView());
 }
