@@ -15,7 +15,8 @@ seven at once, often with 7 cores busy.
 | First version of the changes below | 50 new draws; 10 repeated | 7; 1 |
 | With corrections 1 to 5 | 20 new; 18 repeated | 1; 2, both with a downlink below the limit at the end of this page |
 | With 5 kbit/s of overhead in admission | 60 new | 2 |
-| With 10 kbit/s | 30 new; 2 repeated | 1; 1 |
+| With 10 kbit/s | 50 new; 2 repeated | 1; 1 |
+| With corrections 1 to 7 | 40 new; 3 repeated | 0; 0 |
 
 From the third row on, downlinks were drawn from 2.67 times the peak unit's rate upward, not from 3 times the mean.
 Seven failing draws are now files in `scenarios/faults`, unchanged but for their names.
@@ -56,7 +57,7 @@ the next fault begins. None of these was built.
    last resort, so the schedule's margin is now at least one transfer.
 10. Slow viewers in phase on one title supplied all samples of one node at a time, and healthy nodes lagged four times in
     80 s. Transfers are no longer sampled for a viewer whose margin shows that its units take 0.75 s from most senders.
-10. That scenario still failed 3 of 7 runs: stalled slow viewers now wait behind a crowd's starts, and excluded the busy node.
+11. The quarter-size `pause_and_rebuild.json` still failed 3 of 7 runs: stalled slow viewers now wait behind a crowd's starts, and excluded the busy node.
     A viewer whose samples are all below the bitrate no longer uses the last resort.
 
 ## Recovery from a double fault
@@ -66,6 +67,32 @@ phase. The returned node's link in fact runs at 95% for the whole 13 s: each sta
 440 units of 250 KB alone take 9 s. What could be fixed was the order. Those units had the earliest deadlines, so viewers that
 still played stalled in turn: 28 of them more than 5 s after the group had recovered. They now have the class of starts,
 behind real starts, and no such stall remains. The longest stall grew from 23 to 29 s.
+
+## A crowd on one title
+
+`flash_crowd.json` once stalled 65 viewers, 4 s after its kill. Two consecutive units of 1.4 and 1.5 times the mean length were late,
+while admission's limit for streams in phase assumed one unit of mean length on a node. The layout's seed differs from run to run.
+
+| Limit | Runs | With stalls | Least slack: worst and median |
+|---|---|---|---|
+| One mean unit | 10 | 1 | -0.43, 1.7 s |
+| One unit, two standard deviations longer (not kept) | 14 | 0 | 0.59, 1.6 s |
+| Also two such units in a row, for a crowd above a tenth of the group | 35 | 0 | 0.88, 2.3 s |
+
+The limit is still statistical: a head-end does not know the units' lengths.
+
+## Soaks
+
+Twelve runs of 1,800 s passed, seven with corrections 1 to 7 and five with 1 to 9. The later corrections and the crowd limit
+have had no soak. Descriptors showed no trend, and a head-end stayed at 15 to 17 MiB.
+
+| Base | Runs | Least slack | Largest node, MiB | All disks, MiB |
+|---|---|---|---|---|
+| `small_soak_base.json`: a session lasts about a minute | 6 | 0.92 s | 21 to 23, then 28 to 30 | +92 to +114 |
+| One group at 400 Mbit/s, 4 Mbit/s titles of 60 to 240 s, 50 Mbit/s downlinks | 3 | 0.61 s | 75 to 81 from 600 s on | +56 to +61 |
+| One group at 50 Mbit/s, titles of 900 to 1,200 s | 3 | 1.02 s | 26 or 27 throughout | +12 |
+
+Growth follows the number of streams that have ended: their positions stay in memory for up to two hours, and on disk for 30 days.
 
 ## Open
 
@@ -79,6 +106,10 @@ behind real starts, and no such stall remains. The longest stall grew from 23 to
 - In one draw, four new viewers stalled on a healthy node whose link stayed saturated for 7 s while another node was
   excluded. The hypervisor was stealing 1.0 to 1.7 cores, which may have slowed the shaper; that is unproven. The draw
   passed on a later build.
-- `flash_crowd.json` misses its bound of 950 mean viewers in 2 of 8 runs (935 to 975), and on `ec41bbf` in 4 of 8 (909 to 972),
-  with no stall. The crowd's title ends after about 40 s, and its viewers start it again at up to 55 a second. Refusals begin
-  while the busiest links are at 95%, which points to admission's limit for streams in phase. The bound is unchanged.
+- `flash_crowd.json` misses its bound of 950 mean viewers in 4 of 36 runs (932 to 980), and on `ec41bbf` in 4 of 8 (909 to 972).
+  The crowd's title ends after about 40 s, and its viewers start it again at up to 55 a second. Refusals begin while the
+  busiest links are at 95%, which points to admission's limit for streams in phase. The bound is unchanged.
+- `corrupt_node_at_capacity.json` ended degraded in its last 2 of 5 runs, without a stall. Its kill hits the spare, so the corrupt
+  node is reinstated. In those runs its reads still failed often enough, 15 s later, for it to lag until 2 s after the end.
+- The quarter-size `pause_and_rebuild.json` passed 13 of its last 14 runs. In the other, starts in the flash crowd waited 2.4 s at
+  p99; the bound is 2.
