@@ -18,7 +18,7 @@ constexpr double kCpuOverloadSampleWeight = 0.1;
 constexpr double kMinReadFailuresPerSecond = 7.5;
 constexpr double kMinReadFailureShare = 0.5;
 // An excluded node has no scheduled reads that could fail. This exceeds the default spare_delay_s.
-constexpr Duration kDiskFaultDuration = 30s;
+constexpr Duration kDiskFaultDuration = 20s;
 
 }  // namespace
 
