@@ -123,3 +123,73 @@ update is not retransmitted.
 
 Most of run 11's restarts, and its stall, fell between 71 and 77 s, and one node lost 0.9 of its 3 cores throughout. Its
 sockets were not sampled, so the cause is not known.
+
+## Power loss and growth, second attempt
+
+The event loop, the failover rules, the position log and admission had changed since runs 5 to 8, so their scenario files were
+run again unchanged. Nodes and four load machines had 3 cores, and head-ends 1.
+
+| Run | Build | Test | Result |
+|---|---|---|---|
+| 18 | `5248e6a` | Run 5: power loss for 11 s | **Failed**: 1 buffer overrun. 389 resumes were right. The library and 500 new titles, 137 of them acknowledged before the loss, read back, and `verify` passed |
+| 19 | The same | Run 6, and the head-ends restarted too | No stall; least slack 3.16 s. **The first `groups rebalance --wait` did nothing**; a second took 22 s. 16 restarts of 0.1 to 1.4 s. The drain ended with the viewers, after 104 s |
+| 20 | With both fixes below | Run 18 | Passed. 389 resumes were right; all titles read back, 133 of them acknowledged just before the loss. 456 viewers stalled in the outage, and all played within 5 s of the restart |
+
+**A stall that the viewer missed (run 18).** While its viewers reconnected, a load process ran its timers about 60 ms late. A unit
+arrived 55 ms after its deadline, but before that deadline's timer ran. The viewer found it in the buffer, reported no stall and
+kept its clock, so the next unit began 60 ms early by the checker's. It now compares the arrival with the deadline. One viewer
+of 800 hit this, so run 20 proves little; `viewer_clock_test.cc` fails without the fix.
+
+**A rebalance that ended at once (run 19).** `groups add` followed directly by `groups rebalance --wait` printed "The groups are
+balanced" within 0.8 s, with every title in the old group. Any head-end may form a group, and the one that plans reads it from etcd
+up to 0.5 s later. If it reads the rebalance flag first, it has nothing to move. A rebalance now ends only after 2 s without moves.
+After run 20, the same two commands left 13.0 GiB in each group. That is one trial of a race; no test forces it.
+
+`nodes maintenance` and `nodes replace` refused a healthy node while another of its group was dead. After a power loss, six of
+eight ingest stations continued only 30 s later, 19 s after the servers were back. Restoring etcd was not repeated.
+
+## 48 nodes, second attempt
+
+Run 21 repeated run 8's scenario with `3d10cbb`. Nodes had 5 cores instead of 8, there were 2 spares, and each of 40 load machines
+had 5 cores for two processes with reserved memory. Beforehand, all machines sent to and received from eight others for 5 or 6 s. The
+2 of 52 storage machines and the 4 of 44 load machines with the most stolen CPU time were discarded. The nodes' median was 2.4
+Gbit/s, but 12 sent less than the configured 1.8, the least 1.15.
+
+The nodes' own machines saved the 631 GB in 95 s. That overloaded them: 288 ingests were retried, and four nodes of group 1 were
+briefly suspected, 16 times in all. No title failed.
+
+| Time | Event | Least slack in that period |
+|---|---|---|
+| 0 to 30 s | Ramp | **One stall of 23 ms** at 14.9 s |
+| 53, 64, 70 s | A node destroyed, one paused for 4 s, one partitioned to the end; groups 3, 5 and 4 | 2.82 s |
+| 85, 200 s | 20% seek within 2 s, during both rebuilds | 2.29, 2.43 s |
+| 105 to 120 s; 130 s | Group 3's owner killed; six clocks moved by 300 s | 3.10 s |
+| 150 s | 5% reconnect | 0.48 s. The period's 16 exclusions were all on one load machine, which lost 2.3 cores to the hypervisor |
+
+The run **failed** by that one stall in 49,352 sessions. It had 11,983 viewers on average, no refusal, no wrong unit in 2.4 million
+and no position violation. The first frame and a seek took 0.46 and 0.21 s (p99). After the first 20 s, viewers excluded a node that
+its group did not suspect 20 times. The rebuilds of 16.7 and 17.0 GB took 227 and 232 s. In healthy groups, nodes read 99 to 120 MB/s
+from disk and played about 125; a loop thread used 0.23 to 0.48 cores.
+
+**The stall.** A new viewer's second unit was on the slowest node of the link test. The viewer excluded it as too slow after 0.86 s,
+returned to it 1.06 s later, as it does when a reconstruction fails, and had the unit 0.11 s after that. A viewer has only 2 s for
+that unit, which covers one fault but not two. The reconstruction's failure was not alone:
+
+| Period | Retransmissions a second for each node | Failed reconstructions, those of mirror layers included | Mirror and copy bytes written |
+|---|---|---|---|
+| 0 to 10 s | 54 | 91 | 5.7 GB |
+| 10 to 20 s | 46 | 199 | 6.8 GB |
+| 20 to 30 s | 8 | 0 | 8.6 GB |
+| 30 to 40 s | 6 | 0 | 9.3 GB |
+
+In the first 23 s, mirror builds reported 94 times that a connection between two nodes had been closed after about 1 s without a
+keepalive. The loss ended within the same 2 s in all six groups, while the load was still rising. Its source is not known:
+
+- The first drop of each node's page cache, 13 s before the viewers, freed the memory that the ingest had filled, and these guests
+  return free memory to the hypervisor gradually. But run 7 also dropped its caches, and had no exclusion in its ramp.
+- While viewers are few, mirror layers get most of `link_mbit`, on few pairs of nodes, and a tunnel between two machines may carry
+  less than that. If so, the cause is in Stripecast's pacing, which has changed since run 7.
+
+A test of the first guess on two machines told nothing about it: 800 Mbit/s in each direction on 100 connections already caused 200 to
+600 retransmissions a second before the drop. That favours the second. The run was not repeated. Not tried: a limit on mirror traffic for
+each pair of nodes, and a longer keepalive timeout on connections between nodes.
