@@ -1,35 +1,129 @@
 # Independent check of the promises
 
-By a reviewer who wrote none of the system. The runs use groups of 8, links of 50 Mbit/s and titles of 1 Mbit/s, with
-more viewers offered than admission takes (about 230 a group). Besides `tools/checker`, a separate script read the raw
-histories for play order, gaps between plays, equal checksums across viewers, and resume positions without any excuse.
-Each figure is one run on three cores of a shared host. A first batch of three concurrent runs saturated those cores
-(load average 150, timers up to 1 s late, stalls before any fault); only its order, bytes and positions count.
+By a model that had written none of the system. It read the changes since `ec41bbf`, recorded client histories under new
+combinations of faults, and wrote the fixes below, except the second.
+
+## Method
+
+- **28 designed scenarios** of 70 to 120 s. Examples: resumes at the onset of a fault, resume bursts while the owner is paused
+  repeatedly, flapping links and disks, a rebuild through a wipe of etcd, stale disks in turn, two crashes of all servers just
+  after a resume, crowds of slow viewers, groups of 3 and 16, TLS and look-ahead. Four exceed one fault in a group.
+- **60 random scenarios** with groups of 3 to 12. One node gets up to three faults in a row, with bursts or restarts of the
+  control plane at their edges, and the next node's fault follows 3 to 8 s later.
+- **Real clients** on `cluster up`, for 280 s at full admitted load: 12 `play` processes that are killed and resumed, 10 HLS
+  clients on two gateways, and three loops of `ingest --replace`, `delete` and `export`. Each round combines a node fault with
+  one of a head-end, etcd or a gateway. At the end, every process is killed, etcd and one disk are erased, and after the
+  rebuild another node is killed. Every position and title is then checked again.
+
+More viewers were offered than admission takes. Besides `tools/checker`, a throwaway script that shares no code with it read
+the raw histories. Its only excuse is the position at a loss of contact. Two runs at a time shared a 4-core virtual machine.
 
 ## Promises and evidence
 
-| Promise | Faults | Result |
-|---|---|---|
-| Continuity | `rolling_faults_at_capacity`: seven nodes in turn paused, partitioned, restarted or killed | No stall; least slack 0.94 s; fullest buffer 6.0 s |
-| | `corrupt_node_at_capacity`: every piece of a node corrupt, then a rebuild | No stall |
-| | `unreadable_node`, `mirrors_through_rebuild` | Findings 1 and 2 |
-| Integrity | A kill and a 20 s partition in one of two full groups | 14,115 plays in order, no wrong byte, no stall in the other group; every viewer continued |
-| Position | `resumes_during_outages`: seeks and viewer crashes while etcd and all head-ends are down | All 345 resumes at `p` or `p - 1`; findings 3 and 4 |
-| Durability | `test_disk_damage.py`, with real `play --json`: five kinds of metadata file corrupt, truncated, empty or missing; a former holder with the only copy | Playback and export are byte-exact; finding 5 |
-| Admission | Reconnects in full groups after 37 s without a control plane | None refused |
-| | Ten viewers that seek after every first frame, in a full group, with a kill | The other 224 had no stall and 2.56 s of slack; the ten waited up to 21 s |
-| Pipelining | All scenario reports | Ingress for each reconstructed unit is 1.0 |
-| One sender | `rolling_faults_at_capacity` | 0.11% duplicate bytes; up to 15 switches of one viewer over the seven nodes' faults |
-| Rebuild | `mirrors_through_rebuild`: kill, seek burst, rebuild, second kill | Completes at 14% of the link, after the fix of finding 2 |
+`96cf785` is the last commit that changes `src`. It differs from `9f3cb8d` in the head-end's allocator and one timeout.
+The two scenarios that this check added ran on both.
 
-Not checked here: real power loss, the 30-minute pause and 30-day retention (the simulator has them), full-size links,
-the gateway under faults, and that no viewer is refused while capacity remains.
+| Promise | `96cf785`: 30 designed and 11 random scenarios | `9f3cb8d`: 30 and 60 |
+|---|---|---|
+| Continuity | No stall with one fault; least slack 0.44 s, second units included; fullest buffer 6.0 s | **Two stalls in one run**; otherwise 0.46 s |
+| Integrity | 992,505 units correct and in order; after double faults, every viewer continued | 2,177,621; the same |
+| Position | 8,944 resumes at `p` or `p - 1` | 15,897 |
+| Durability | No title lost and no ingest failed, through three wipes of etcd too | The same |
+| Admission | No resume refused; slow viewers made no node lag in `slow_viewers_in_phase` | The same |
+| Pipelining | Ingress of at most 1.0 for each reconstructed unit | The same |
+| One sender | At most 0.29% duplicate bytes; 5 switches over ten throttles of one node | 0.37%; 5 |
+| Rebuild | Completed at full load through seek bursts, at 9 to 35% of the link with a spare | 10 to 37% |
+
+A rebuild of an emptied disk in a group without a spare has no reservation. With three interruptions, one averaged 3%.
+Rebuilds through a wipe of etcd averaged 11% on the last commit. The longest wait for a first frame with one fault was 7.1 s,
+when every viewer of a full, degraded group sought within 1 s. Simulator seeds 1 to 10,000 passed on `9f3cb8d`.
+
+| Promise of the documentation | Real clients, one whole run on `96cf785` |
+|---|---|
+| `play` writes the init segment and exact units, and `--resume` starts at `p` or `p - 1` | 414 starts; no stall |
+| An acknowledged ingest, replacement or deletion survives the loss of etcd and a disk; a killed ingest leaves the old or the new title | 250 ingests, 32 killed ones, 52 deletions; 165 exact exports; 4 ingests exited with an error |
+| Any gateway continues a playback, with the same bytes, and a reported position is durable | 3,804 segments, 30 takeovers; no late segment |
+
+Three whole runs on `9f3cb8d` agree. One more run on each commit ended early, for the port conflict below.
+
+Not checked: real power loss, the 30-minute pause and 30-day retention (the simulator has them), full-size links, DASH and
+browsers, a 30-minute soak ([slow-nodes.md](slow-nodes.md) has those), and that no one is refused while capacity remains.
 
 ## Findings that are fixed
 
+1. **An ingest could be acknowledged without its commit markers.** A retry or second run got "already saved" from the catalog
+   alone, and a loss of etcd would then lose the title. That answer now waits for the markers too (`CommitMarkerTest`).
+2. **Slow viewers discarded their first unit after 5 s.** Duplicate bytes rose from 0.01% to 14% with no fault. The rule was removed.
+3. **Slow viewers made healthy nodes lag,** two at once while a third was partitioned, and other viewers fell to 0.26 s of slack.
+   They are no longer sampled. `slow_viewers_in_phase.json` had 9 sender switches before and 3 after.
+4. **A fast ramp stalled viewers with no fault,** at 60 kbit/s on links of 10 Mbit/s. The pacer did not charge handshakes and
+   timelines, which probably overflowed the shaper. Over 20 seeds, one run failed and 43 exclusions were false; after the fix, none
+   failed, 2 were false and the least slack was 1.29 s. `small_units_fast_ramp.json` bounds the start wait, which fell from 0.43-0.52 s
+   to 0.10-0.12 s. A first bound of no sender switch failed in 1 of 4 runs with the fix.
+5. **Nodes sent each viewer the whole group configuration at every change,** internal addresses included. They now send only
+   the version and the viewer addresses. With small units, the least slack through changes of owner rose from 0.51 to 1.0 s and
+   from 0.88 to 1.29 s, one run each, together with fix 4.
+6. **With look-ahead, a viewer combined two reconstructions that each needed the other,** after its excluded slot had changed. The
+   checksum caught it and no wrong byte played. It now requests the first unit again.
+
+## Every failed run
+
+| Build | Run | Failure |
+|---|---|---|
+| `6ec5a27`, `96cf785` | A throttled and a dead node, 2 of 4 runs | 10 and 1 stalls over 5 s after the double fault had ended |
+| `6ec5a27` | Random 11: 12 nodes, a slow disk and resumes | One stall of 0.54 s. Its reconstruction took 1.45 s; the cause is unknown. Four runs alone on a machine passed |
+| `6ec5a27`, `9f3cb8d` | Random 20: 12 nodes, downlinks of 25 Mbit/s | Two stalls each, of up to 0.32 s, with 3.4 to 3.9 of 4 cores busy. Two runs alone passed |
+| `6ec5a27`, `bb5e8c1` | Fast ramp, 1 of 4 and 1 of 20 runs | Finding 4 |
+| `236eaa3` | Look-ahead | Finding 6 |
+| `236eaa3` | Small units, a corrupt and a paused node | 613 viewers stalled, nearly all after the second fault had ended. Nine runs after fix 5 passed |
+| `bb5e8c1` | Servers and 2,040 offered viewers on one core | 377 stalled and a start took 59 s; late timers counted as buffer overruns. Bytes, order and 928 positions were right |
+| `9f3cb8d`, `96cf785` | Real clients, 2 of 6 runs | `cluster up` could not restart a node: its port was in use |
+| `bb5e8c1` | Real clients | The checker had not been told of a 9 s outage of the head-ends, and counted a wait as a stall |
+| `6ec5a27` | Real clients, 2 runs | The driver failed to run `tools/checker`; its own checks had passed |
+
+## Open
+
+- **The last resort has no damping.** When a whole group's slack fell below 1.1 s, viewers excluded healthy slots 350 times a
+  second, and the added reconstructions kept the group late for 20 s. Fix 5 shrinks one trigger. A viewer should probably stop
+  once both a sender and the chain that replaces it are late; that was not tried.
+- **The second unit after a start has the least margin.** It is due in 2 s. Four of the five stalls in random scenarios 11 and 20
+  were second units, in a full, degraded group of 12. Neither scenario ran on the last commit.
+- **Recovery from a double fault takes about 12 s at full load,** while the returned node's link is saturated.
+- `cluster up` takes ports from 11,000 to 31,999, below the default ephemeral range. These machines had the range 16,384 to
+  32,767, so an outgoing connection could take the port of a stopped node.
+- `play --resume` and `export` exit with an error after 15 s without a head-end. A later resume had the right position.
+- A damaged `identity.json` stops the node until an operator removes the file. Its data is kept.
+
+## Changed tests, from `ec41bbf` to `96cf785`
+
+No scenario that existed before has changed, and `tools/checker` has changed only in its plot.
+
+| Change | Verdict |
+|---|---|
+| Load processes reserve memory before second 0 | Same workload, seeds, limits and clock, also for MinIO and nginx. It removes the viewers' own page faults, so a gain from it is not a gain of the servers |
+| The runner derives `reserved_memory_mib` from `cache_mib`, and no longer sets a malloc tunable | As strict: the memory limit is the same |
+| The runner samples and scrapes large clusters less often | Histories are unaffected. Memory peaks are sampled less often above 128 nodes, where no scenario bounds them |
+| `tools/benchmark` runs three seeds at every count; the admission benchmark offers 10,200 a second | As strict or stricter. Its stand-in nodes are cheaper, and report the same streams |
+| `measure-ingest` reads its source from `/dev/shm` | Easier, for the roofline too: its figures include no source disk |
+| `every_node_rebuilt.json` lowered `viewers_mean` from 400 to 320 | Less strict; restored. Runs without a stall gave 390, 407 and 408, so 400 is within the variation of admission |
+| `GroupOfThreeTest` no longer resumes an idle stream after a power loss with a dead node | Less strict on availability, stricter on positions: that case cannot be told from a stale disk. Accepted; [documented](../docs/positions.md) |
+| `ArrivalMonitorTest`: a slow viewer waits over 4 s, not over 12 s | Less strict when made. A later case requires no exclusion at all below the bitrate |
+| `SpareTest` keeps the node lagging | As strict; a new case covers the changed behavior after a recovery |
+| `2eeb951`: the stale HTTP connection | Stricter: a POST in flight still fails, and one after an idle close must succeed |
+| `5ac1733`: the simulator scrubs between episodes | Stricter: it removes the excuse for deleted titles |
+| `20aaf28`, `bcc3887`: two exemptions from "one sender" | Slightly less strict. Each needs a real earlier fault or a late unit, and stalls still fail. Accepted |
+| `92d736b`: no new fault during a disk's backlog | Changes timing, but only removes overlaps that were two faults. Accepted |
+| `8f067d3`: the repair test waits for a copy, not for 100 streams | As strict on repair; the premiere test still requires admissions across copies |
+| `f9a22f5`: parallel tests, fuzzers and linters; a sharded power-loss test | Same cases, seeds and durations; failures still propagate |
+| Storage budget of 1.37 instead of 1.39; the moved rate limiter test; changed signatures; added assertions | As strict or stricter |
+
+## Findings of the first check
+
+An earlier check, with groups of 8 on links of 50 Mbit/s, led to these fixes.
+
 1. **A live node whose reads all fail stalled a full group.** It reconstructed its own units without prefix XOR, which
    admission does not reserve. It was lagging only while late, so viewers returned to it after each hold-down, and a seek
-   burst gave 641 stalls (load average about 100). It now stays lagging for 30 s after most of its reads have failed: 21
+   burst gave 641 stalls (load average about 100). It then stayed lagging for 30 s after most of its reads had failed: 21
    stalls, while a kill in its place gave none. The rest came from repairs that could never be written, at the rebuild's
    share, which is not reserved without a spare. More than eight damaged pieces now use idle capacity: no stall in two
    runs, with least slack 0.17 s and 1.97 s.
@@ -50,15 +144,3 @@ the gateway under faults, and that no viewer is refused while capacity remains.
 Findings 3 to 7 come from reading the code. No mismatch turned up in the etcd client (limits, paging, compaction, token
 expiry, no retry of a write with an unknown outcome), short reads and writes, failed syncs, `accept` errors, or the
 demuxer's libavformat callbacks. The muxing code was not read.
-
-## Open
-
-- **Recovery from a double fault at full load is not clean.** The second node returned at 40 s, and the last gap ended at
-  55 s; 27 viewers stalled after 49 s, nearly all of them not for the first time. The likely cause is that the stalled
-  viewers continue in phase. To reproduce: two full groups, kill `node:0.1` at 15 s, partition `node:0.5` from 20 to 40 s.
-  At light load (`double_failure.json`) no stall begins later, but the last one still ends 9 s after the restart.
-  [Slow nodes](slow-nodes.md#recovery-from-a-double-fault) has the real cause and the fix.
-- A group whose owner dies while etcd is down admits and resumes no one until etcd returns (37 s in the run), although
-  other head-ends are up. The checker counts that as head-end downtime. [positions.md](positions.md) has the reason, and
-  the fixes of two other findings: a delayed resume of a crashed client, and a stale disk in a group of three.
-- A damaged `identity.json` stops the node until an operator removes the file. Its data is kept.
