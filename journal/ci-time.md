@@ -21,6 +21,8 @@ The savings are estimates from that run's log.
 | pytest gave each worker a run of consecutive tests, so long ones could share a worker | `--dist loadgroup` | Up to 60 s |
 | The other linters ran before clang-tidy | They run beside it | About 15 s |
 
+The next run took 14 min 49 s. Its release build came from the compiler cache, so a run with an empty cache needs about two minutes more.
+
 ## Not adopted
 
 CPU seconds to compile two typical files with the `asan` flags, one run each:

@@ -83,6 +83,10 @@ The event loop moved from Asio to libev, because Asio calls `epoll_ctl` for ever
 timer. A node now makes 143 `epoll_ctl` calls for 700 reads a second. The run that should have measured this change alone
 collapsed in all three variants ([buffer-allocation.md](buffer-allocation.md)); by the earlier profile it is worth about 3%.
 
+**None of this showed at full size.** Three alternating runs of `node_loss.json` on an idle host gave 4.01, 3.99 and 3.61 Gbit
+for each CPU-second before these changes, and 3.77, 3.92 and 4.11 after. The probe got 4.9 to 6.0 before each of those runs. I did not find out
+why. One group on a 4-core machine reaches 4.2 to 5.6, so I suspect caches and memory that 32 virtual cores share.
+
 ## The limit
 
 Shares of all busy samples, healthy, after those changes:

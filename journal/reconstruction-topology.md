@@ -16,6 +16,8 @@ admitted. One run each, side by side on a busy host.
 | Rotating collector | 0 | 0.455 | 3.0 s | 0.50 s | 325 ms | 6 units |
 | Fixed collector | 305 | 0.342 | -15.7 s | 18 s | 3.8 s | 6 units |
 
+Three later seeds gave the chain 0.454 with no stall, and the fixed collector 0.222 to 0.237 with 365 to 382 stalled sessions.
+
 The rotating collector has the chain's capacity, because the total traffic is the same and it is spread as evenly over
 time. It loses in latency: six senders overflow one shaped ingress queue. Both collectors remain as baselines
 (`admission.reconstruction`).
@@ -33,6 +35,9 @@ One unit takes 8.4 ms on the wire.
 
 A chain cannot really beat the wire: an idle shaper lets its first megabyte pass at once, so these figures show processing
 time and not serialization. On a wire, six hops at 63 KiB would take 8.4 + 5 * 0.54 = 11.1 ms, or 1.3 transfers.
+
+A shaper burst of 70,000 bytes confirmed that. On an idle 8-core machine, 63 KiB slices took 11.1, 10.2 and 10.5 ms. One run each gave
+9.3 ms for 16 KiB, 18.6 ms for 252 KiB and 46 ms for the rotating collector.
 
 63 KiB rather than 64 keeps a slice and its header within one offloaded TCP segment of 65,160 bytes.
 

@@ -59,7 +59,7 @@ Only the last was built.
 
 ## At full size
 
-**The bound has not been shown at full size.** One run each on the 32-core host:
+One run each on the 32-core host:
 
 | Run | Cores | Start wait at p99 |
 |---|---|---|
@@ -70,6 +70,17 @@ Only the last was built.
 In the last run, four groups were below 0.25 s. The slowest had 655 of the resumes, and its first grant came after 151 ms.
 The head-ends ran for about 60% of the time. With its closed and deferred connections, a burst takes about 10
 CPU-seconds in a flat profile, over half of it in the kernel.
+
+On an idle host, `full_catalog.json` then gave 0.256 s. Grants came at a steady 11,000 a second, which is what three
+head-end threads manage in the admission benchmark, so by then the head-ends were the bottleneck after all. The allocator was 13% of their profile.
+
+| Allocator of the head-end | Start wait at p99, a third of the scenario, alternating (s) |
+|---|---|
+| glibc | 0.237, 0.247, 0.266 |
+| jemalloc (chosen) | 0.223, 0.235, 0.255 |
+| mimalloc | 0.234, 0.269, 0.277 |
+
+The next full run passed with 0.196 s. jemalloc explains about 12 ms of that difference; the rest is the variation between runs.
 
 The next step would be to defer the second connection too. It was not built: a distant viewer needs its second unit before
 the first frame and would pay a second handshake, and the failover budget would have to include the delay.

@@ -33,3 +33,12 @@ timer that is later than the burst leaves the link idle, and viewers stalled. Th
 because a busier host has later timers than this one.
 
 The least slack rose with the shorter startups, from 1.6 s to between 1.9 and 2.5 s: fewer units jump the queue.
+
+## At full size
+
+Three alternating runs of `evening_peak.json` with `full_chain`, which keeps 29 of 32 cores busy. None had a stall.
+
+| Commit | Start wait | Seek wait | Least slack | Time lost to the hypervisor |
+|---|---|---|---|---|
+| `ec41bbf` | 0.68, 0.76, 0.89 s | 0.96, 0.87, 0.99 s | 1.1, 1.2, 1.1 s | 39, 17, 9 s |
+| `bad931f` | 1.13, 0.23, 0.23 s | 2.82, 0.16, 0.16 s | 0.4, 2.2, 2.1 s | 63, 3, 8 s |
