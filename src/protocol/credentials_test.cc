@@ -35,8 +35,9 @@ TEST(KeyRingTest, ParseNamesTheDefect) {
   const auto get_error = [](const std::string& text) { return KeyRing::Parse(text).error().message; };
   EXPECT_THAT(get_error("{"), testing::HasSubstr("not valid JSON"));
   EXPECT_THAT(get_error(R"({"format_version": 2})"), testing::HasSubstr("version 2"));
-  EXPECT_THAT(get_error(KeyRing{"id", 1, {{1, "short"}}}.Serialize()), testing::HasSubstr("32 or more bytes"));
-  EXPECT_THAT(get_error(KeyRing{"id", 2, {{1, std::string(32, 'k')}}}.Serialize()), testing::HasSubstr("active key 2"));
+  EXPECT_THAT(get_error(KeyRing{"id", 1, {{1, {"short"}}}}.Serialize()), testing::HasSubstr("32 or more bytes"));
+  EXPECT_THAT(get_error(KeyRing{"id", 2, {{1, {std::string(32, 'k')}}}}.Serialize()),
+              testing::HasSubstr("active key 2"));
 }
 
 TEST(CredentialsTest, RolesIncludeOnlyTheirSubordinates) {

@@ -36,9 +36,14 @@ std::string SignWithKey(uint32_t key_id, const std::string& key, std::string_vie
   return text + "." + absl::WebSafeBase64Escape(signature);
 }
 
-std::string DeriveKey(const KeyRing& ring, uint32_t key_id, KeyScope scope) {
-  const std::string& key = ring.keys.at(key_id);
-  return scope == ring.scope ? key : SignWithKey(key_id, key, "derived key", "");
+void InsertKey(uint32_t key_id, const std::string& secret, KeyRing& ring) {
+  ring.keys[key_id] = {secret,
+                       ring.scope == KeyScope::kGateway ? secret : SignWithKey(key_id, secret, "derived key", "")};
+}
+
+const std::string& GetSecret(const KeyRing& ring, uint32_t key_id, KeyScope scope) {
+  const KeyRing::Key& key = ring.keys.at(key_id);
+  return scope == KeyScope::kGateway ? key.gateway_secret : key.secret;
 }
 
 struct SignedText {
@@ -77,10 +82,11 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
     if (json.value("is_for_gateways", false)) ring.scope = KeyScope::kGateway;
     for (const auto& entry : json.at("keys")) {
       const uint32_t key_id = entry.at("id");
-      std::string& key = ring.keys[key_id];
+      std::string key;
       if (!absl::Base64Unescape(entry.at("secret").get<std::string>(), &key) || key.size() < kKeyLength) {
         return MakeError(ErrorCode::kInvalidArgument, "key {} is not {} or more bytes in base64", key_id, kKeyLength);
       }
+      InsertKey(key_id, key, ring);
     }
     if (!ring.keys.contains(ring.active_key_id)) {
       return MakeError(ErrorCode::kInvalidArgument, "the key file lacks its active key {}", ring.active_key_id);
@@ -94,25 +100,27 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
 std::string KeyRing::Serialize() const {
   nlohmann::json json{{"format_version", kFormatVersion}, {"cluster_id", cluster_id}, {"active_key_id", active_key_id}};
   if (scope == KeyScope::kGateway) json["is_for_gateways"] = true;
-  for (const auto& [key_id, key] : keys) json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key)}});
+  for (const auto& [key_id, key] : keys) {
+    json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key.secret)}});
+  }
   return json.dump(2) + "\n";
 }
 
 uint32_t KeyRing::AddKey() {
   const uint32_t key_id = keys.empty() ? 1 : keys.rbegin()->first + 1;
-  keys[key_id] = GenerateRandomBytes(kKeyLength);
+  InsertKey(key_id, GenerateRandomBytes(kKeyLength), *this);
   return key_id;
 }
 
 KeyRing KeyRing::DeriveGatewayRing() const {
   KeyRing ring = *this;
   ring.scope = KeyScope::kGateway;
-  for (auto& [key_id, key] : ring.keys) key = DeriveKey(*this, key_id, ring.scope);
+  for (auto& [key_id, key] : ring.keys) key.secret = key.gateway_secret;
   return ring;
 }
 
 std::string KeyRing::Sign(std::string_view purpose, std::string_view payload, KeyScope credential_scope) const {
-  return SignWithKey(active_key_id, DeriveKey(*this, active_key_id, credential_scope), purpose, payload);
+  return SignWithKey(active_key_id, GetSecret(*this, active_key_id, credential_scope), purpose, payload);
 }
 
 Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view signed_text,
@@ -124,7 +132,7 @@ Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view s
   }
   // Comparing whole texts also rejects other encodings of the same bytes.
   const std::string expected =
-      SignWithKey(parsed->key_id, DeriveKey(*this, parsed->key_id, credential_scope), purpose, parsed->payload);
+      SignWithKey(parsed->key_id, GetSecret(*this, parsed->key_id, credential_scope), purpose, parsed->payload);
   if (expected.size() != signed_text.size() ||
       CRYPTO_memcmp(expected.data(), signed_text.data(), expected.size()) != 0) {
     return MakeError(ErrorCode::kUnauthenticated, "the {} has an invalid signature", purpose);

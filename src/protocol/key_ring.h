@@ -21,6 +21,11 @@ enum class KeyScope : uint8_t {
 // A signed text is "<key id>.<payload>.<signature>" in unpadded base64url, so it is safe in URLs and headers. The
 // signature covers `purpose`, which keeps one kind of credential from passing as another.
 struct KeyRing {
+  struct Key {
+    std::string secret;
+    std::string gateway_secret;  // Derived once, because every backend request needs it.
+  };
+
   // Returns a ring with a random cluster id and one active key.
   static KeyRing Generate();
   static Result<KeyRing> Parse(std::string_view json_text);
@@ -42,7 +47,7 @@ struct KeyRing {
 
   std::string cluster_id;
   uint32_t active_key_id = 0;
-  std::map<uint32_t, std::string> keys;
+  std::map<uint32_t, Key> keys;
   KeyScope scope = KeyScope::kCluster;
 };
 

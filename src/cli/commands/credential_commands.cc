@@ -14,7 +14,7 @@ std::filesystem::path GetKeyFile(const CommandContext& context) {
 // Prints no secret.
 void PrintKeys(const CommandContext& context, const KeyRing& keys) {
   std::vector<uint32_t> key_ids;
-  for (const auto& [key_id, secret] : keys.keys) key_ids.push_back(key_id);
+  for (const auto& [key_id, key] : keys.keys) key_ids.push_back(key_id);
   context.PrintResult(
       {{"cluster_id", keys.cluster_id}, {"key_ids", key_ids}, {"active_key_id", keys.active_key_id}},
       fmt::format("Cluster {}: keys {}; key {} signs", keys.cluster_id, fmt::join(key_ids, ", "), keys.active_key_id));
