@@ -20,6 +20,12 @@ Buffer Buffer::Allocate(size_t size, size_t alignment) {
   return {{storage, static_cast<uint8_t*>(start)}, size};
 }
 
+Buffer Buffer::AllocateZeroed(size_t size) {
+  Buffer buffer = Allocate(size);
+  std::ranges::fill(buffer.mutable_span(), uint8_t{0});
+  return buffer;
+}
+
 // In libstdc++ 12, std::ranges::copy from constant bytes is a byte loop; std::copy is memmove.
 Buffer Buffer::CopyFrom(ByteSpan bytes) {
   Buffer buffer = Allocate(bytes.size());

@@ -24,6 +24,7 @@ class Buffer {
 
   // Returns `size` uninitialized bytes. `alignment` is a power of two.
   static Buffer Allocate(size_t size, size_t alignment = 64);
+  static Buffer AllocateZeroed(size_t size);
   static Buffer CopyFrom(ByteSpan bytes);
   // A single part is shared instead of copied.
   static Buffer Concatenate(std::span<const Buffer> parts);

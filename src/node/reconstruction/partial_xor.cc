@@ -25,10 +25,7 @@ void PartialXor::AddLocalPiece(const ChecksummedBuffer& piece) {
 }
 
 void PartialXor::AddLocalPieceAt(size_t offset, ByteSpan piece) {
-  if (local_sum_.empty()) {
-    local_sum_ = Buffer::Allocate(length_);
-    std::ranges::fill(local_sum_.mutable_span(), uint8_t{0});
-  }
+  if (local_sum_.empty()) local_sum_ = Buffer::AllocateZeroed(length_);
   const MutableByteSpan part = local_sum_.mutable_span().subspan(offset, piece.size());
   XorBytes(part, piece, part);
   if (--missing_piece_count_ == 0) local_checksum_ = ComputeChecksum(local_sum_.span());

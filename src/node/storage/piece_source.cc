@@ -15,9 +15,7 @@ Task<Buffer> ConcatenatePieces(Task<std::vector<Buffer>> read) {
 Task<Buffer> ZeroFillIfLost(Task<Buffer> reconstruction, size_t length) {
   auto bytes = co_await reconstruction;
   if (bytes || bytes.error().code != ErrorCode::kDataLoss) co_return bytes;
-  Buffer zeros = Buffer::Allocate(length);
-  std::ranges::fill(zeros.mutable_span(), 0);
-  co_return zeros;
+  co_return Buffer::AllocateZeroed(length);
 }
 
 }  // namespace
