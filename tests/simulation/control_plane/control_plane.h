@@ -67,7 +67,7 @@ class ControlPlane {
   proto::NodeStatus AdvanceStorageModel(const Membership& membership);
 
   ControlPlaneShape shape_;
-  KeyRing keys_{.cluster_id = "test", .active_key_id = 1, .keys = {{1, std::string(32, 'k')}}};
+  KeyRing keys_{.cluster_id = "test", .active_key_id = 1, .keys = {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
   uint32_t last_port_ = 1000;
   std::map<NodeId, StoredSlot> stored_slots_;
   std::map<std::string, std::unique_ptr<NodeProcess>> nodes_;

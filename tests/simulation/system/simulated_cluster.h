@@ -68,7 +68,7 @@ class SimulatedCluster {
   SimulatedWorld& world_;
   Random& random_;
   uint32_t group_count_;
-  KeyRing keys_{"simulation", 1, {{1, std::string(32, 'k')}}};
+  KeyRing keys_{"simulation", 1, {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
   std::string token_;
   MemoryDatabase database_;
   std::map<GroupIndex, proto::GroupConfig> group_configs_;  // The last ones that database_ held.
