@@ -53,6 +53,20 @@ def build_mirror_layers(cluster: LocalCluster, title: str) -> None:
         backend.call("DELETE", stream_id)
 
 
+def archive_position(cluster: LocalCluster, stream_id: str) -> None:
+    """Fills the position logs with another stream's record until only the archives have that of `stream_id`."""
+    backend = Backend(cluster)
+    other_stream_id = backend.admit(title="plain").json["stream_id"]
+    encoded_id = bytes.fromhex(stream_id)[::-1]
+
+    def overwrite_logs() -> bool:
+        for _ in range(100):
+            backend.call("DELETE", other_stream_id)
+        return not any(encoded_id in path.read_bytes() for path in cluster.directory.glob("data/*/positions/log-?"))
+
+    wait_until(overwrite_logs, f"no position log has stream {stream_id}", 300)
+
+
 def populate_cluster(cluster: LocalCluster) -> ExpectedState:
     sha256_by_title = {
         "mirrored": ingest_film(cluster, "mirrored.mp4", 18),
@@ -65,6 +79,7 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
     playback.wait_for_unit(3)
     time.sleep(1)  # Half of the unit.
     playback.kill()
+    archive_position(cluster, playback.stream_id)
 
     (deleted_replica,) = list_replicas(cluster, "deleted")
     cluster.kill_node(0, 0)

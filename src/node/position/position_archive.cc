@@ -4,18 +4,40 @@
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include <bit>
+#include <optional>
+
 #include "node/position/position_frame.h"
 
 namespace stripecast {
 namespace {
 
+constexpr const char* kRecentPrefix = "recent-";
 constexpr const char* kBucketPrefix = "bucket-";
+// About 4% false positives for a group of 2,000 viewers.
+constexpr size_t kIdFilterSize = size_t{1} << 16;
 
-std::string GetBucketPath(uint32_t bucket) {
-  return fmt::format("{}/{}{:04}", kPositionDirectory, kBucketPrefix, bucket);
+// Uses the random bits that follow those of the recent file's index.
+size_t GetIdFilterIndex(StreamId id) {
+  constexpr int kBitCount = std::countr_zero(PositionArchive::kRecentFileCount * kIdFilterSize);
+  return (std::to_underlying(id) >> (64 - kBitCount)) % kIdFilterSize;
 }
 
-Result<StreamRecordMap> DecodeBucket(const Result<Buffer>& file) {
+std::string GetFilePath(uint32_t file_index) {
+  return file_index < PositionArchive::kRecentFileCount
+             ? fmt::format("{}/{}{:02}", kPositionDirectory, kRecentPrefix, file_index)
+             : fmt::format("{}/{}{:04}", kPositionDirectory, kBucketPrefix,
+                           file_index - PositionArchive::kRecentFileCount);
+}
+
+std::optional<uint32_t> ParseFileNumber(absl::string_view name, absl::string_view prefix, uint32_t file_count) {
+  uint32_t number = 0;
+  if (!absl::ConsumePrefix(&name, prefix) || !absl::SimpleAtoi(name, &number) || number >= file_count)
+    return std::nullopt;
+  return number;
+}
+
+Result<StreamRecordMap> DecodeFile(const Result<Buffer>& file) {
   if (!file) return ForwardError(file);
   ByteSpan bytes = file->span();
   auto frame = ConsumePositionFrame(bytes);
@@ -35,67 +57,82 @@ void PositionArchive::Open(Completion<> done) {
     if (!created) return done(std::move(created));
     disk_.SyncDirectory(".", lifetime_.Bind([this, done = std::move(done)](Result<> synced) mutable {
       if (!synced) return done(std::move(synced));
-      ListBuckets(std::move(done));
+      ListFiles(std::move(done));
     }));
   }));
 }
 
-void PositionArchive::ListBuckets(Completion<> done) {
+void PositionArchive::ListFiles(Completion<> done) {
   disk_.ListDirectory(
       kPositionDirectory,
       lifetime_.Bind([this, done = std::move(done)](const Result<std::vector<FileInfo>>& files) mutable {
         if (!files) return done(ForwardError(files));
         for (const FileInfo& file : *files) {
-          absl::string_view name = file.name;
-          uint32_t bucket = 0;
-          if (absl::ConsumePrefix(&name, kBucketPrefix) && absl::SimpleAtoi(name, &bucket) && bucket < kBucketCount) {
-            stored_buckets_.set(bucket);
+          if (const auto index = ParseFileNumber(file.name, kRecentPrefix, kRecentFileCount)) stored_files_.set(*index);
+          if (const auto bucket = ParseFileNumber(file.name, kBucketPrefix, kBucketCount)) {
+            stored_files_.set(std::to_underlying(GetBucketFile(*bucket)));
           }
         }
         done({});
       }));
 }
 
-void PositionArchive::MergeBucket(uint32_t bucket, StreamRecordMap records, Completion<StreamRecordMap> done) {
-  operations_.push_back({bucket, std::move(records), std::move(done)});
+bool PositionArchive::MayHaveRecentRecord(StreamId id) const {
+  const FileId file = GetRecentFile(GetBucket(id));
+  const std::vector<bool>& filter = id_filters_[std::to_underlying(file)];
+  return HasFile(file) && (filter.empty() || filter[GetIdFilterIndex(id)]);
+}
+
+void PositionArchive::UpdateFile(FileId file, Update update, Completion<StreamRecordMap> done) {
+  operations_.push_back({std::to_underlying(file), std::move(update), std::move(done)});
   if (operations_.size() == 1) StartOperation();
 }
 
 void PositionArchive::StartOperation() {
-  const uint32_t bucket = operations_.front().bucket;
-  if (!HasBucket(bucket)) return loop_.Post(lifetime_.Bind([this] { UpdateBucket({}); }));
-  disk_.ReadFile(GetBucketPath(bucket), lifetime_.Bind([this, bucket](const Result<Buffer>& file) {
-    auto records = DecodeBucket(file);
-    if (records) return UpdateBucket(std::move(*records));
-    spdlog::error("cannot read {}: {}", GetBucketPath(bucket), records.error().message);
+  const uint32_t file_index = operations_.front().file_index;
+  if (!stored_files_[file_index]) return loop_.Post(lifetime_.Bind([this] { ApplyUpdate({}); }));
+  disk_.ReadFile(GetFilePath(file_index), lifetime_.Bind([this, file_index](const Result<Buffer>& file) {
+    auto records = DecodeFile(file);
+    if (records) return ApplyUpdate(std::move(*records));
+    spdlog::error("cannot read {}: {}", GetFilePath(file_index), records.error().message);
     if (records.error().code == ErrorCode::kDataLoss || records.error().code == ErrorCode::kNotFound) {
-      stored_buckets_.reset(bucket);
+      stored_files_.reset(file_index);
       on_data_loss_();
     }
     FinishOperation(std::move(records));
   }));
 }
 
-void PositionArchive::UpdateBucket(StreamRecordMap records) {
-  const Operation& operation = operations_.front();
+void PositionArchive::ApplyUpdate(StreamRecordMap records) {
+  Operation& operation = operations_.front();
   bool has_changed = false;
-  for (const auto& [id, record] : operation.records) has_changed |= MergeStreamRecord(record, records[id]);
+  for (const auto& [id, record] : operation.update.merged_records)
+    has_changed |= MergeStreamRecord(record, records[id]);
   const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
-  has_changed |=
-      std::erase_if(records, [&](const auto& entry) { return GetUpdateTime(entry.second) < oldest_time; }) > 0;
+  const auto should_remove = [&](const StreamRecordMap::value_type& entry) {
+    const auto removed = operation.update.removed_records.find(entry.first);
+    return GetUpdateTime(entry.second) < oldest_time ||
+           (removed != operation.update.removed_records.end() && !MergeStreamRecord(entry.second, removed->second));
+  };
+  has_changed |= std::erase_if(records, should_remove) > 0;
   if (!has_changed) return FinishOperation(std::move(records));
 
   std::vector<const proto::StreamRecord*> frame_records;
   for (const auto& [id, record] : records) frame_records.push_back(&record);
-  ReplaceFile(disk_, GetBucketPath(operation.bucket), Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records))),
+  ReplaceFile(disk_, GetFilePath(operation.file_index),
+              Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records))),
               lifetime_.Bind([this, records = std::move(records)](const Result<>& replaced) mutable {
                 if (!replaced) return FinishOperation(ForwardError(replaced));
-                stored_buckets_.set(operations_.front().bucket);
+                stored_files_.set(operations_.front().file_index);
                 FinishOperation(std::move(records));
               }));
 }
 
 void PositionArchive::FinishOperation(Result<StreamRecordMap> result) {
+  if (const uint32_t file_index = operations_.front().file_index; result && file_index < kRecentFileCount) {
+    id_filters_[file_index].assign(kIdFilterSize, false);
+    for (const auto& [id, record] : *result) id_filters_[file_index][GetIdFilterIndex(id)] = true;
+  }
   Completion<StreamRecordMap> done = std::move(operations_.front().done);
   operations_.pop_front();
   if (!operations_.empty()) StartOperation();

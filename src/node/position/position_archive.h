@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <deque>
+#include <vector>
 
 #include "io/disk.h"
 #include "io/event_loop.h"
@@ -9,45 +11,62 @@
 
 namespace stripecast {
 
-// The records of idle streams: a hash table on disk with one file for each bucket, and no index in memory. Operations
-// run one at a time, in order. Not thread-safe.
+// The records of idle streams: two hash tables on disk. Each file holds one range of ids, whose high bits are uniformly
+// distributed. The recent files are few, so that each can take new records every minute. The bucket files are many, so
+// that each stays small. Memory does not depend on the number of records. Operations run one at a time, in order. Not
+// thread-safe.
 class PositionArchive {
  public:
+  // Recent files sort before bucket files.
+  enum class FileId : uint32_t {};
+
+  struct Update {
+    StreamRecordMap merged_records;
+    StreamRecordMap removed_records;  // A stored record stays if it has later state than its copy here.
+  };
+
   static constexpr uint32_t kBucketBitCount = 12;
   static constexpr uint32_t kBucketCount = 1U << kBucketBitCount;
+  static constexpr uint32_t kRecentFileCount = 16;
+  static constexpr uint32_t kBucketsPerRecentFile = kBucketCount / kRecentFileCount;
 
-  // A bucket is a range of ids, whose high bits are uniformly distributed.
   static uint32_t GetBucket(StreamId id) { return std::to_underlying(id) >> (64 - kBucketBitCount); }
   static StreamId GetFirstId(uint32_t bucket) { return StreamId{uint64_t{bucket} << (64 - kBucketBitCount)}; }
+  static FileId GetRecentFile(uint32_t bucket) { return FileId{bucket / kBucketsPerRecentFile}; }
+  static FileId GetBucketFile(uint32_t bucket) { return FileId{kRecentFileCount + bucket}; }
 
-  // `on_data_loss` runs when a bucket is found corrupt. That operation fails, and the bucket then counts as empty.
+  // `on_data_loss` runs when a file is found corrupt. That operation fails, and the file then counts as empty.
   PositionArchive(EventLoop& loop, Disk& disk, Callback<> on_data_loss);
 
   // Creates the directory of the position files if needed. Call once, before any other method.
   void Open(Completion<> done);
 
-  [[nodiscard]] bool HasBucket(uint32_t bucket) const { return stored_buckets_[bucket]; }
+  [[nodiscard]] bool HasFile(FileId file) const { return stored_files_[std::to_underlying(file)]; }
+  // Returns false only if no recent file has a record of `id`.
+  [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const;
 
-  // Durably merges `records`, which may be empty, into `bucket` and drops the records that are older than
-  // kPositionRetention. Returns the whole bucket.
-  void MergeBucket(uint32_t bucket, StreamRecordMap records, Completion<StreamRecordMap> done);
+  // Durably applies `update`, which may be empty, to `file` and drops the records that are older than
+  // kPositionRetention. Returns all records of the file.
+  void UpdateFile(FileId file, Update update, Completion<StreamRecordMap> done);
 
  private:
   struct Operation {
-    uint32_t bucket = 0;
-    StreamRecordMap records;
+    uint32_t file_index = 0;
+    Update update;
     Completion<StreamRecordMap> done;
   };
 
-  void ListBuckets(Completion<> done);
+  void ListFiles(Completion<> done);
   void StartOperation();
-  void UpdateBucket(StreamRecordMap records);
+  void ApplyUpdate(StreamRecordMap records);
   void FinishOperation(Result<StreamRecordMap> result);
 
   EventLoop& loop_;
   Disk& disk_;
   Callback<> on_data_loss_;
-  std::bitset<kBucketCount> stored_buckets_;
+  std::bitset<kRecentFileCount + kBucketCount> stored_files_;
+  // For each recent file, a Bloom filter of its ids with one hash function. It is empty until the file has been read.
+  std::array<std::vector<bool>, kRecentFileCount> id_filters_;
   std::deque<Operation> operations_;
   Lifetime lifetime_;
 };

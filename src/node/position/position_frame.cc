@@ -10,7 +10,8 @@
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kMinFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kHeaderLength = kChecksumLength + 4;
 
@@ -47,9 +48,10 @@ Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
       !frame.ParseFromArray(bytes.data() + kHeaderLength, static_cast<int>(length - kHeaderLength))) {
     return MakeError(ErrorCode::kDataLoss, "a position frame is truncated or fails its checksum");
   }
-  if (frame.format_version() != kFormatVersion) {
-    return MakeError(ErrorCode::kFailedPrecondition, "position files have format version {}, but this build reads {}",
-                     frame.format_version(), kFormatVersion);
+  if (frame.format_version() < kMinFormatVersion || frame.format_version() > kFormatVersion) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "position files have format version {}, but this build reads {} to {}", frame.format_version(),
+                     kMinFormatVersion, kFormatVersion);
   }
   bytes = bytes.subspan(length);
   return frame;

@@ -159,8 +159,7 @@ void PositionLog::WriteDurably(size_t file_index, uint64_t offset, Buffer data, 
   auto on_written = [=, this, done = std::move(done)](Result<> written) mutable {
     if (!written) return done(std::move(written));
     if (end_offset >= min_file_size) return SyncLogFile(file_index, end_offset, std::move(done));
-    Buffer zeros = Buffer::Allocate(std::min(kMinFileSize, min_file_size - end_offset));
-    std::ranges::fill(zeros.mutable_span(), 0);
+    Buffer zeros = Buffer::AllocateZeroed(std::min(kMinFileSize, min_file_size - end_offset));
     WriteDurably(file_index, end_offset, std::move(zeros), min_file_size, std::move(done));
   };
   disk_.Write(GetLogPath(file_index), offset, std::move(data), lifetime_.Bind(std::move(on_written)));

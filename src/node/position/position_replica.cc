@@ -118,6 +118,7 @@ void PositionReplica::HandleMembershipChange() {
     const proto::GroupConfig& config = membership_.GetGroupConfig();
     assignment_.emplace(config.group_id(), config.slots(static_cast<int>(*slot)).epoch());
   }
+  store_.set_group(assignment_ ? std::optional(membership_.GetGroupConfig().group()) : std::nullopt);
   if (assignment_ != previous_assignment) StartCatchUp();
 }
 

@@ -52,11 +52,9 @@ class PositionServiceImpl final : public PositionService {
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
     const StreamId stream_id{ticket.stream_id()};
     const PositionLog::EntryHandle entry = log_.FindEntry(stream_id);
-    if (!entry) {
-      LoadArchivedRecord(stream_id);
-    } else if (const auto checked = CheckTicketEpoch(entry->record, ticket.resume_epoch()); !checked) {
-      return ForwardError(checked);
-    }
+    const Result<> checked = entry ? CheckTicketEpoch(entry->record, ticket.resume_epoch()) : Result<>();
+    if (!checked) return ForwardError(checked);
+    if (!entry || replica_.store().MayHaveRecentRecord(stream_id)) LoadArchivedRecord(stream_id);
     if (free_ids_.empty()) {
       free_ids_.push_back(static_cast<AttachmentId>(attachments_.size()));
       attachments_.emplace_back();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "node/position/position_archive.h"
@@ -7,42 +8,53 @@
 
 namespace stripecast {
 
-// All stream records of one node. Records move from the log's memory to the archive once they are idle, so memory is
-// proportional to the streams of the last two hours, not to the retention period. Not thread-safe.
+// All stream records of one node. The record of an ended stream moves from the log's memory to a recent file of the
+// archive within about a minute, so memory is proportional to the active streams. After an hour it may move on to a
+// bucket file. A move writes before it erases, so a read in that same order misses nothing. Not thread-safe.
 class PositionStore {
  public:
-  // A record stays in memory for at least this long after its last update.
-  static constexpr Duration kResidency = 1h;
-
   // `on_data_loss` runs when archived records are found to be lost.
   PositionStore(EventLoop& loop, Disk& disk, Callback<> on_data_loss);
 
   // Call once, before any other method.
   void Open(Completion<> done);
 
+  // Sets the group in which the node holds a slot. Records of other groups only point to their streams.
+  void set_group(std::optional<GroupIndex> group) { group_ = group; }
+
   // Takes all writes except imports.
   [[nodiscard]] PositionLog& log() { return log_; }
   [[nodiscard]] const PositionLog& log() const { return log_; }
 
-  // Returns the records of those `ids` that have one. An id may have two, which the caller merges.
+  // Returns the records of those `ids` that have one. An id may have several, which the caller merges.
   void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done);
+  // Returns true if the archive may have later state of `id` than a record in memory.
+  [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
   // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
   void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
   // Merges a page of another node. It is durable after `done` and a sync of the log.
   void ImportRecords(const proto::StreamPage& page, Completion<> done);
 
  private:
-  using BucketMap = std::map<uint32_t, StreamRecordMap>;
+  using FileMap = std::map<PositionArchive::FileId, StreamRecordMap>;
 
-  // Merges each entry into the archive and passes the whole bucket to `on_bucket`.
-  void MergeBuckets(BucketMap buckets, Callback<const StreamRecordMap&> on_bucket, Completion<> done);
-  void ArchiveNextBucket();
+  [[nodiscard]] Duration GetAge(const proto::StreamRecord& record) const;
+  [[nodiscard]] bool IsReserved(const proto::StreamRecord& record) const;
+  // Returns true if `record` may leave memory.
+  [[nodiscard]] bool IsIdle(const proto::StreamRecord& record) const;
+
+  // Merges each entry into the archive, in order, and passes all records of its file to `on_file`.
+  void MergeFiles(FileMap files, Callback<const StreamRecordMap&> on_file, Completion<> done);
+  void ArchiveIdleRecords();
+  void MoveToBucket(uint32_t bucket, const StreamRecordMap& records);
 
   EventLoop& loop_;
   PositionLog log_;
   PositionArchive archive_;
   std::unique_ptr<Timer> archive_timer_;
-  uint32_t next_bucket_;
+  uint32_t archive_step_;
+  std::optional<GroupIndex> group_;
+  bool is_disk_full_ = false;  // An import has found so since the last archive step.
   Lifetime lifetime_;
 };
 

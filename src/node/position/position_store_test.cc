@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {
@@ -25,15 +27,40 @@ class PositionStoreTest : public testing::Test {
 
   static StreamId MakeId(uint64_t index) { return StreamId{MixHash(1, index)}; }
 
-  // Writes the record of a closed stream whose position equals `sequence`.
-  void WriteRecord(StreamId id, int64_t sequence) {
+  // Returns the record of a closed stream whose position equals `sequence`.
+  proto::StreamRecord MakeRecord(StreamId id, int64_t sequence) {
     proto::StreamRecord record;
     record.mutable_ticket()->set_stream_id(std::to_underlying(id));
     record.mutable_ticket()->set_account(std::string(100, 'a'));
+    record.mutable_ticket()->set_resume_epoch(1);
+    record.set_viewer_epoch(1);
+    record.set_released_epoch(1);
     record.set_sequence(sequence);
     record.set_position_us(sequence);
     SetUpdateTime(process->loop().GetWallTime(), record);
-    store->log().MergeRecord(record);
+    return record;
+  }
+
+  proto::StreamRecord MakeReservedRecord(StreamId id, int64_t sequence) {
+    proto::StreamRecord record = MakeRecord(id, sequence);
+    record.clear_released_epoch();
+    return record;
+  }
+
+  void WriteRecord(StreamId id, int64_t sequence) { store->log().MergeRecord(MakeRecord(id, sequence)); }
+
+  Result<> ImportPage(const proto::StreamPage& page) {
+    return world.Await([&](auto done) { store->ImportRecords(page, done); });
+  }
+
+  std::set<StreamId> ScanIds(Duration max_age, Duration page_delay) {
+    std::set<StreamId> ids;
+    for (uint32_t cursor = 0;; world.RunFor(page_delay)) {
+      const auto page = world.Await<proto::StreamPage>([&](auto done) { store->ScanRecords(cursor, max_age, done); });
+      for (const auto& record : page.value().records()) ids.insert(GetStreamId(record));
+      cursor = page->next_cursor();
+      if (cursor == 0) return ids;
+    }
   }
 
   Result<> SyncLog() {
@@ -121,23 +148,90 @@ TEST_F(PositionStoreTest, KeepsLoggingOnAFullDisk) {
 
 TEST_F(PositionStoreTest, KeepsIdleRecordsOnDiskOnlyForThirtyDays) {
   for (uint64_t index = 0; index < 500; ++index) WriteRecord(MakeId(index), 7);
-  world.RunFor(3h);
+  world.RunFor(6h);
   EXPECT_TRUE(store->log().entries().empty());
 
   for (const auto& [day_count, expected_position] : {std::pair(30, 7), std::pair(33, 0)}) {
     process->host().wall_clock_error = std::chrono::days(day_count);
     CyclePower();
-    world.RunFor(3h);
+    world.RunFor(6h);
     for (uint64_t index = 0; index < 500; ++index) ASSERT_EQ(ReadPosition(MakeId(index)), expected_position);
   }
 }
 
-TEST_F(PositionStoreTest, ReportsACorruptBucketInsteadOfAnUnknownStream) {
-  WriteRecord(StreamId{1}, 7);
-  world.RunFor(3h);
-  GetFileSystem().CorruptByte("positions/bucket-0000", 30);
-  EXPECT_EQ(ReadPosition(StreamId{1}).error().code, ErrorCode::kDataLoss);
-  EXPECT_EQ(data_loss_count, 1);
+TEST_F(PositionStoreTest, ReportsACorruptArchiveFileInsteadOfAnUnknownStream) {
+  for (const auto& [age, path] : {std::pair(2min, "positions/recent-00"), std::pair(360min, "positions/bucket-0000")}) {
+    WriteRecord(StreamId{1}, 7);
+    world.RunFor(age);
+    GetFileSystem().CorruptByte(path, 30);
+    EXPECT_EQ(ReadPosition(StreamId{1}).error().code, ErrorCode::kDataLoss);
+    EXPECT_EQ(std::exchange(data_loss_count, 0), 1);
+  }
+}
+
+TEST_F(PositionStoreTest, EndedStreamsLeaveMemoryAndTakeOneRecordOnDisk) {
+  constexpr uint64_t kStreamCount = 1200;
+  for (uint64_t index = 0; index < kStreamCount; ++index) {
+    WriteRecord(MakeId(index), 7);
+    world.RunFor(8s);
+    ASSERT_LE(store->log().entries().size(), 10);
+  }
+  const size_t record_size = MakeRecord(MakeId(0), 7).ByteSizeLong();
+  EXPECT_LE(GetUsedBytes(), (512 << 10) + (kStreamCount * record_size * 11 / 10));
+}
+
+TEST_F(PositionStoreTest, ReadsAndScansFindRecordsDuringMovesAndPowerLosses) {
+  std::set<StreamId> expected_ids;
+  for (uint64_t index = 0; index < 200; ++index) expected_ids.insert(MakeId(index));
+  for (const StreamId id : expected_ids) WriteRecord(id, 7);
+  ASSERT_TRUE(SyncLog());
+  EXPECT_EQ(ScanIds(30min, 3s), expected_ids);
+  for (int round = 0; round < 400; ++round) {
+    if (round == 40) process->host().wall_clock_error = 2h;
+    CyclePower();
+    world.RunFor(4s + world.random().DrawDuration({}, 8 * process->host().max_disk_latency));
+  }
+  EXPECT_EQ(ScanIds(kPositionRetention, 1min), expected_ids);
+  for (const StreamId id : expected_ids) ASSERT_EQ(ReadPosition(id), 7);
+}
+
+TEST_F(PositionStoreTest, ADelayedWriteDoesNotHideAnArchivedPosition) {
+  WriteRecord(MakeId(0), 7);
+  world.RunFor(2min);
+  ASSERT_TRUE(store->log().entries().empty());
+  store->log().MergeRecord(MakeReservedRecord(MakeId(0), 1));
+  EXPECT_EQ(ReadPosition(MakeId(0)), 7);
+  world.RunFor(3min);
+  EXPECT_TRUE(store->log().entries().empty());
+  EXPECT_EQ(ScanIds(30min, 0s), std::set{MakeId(0)});
+}
+
+TEST_F(PositionStoreTest, KeepsOnlyReservationsOfItsOwnGroupInMemory) {
+  store->set_group(0);
+  store->log().MergeRecord(MakeReservedRecord(MakeId(0), 1));
+  proto::StreamRecord pointer = MakeReservedRecord(MakeId(1), 1);
+  pointer.mutable_ticket()->set_group(1);
+  store->log().MergeRecord(pointer);
+  world.RunFor(2h);
+  EXPECT_NE(store->log().FindEntry(MakeId(0)), nullptr);
+  EXPECT_EQ(store->log().FindEntry(MakeId(1)), nullptr);
+}
+
+TEST_F(PositionStoreTest, ImportsEndedStreamsIntoMemoryOnlyOnAFullDisk) {
+  std::array<proto::StreamPage, 2> pages;
+  *pages[0].add_records() = MakeRecord(MakeId(0), 7);
+  *pages[1].add_records() = MakeRecord(MakeId(1), 8);
+  world.RunFor(61s);
+  ASSERT_TRUE(ImportPage(pages[0]));
+  EXPECT_TRUE(store->log().entries().empty());
+
+  GetFileSystem().SetCapacity(GetUsedBytes());
+  EXPECT_EQ(ImportPage(pages[1]).error().code, ErrorCode::kResourceExhausted);
+  ASSERT_TRUE(ImportPage(pages[1]));
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  EXPECT_EQ(ReadPosition(MakeId(0)), 7);
+  EXPECT_EQ(ReadPosition(MakeId(1)), 8);
 }
 
 }  // namespace
