@@ -9,7 +9,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kCompactionInterval = 5min;
+// Longer than a paged read of the largest catalog, which needs its first revision throughout.
+constexpr Duration kRevisionRetention = 1min;
 
 // etcd encodes 64-bit integers as strings and bytes as base64, and omits default values. Both functions may throw.
 Revision DecodeRevision(const json& text) { return std::stoll(text.get<std::string>()); }
@@ -26,9 +27,7 @@ class EtcdStore final : public KeyValueStore {
       : loop_(runtime.loop),
         session_(runtime, std::move(options)),
         key_prefix_(fmt::format("/stripecast/{}/", cluster_id)),
-        compaction_timer_(loop_.CreateTimer([this] { CompactHistory(); })) {
-    compaction_timer_->StartAfter(kCompactionInterval);
-  }
+        compaction_timer_(loop_.CreateTimer([this] { CompactHistory(); })) {}
 
   void ReadRange(RangeRequest request, Completion<RangeResult> done) override {
     const json body = {{"key", EncodeKey(request.start_key)},
@@ -88,6 +87,7 @@ class EtcdStore final : public KeyValueStore {
       Result<T> result;
       try {
         last_revision_ = DecodeRevision(response->at("header").at("revision"));
+        ScheduleCompaction();
         result = decode(*response);
       } catch (const std::exception& error) {
         result = MakeError(ErrorCode::kUnavailable, "malformed response from etcd: {}", error.what());
@@ -96,11 +96,15 @@ class EtcdStore final : public KeyValueStore {
     });
   }
 
+  void ScheduleCompaction() {
+    if (compaction_timer_->IsRunning()) return;
+    next_compaction_revision_ = last_revision_;
+    compaction_timer_->StartAfter(kRevisionRetention);
+  }
+
   // It fails harmlessly if another head-end has compacted further.
   void CompactHistory() {
-    compaction_timer_->StartAfter(kCompactionInterval);
-    const Revision revision = std::exchange(next_compaction_revision_, last_revision_);
-    if (revision != 0) session_.Call({"/v3/kv/compaction", {{"revision", revision}}}, [](const Result<json>&) {});
+    session_.Call({"/v3/kv/compaction", {{"revision", next_compaction_revision_}}}, [](const Result<json>&) {});
   }
 
   EventLoop& loop_;

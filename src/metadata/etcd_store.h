@@ -24,7 +24,7 @@ struct EtcdOptions {
 };
 
 // Returns a store on etcd's v3 JSON API, under the key prefix "/stripecast/<cluster_id>/". It moves to the next
-// endpoint after a failure, and compacts the revisions that are older than 5 minutes.
+// endpoint after a failure, and compacts the revisions that are older than a minute.
 Result<std::unique_ptr<KeyValueStore>> CreateEtcdStore(Runtime runtime, EtcdOptions options,
                                                        const std::string& cluster_id);
 

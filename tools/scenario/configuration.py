@@ -66,6 +66,7 @@ class Configurator:
             "initial-cluster": ",".join(f"{peer.name}={get_url(peer, ETCD_PEER_PORT)}" for peer in members),
             "listen-metrics-urls": get_url(member, HTTP_PORT),
             "bcrypt-cost": 4,
+            "snapshot-count": 1000,
         }
         if self.ca_file:
             certificate, key = self._issue_certificate(member)

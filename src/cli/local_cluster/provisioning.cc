@@ -120,7 +120,8 @@ class ConfigWriter {
                             {"election-timeout", election_timeout_ms},
                             {"heartbeat-interval", election_timeout_ms / 5},
                             {"enable-grpc-gateway", true},
-                            {"bcrypt-cost", 4},  // The password is 256 random bits.
+                            {"bcrypt-cost", 4},        // The password is 256 random bits.
+                            {"snapshot-count", 1000},  // Bounds the Raft log in memory.
                             {"logger", "zap"}};
       if (topology_.has_tls) {
         config["client-transport-security"] = {{"cert-file", kCertificateFile}, {"key-file", kPrivateKeyFile}};
