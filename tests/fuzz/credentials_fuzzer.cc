@@ -7,7 +7,7 @@ namespace stripecast {
 void TestInput(ByteSpan input) {
   const std::string_view text = AsText(input);
   if (const auto parsed = KeyRing::Parse(text))
-    CheckProperty(KeyRing::Parse(parsed->Serialize()).value().keys == parsed->keys);
+    CheckProperty(KeyRing::Parse(parsed->Serialize()).value().Serialize() == parsed->Serialize());
 
   static const KeyRing kKeys = KeyRing::Generate();
   CheckProperty(!VerifyToken(kKeys, text) && !VerifyTicket(kKeys, text, {}));
