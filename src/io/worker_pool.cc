@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -19,30 +20,34 @@ struct WorkerPool::State {
   std::condition_variable job_added;
   std::condition_variable thread_exited;
   std::deque<Callback<>> jobs;
-  size_t thread_count = 0;
+  std::map<std::thread::id, std::jthread> threads;
+  // The next thread that exits joins it, or else the pool's destructor does. The thread-local destructors of a detached
+  // thread would race with OpenSSL's cleanup at process exit.
+  std::jthread last_exited_thread;
   size_t running_job_count = 0;
   bool is_stopping = false;
 };
 
 WorkerPool::WorkerPool(size_t max_thread_count)
-    : max_thread_count_(max_thread_count), state_(std::make_shared<State>()) {}
+    : max_thread_count_(max_thread_count), state_(std::make_unique<State>()) {}
 
 WorkerPool::~WorkerPool() {
   std::unique_lock lock(state_->mutex);
   state_->is_stopping = true;
   state_->job_added.notify_all();
-  state_->thread_exited.wait(lock, [this] { return state_->thread_count == 0; });
+  state_->thread_exited.wait(lock, [this] { return state_->threads.empty(); });
 }
 
 void WorkerPool::Submit(Callback<> job) {
   std::unique_lock lock(state_->mutex);
   state_->jobs.push_back(std::move(job));
-  if (state_->thread_count < std::min(state_->running_job_count + state_->jobs.size(), max_thread_count_)) {
+  if (state_->threads.size() < std::min(state_->running_job_count + state_->jobs.size(), max_thread_count_)) {
     try {
-      std::thread([state = state_] { RunJobs(*state); }).detach();
-      ++state_->thread_count;
+      std::jthread thread([&state = *state_] { RunJobs(state); });
+      const std::thread::id id = thread.get_id();
+      state_->threads[id] = std::move(thread);
     } catch (const std::system_error&) {
-      if (state_->thread_count == 0) throw;  // Otherwise the job waits for an existing thread.
+      if (state_->threads.empty()) throw;  // Otherwise the job waits for an existing thread.
     }
   }
   lock.unlock();
@@ -50,6 +55,7 @@ void WorkerPool::Submit(Callback<> job) {
 }
 
 void WorkerPool::RunJobs(State& state) {
+  std::jthread previous_thread;  // Joined after `lock` is released.
   std::unique_lock lock(state.mutex);
   while (true) {
     state.job_added.wait_for(lock, kIdleTimeout, [&] { return !state.jobs.empty() || state.is_stopping; });
@@ -62,7 +68,8 @@ void WorkerPool::RunJobs(State& state) {
     lock.lock();
     --state.running_job_count;
   }
-  --state.thread_count;
+  auto entry = state.threads.extract(std::this_thread::get_id());
+  previous_thread = std::exchange(state.last_exited_thread, std::move(entry.mapped()));
   state.thread_exited.notify_all();
 }
 

@@ -7,7 +7,7 @@
 namespace stripecast {
 
 // Runs blocking jobs. A job that finds no idle thread starts one, up to `max_thread_count`, and idle threads exit, so
-// an idle process has no workers. Destruction waits for all jobs.
+// an idle process has no workers. Destruction waits for all jobs and joins all threads.
 class WorkerPool {
  public:
   explicit WorkerPool(size_t max_thread_count);
@@ -22,7 +22,7 @@ class WorkerPool {
   static void RunJobs(State& state);
 
   size_t max_thread_count_;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace stripecast
