@@ -1,6 +1,6 @@
 #include "client/api/catalog_api.h"
 
-#include "client/api/headend_client.h"
+#include "client/api/typed_call.h"
 #include "io/http.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
@@ -11,20 +11,6 @@ namespace {
 // Outlasts a restart of every head-end, because a failure wastes the whole upload.
 constexpr Duration kPublishTimeout = 45s;
 constexpr Duration kRestoreTimeout = 600s;
-
-template <typename Response>
-void CallApi(HeadendClient& client, ApiRequest request, Completion<Response> done) {
-  client.Call(std::move(request), [done = std::move(done)](const ApiResult& body) mutable {
-    if (!body) return done(std::unexpected<Error>(body.error()));
-    if constexpr (std::is_void_v<Response>) {
-      done({});
-    } else {
-      Response response;
-      if (const auto parsed = ParseMessageFromJson(*body, response); !parsed) return done(ForwardError(parsed));
-      done(std::move(response));
-    }
-  });
-}
 
 // The head-end refuses an invalid name. One that cannot be a path segment is sent in a form that it also refuses.
 std::string GetTitlePath(const std::string& name) {
@@ -54,10 +40,11 @@ void ListRemainingTitles(HeadendClient& client, const std::string& query, std::v
 
 }  // namespace
 
-void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Completion<proto::IngestGrant> done) {
+void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Duration timeout,
+                             Completion<proto::IngestGrant> done) {
   Json body = ConvertMessageToJson(request);
   body.erase("name");
-  CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body)}, std::move(done));
+  CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body), timeout}, std::move(done));
 }
 
 void CatalogApi::RenewIngest(const proto::IngestGrant& grant, Completion<> done) {

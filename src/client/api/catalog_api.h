@@ -21,8 +21,9 @@ class CatalogApi {
   explicit CatalogApi(HeadendClient& client) : client_(client) {}
 
   // Chooses a group for a title. Fails with kAlreadyExists if the name exists, unless `replace` is set or
-  // `source_sha256s` match. If they match and the title is damaged, the ingest proceeds and repairs it.
-  void BeginIngest(const proto::BeginIngestRequest& request, Completion<proto::IngestGrant> done);
+  // `source_sha256s` match. If they match and the title is damaged, the ingest proceeds and repairs it. Waits up to
+  // `timeout` for a group to become available.
+  void BeginIngest(const proto::BeginIngestRequest& request, Duration timeout, Completion<proto::IngestGrant> done);
   // Fails with kFailedPrecondition if the ingest was aborted.
   void RenewIngest(const proto::IngestGrant& grant, Completion<> done);
   // Call after every slot has synced every replica. Assigns the version. Fails with kFailedPrecondition if the ingest

@@ -1,6 +1,6 @@
 #include "client/api/stream_api.h"
 
-#include "client/api/headend_client.h"
+#include "client/api/typed_call.h"
 #include "protocol/credentials.h"
 #include "protocol/proto_json.h"
 
@@ -71,19 +71,11 @@ void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
-  client_.Call({.target = GetStreamPath(id)}, [done = std::move(done)](const Result<Json>& response) mutable {
-    if (!response) return done(ForwardError(response));
-    proto::StreamInfo info;
-    if (const auto parsed = ParseMessageFromJson(*response, info); !parsed) return done(ForwardError(parsed));
-    done(std::move(info));
-  });
+  CallApi(client_, {.target = GetStreamPath(id)}, std::move(done));
 }
 
 void StreamApi::RevokeStream(StreamId id, Completion<> done) {
-  client_.Call({.method = "DELETE", .target = GetStreamPath(id)},
-               [done = std::move(done)](const Result<Json>& response) mutable {
-                 done(response ? Result<>() : ForwardError(response));
-               });
+  CallApi(client_, {.method = "DELETE", .target = GetStreamPath(id)}, std::move(done));
 }
 
 GrantRenewer StreamApi::CreateGrantRenewer() const {

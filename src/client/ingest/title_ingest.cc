@@ -10,8 +10,25 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxAttemptCount = 4;
-// Lets the head-end notice a failed node before the same group is tried again.
-constexpr Duration kSameGroupRetryDelay = 2s;
+constexpr Duration kFirstGrantTimeout = 15s;
+// Outlasts the assignment of a spare.
+constexpr Duration kRetryGrantTimeout = 30s;
+// How long a retry waits for another group, times the square of the failure count. It also lets the head-end notice a
+// failed node before the same group is tried again.
+constexpr Duration kOtherGroupTimeout = 2s;
+// RFC 8216 lets renditions differ by one segment.
+constexpr Duration kMaxRenditionDurationDifference = 2s;
+
+void WarnOfUnequalDurations(IngestResult& result) {
+  const auto [shortest, longest] =
+      std::ranges::minmax_element(result.title.renditions(), {}, &proto::RenditionInfo::duration_us);
+  if (shortest == longest) return;
+  const Duration difference(longest->duration_us() - shortest->duration_us());
+  if (difference <= kMaxRenditionDurationDifference) return;
+  result.warnings.push_back(fmt::format(
+      "the renditions' durations differ by {:.0f} s, but players switch between them as encodes of one film",
+      ToSeconds(difference)));
+}
 
 // Saves one title. Each attempt begins an ingest in the catalog, uploads and prepares every rendition, and publishes.
 class Ingest {
@@ -24,12 +41,12 @@ class Ingest {
 
   Task<IngestResult> RunAttempts() {
     Result<IngestResult> result;
-    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    for (; failure_count_ < kMaxAttemptCount; ++failure_count_) {
       if (!result) spdlog::warn("retrying the ingest of {:?}: {}", request_.name, result.error().message);
       const auto grant = co_await BeginAttempt();
       if (!grant && result) co_return ForwardError(grant);
       if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);
-      if (grant->has_existing_title()) co_return IngestResult{grant->existing_title(), attempt == 0};
+      if (grant->has_existing_title()) co_return IngestResult{grant->existing_title(), failure_count_ == 0};
 
       result = co_await WriteAndPublish(*grant);
       if (result) break;
@@ -69,14 +86,15 @@ class Ingest {
     }
     if (!grant && grant.error().code != ErrorCode::kAlreadyExists && !begin_request_.excluded_groups().empty()) {
       begin_request_.clear_excluded_groups();
-      co_await SleepFor(context_.loop, kSameGroupRetryDelay);
       grant = co_await RequestGrant();
     }
     co_return grant;
   }
 
   Task<proto::IngestGrant> RequestGrant() {
-    return CallAsync<proto::IngestGrant>(&CatalogApi::BeginIngest, context_.catalog, begin_request_);
+    Duration timeout = failure_count_ == 0 ? kFirstGrantTimeout : kRetryGrantTimeout;
+    if (!begin_request_.excluded_groups().empty()) timeout = kOtherGroupTimeout * failure_count_ * failure_count_;
+    return CallAsync<proto::IngestGrant>(&CatalogApi::BeginIngest, context_.catalog, begin_request_, timeout);
   }
 
   Task<std::string> HashOnWorker(const UnitSourceFactory& factory) {
@@ -129,6 +147,7 @@ class Ingest {
         co_await CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, publish_request);
     if (!title) co_return ForwardError(title);
     result.title = std::move(*title);
+    WarnOfUnequalDurations(result);
     co_return result;
   }
 
@@ -136,6 +155,7 @@ class Ingest {
   const IngestRequest& request_;
   proto::BeginIngestRequest begin_request_;
   std::vector<std::shared_ptr<UnitSource>> sources_;
+  int failure_count_ = 0;
   bool has_source_failed_ = false;
 };
 

@@ -106,6 +106,22 @@ TEST_P(CommitMarkerTest, IngestIsAcknowledgedOnlyAfterNodesHaveIt) {
   EXPECT_TRUE(*run.result);
 }
 
+TEST(IngestTest, ContinuesSoonAfterEveryGroupHasFailedOnce) {
+  IngestRun run;
+  run.StartIngest();
+  for (uint32_t group = 0; group < run.cluster.group_count(); ++group) {
+    const size_t old_file_count = run.CountReplicaFiles();
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.CountReplicaFiles() > old_file_count; }));
+    for (SimulatedServer* server : run.cluster.ListServers("")) server->CutPower();
+    run.world.RunFor(11s);
+    for (SimulatedServer* server : run.cluster.ListServers("")) server->Start();
+  }
+  ASSERT_FALSE(run.result);
+  run.world.RunFor(14s);
+  ASSERT_TRUE(run.result);
+  EXPECT_TRUE(*run.result);
+}
+
 TEST(IngestTest, AFullDiskFailsTheIngestAndLeavesNoFiles) {
   IngestRun run;
   for (SimulatedServer* node : run.cluster.ListServers("node")) {
