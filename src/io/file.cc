@@ -72,6 +72,7 @@ std::unexpected<Error> MakeFileError(std::string_view operation, const std::file
   if (cause.value() == ENOSPC || cause.value() == EDQUOT) code = ErrorCode::kResourceExhausted;
   // ext4 and XFS report a failed metadata checksum as EBADMSG, and a corrupt structure as EUCLEAN.
   if (cause.value() == EIO || cause.value() == EBADMSG || cause.value() == EUCLEAN) code = ErrorCode::kDataLoss;
+  if (cause.value() == EISDIR) code = ErrorCode::kDataLoss;  // A directory has replaced the file.
   return MakeError(code, "cannot {} \"{}\": {}", operation, path.string(), cause.message());
 }
 

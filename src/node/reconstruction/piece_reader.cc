@@ -42,6 +42,7 @@ Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result
   const ReplicaLayout& replica = *request.replica;
   if (!read || read->data.checksum != GetPieceChecksum(replica.manifest, replica.map, request.piece)) {
     read_failures_.Increment();
+    if (!read && !IndicatesDamage(read.error())) return ForwardError(read);
     store_.ReportDamage(replica.id, request.piece);
     return MakeError(ErrorCode::kDataLoss, "cannot read {} {} of replica {}: {}",
                      request.piece.is_parity ? "a parity of stripe" : "unit", request.piece.index, FormatId(replica.id),

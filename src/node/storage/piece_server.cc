@@ -23,7 +23,7 @@ Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
   const auto file = co_await store_.ReadManifest(*key);
   if (file) co_return file->manifest;
   // The client avoids this slot from now on, so no later read would find the damage.
-  if (file.error().code != ErrorCode::kFailedPrecondition) store_.ReportDamage(id, std::nullopt);
+  if (IndicatesDamage(file.error())) store_.ReportDamage(id, std::nullopt);
   co_return ForwardError(file);
 }
 

@@ -61,15 +61,23 @@ Task<> ReplicaDirectory::CreateEmptyFile(ReplicaFile file) {
 
 Task<> ReplicaDirectory::ReplaceFile(ReplicaFile file, Buffer data) {
   auto replaced = co_await CallAsync(stripecast::ReplaceFile, disk_, file.GetPath(), data);
-  if (replaced) SetFileSize(file, data.size());
+  if (replaced) {
+    SetFileSize(file, data.size());
+  } else {  // Garbage collection sees only the files in the index.
+    const ReplicaFile temporary_file{file.key, FileKind::kTemporaryManifest};
+    co_await RemoveFile(temporary_file);
+    if (!HasFile(file)) co_await RemoveFile(file);
+  }
   co_return replaced;
 }
 
 Task<> ReplicaDirectory::RenameFile(ReplicaFile old_file, ReplicaFile new_file) {
-  auto renamed = co_await CallAsync(&Disk::Rename, disk_, old_file.GetPath(), new_file.GetPath());
-  if (renamed) renamed = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
-  if (renamed) SetFileSize(new_file, EraseFromIndex(old_file));
-  co_return renamed;
+  const auto renamed = co_await CallAsync(&Disk::Rename, disk_, old_file.GetPath(), new_file.GetPath());
+  if (!renamed) co_return renamed;
+  const auto synced = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  SetFileSize(new_file, EraseFromIndex(old_file));
+  if (!synced) co_await RemoveFile(new_file);
+  co_return synced;
 }
 
 Task<> ReplicaDirectory::RemoveFile(ReplicaFile file) {

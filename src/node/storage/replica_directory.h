@@ -31,7 +31,7 @@ class ReplicaDirectory {
 
   // Fails with kResourceExhausted if the file would grow into the reserve.
   Task<> WriteFile(ReplicaFile file, uint64_t offset, Buffer data);
-  // These three are atomic and durable.
+  // These three are atomic and durable. A file whose new name cannot be synced is removed by RenameFile.
   Task<> CreateEmptyFile(ReplicaFile file);
   Task<> ReplaceFile(ReplicaFile file, Buffer data);
   Task<> RenameFile(ReplicaFile old_file, ReplicaFile new_file);

@@ -76,7 +76,7 @@ Task<ReplicaHandle> ReplicaStore::LoadLayout(ReplicaId id) {
 
 Task<> ReplicaStore::ReadLayout(ReplicaKey key) {
   auto file = co_await ReadManifest(key);
-  if (!file && file.error().code != ErrorCode::kFailedPrecondition) {
+  if (!file && IndicatesDamage(file.error())) {
     file = co_await RepairManifest(key);
     if (!file) ReportDamage(key.id, std::nullopt);
   }

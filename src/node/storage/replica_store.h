@@ -19,6 +19,12 @@ struct PieceLocation {
   uint64_t offset = 0;
 };
 
+// Returns whether a read that failed with `error` calls for a repair. A lack of descriptors or memory does not, nor
+// does a file of a later format version.
+inline bool IndicatesDamage(const Error& error) {
+  return error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kFailedPrecondition;
+}
+
 // The replicas on this node's disk, as seen from the slot that the node holds now.
 class ReplicaStore {
  public:

@@ -68,6 +68,7 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id) {
   const ReplicaKey key = (*replica)->key;
   proto::ScrubResult result;
   auto manifest = co_await store_.ReadManifest(key);
+  if (!manifest && !IndicatesDamage(manifest.error())) co_return ForwardError(manifest);
   if (!manifest) {
     manifest = co_await store_.RepairManifest(key);
     result.set_damaged_piece_count(1);
@@ -82,7 +83,8 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id) {
       checks.AddTask(ScrubPiece(*replica, piece, std::move(*permit), result));
     }
   }
-  co_await checks.WaitForResult();
+  const auto checked = co_await checks.WaitForResult();
+  if (!checked) co_return ForwardError(checked);
   if (const auto valid = store_.CheckKey(key); !valid) co_return ForwardError(valid);
 
   if (result.damaged_piece_count() > 0) {
@@ -101,6 +103,7 @@ Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, Permit permit,
     result.set_checked_bytes(result.checked_bytes() + bytes->size());
     scrubbed_bytes_.Increment(static_cast<double>(bytes->size()));
   } else if (store_.LocatePiece(*replica, piece)) {
+    if (!IndicatesDamage(bytes.error())) co_return ForwardError(bytes);
     const auto repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
     result.set_damaged_piece_count(result.damaged_piece_count() + 1);
     result.set_repaired_piece_count(result.repaired_piece_count() + (repaired ? 1 : 0));
