@@ -13,7 +13,6 @@ namespace {
 
 // How much to read ahead for a track that has no frame queued, before concluding that it has ended or has a gap.
 constexpr size_t kMaxInterleaveSize = 32 << 20;
-constexpr size_t kMaxRunEntrySize = 16;
 
 // Merges the tracks' frames by time. Offsets count the bytes of that sequence, as an upper bound for the output's.
 class RemuxContainer : public Container {
@@ -42,7 +41,7 @@ class RemuxContainer : public Container {
     const Sample& sample = frames_.back().frame.sample;
     if (queue == queues_.begin()) point.kind = CutPoint::GetVideoKind(sample.is_keyframe());
     point.duration = ConvertTicksToDuration(sample.duration, queue->timescale());
-    end_offset_ += sample.size + kMaxRunEntrySize;
+    end_offset_ += sample.size + kMaxSampleOverhead;
     return point;
   }
 

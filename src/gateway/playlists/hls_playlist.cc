@@ -10,12 +10,12 @@
 namespace stripecast {
 namespace {
 
-constexpr const char* kPlaylistHeader = "#EXTM3U\n#EXT-X-VERSION:7\n";
+constexpr const char* kPlaylistHeader = "#EXTM3U\n#EXT-X-VERSION:6\n";
 
 std::string FormatMediaTag(std::string_view type, std::string_view group, const TrackChoice& choice) {
-  return fmt::format(R"(#EXT-X-MEDIA:TYPE={},GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT=YES)", type, group,
+  return fmt::format(R"(#EXT-X-MEDIA:TYPE={},GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT={})", type, group,
                      choice.name, choice.language.empty() ? "" : fmt::format("LANGUAGE=\"{}\",", choice.language),
-                     choice.is_default ? "YES" : "NO");
+                     choice.is_default ? "YES" : "NO", choice.is_autoselected ? "YES" : "NO");
 }
 
 // Returns the audio group `group` and a variant with it for each rendition.
@@ -36,12 +36,17 @@ std::string FormatVariants(const Presentation& presentation, std::string_view ba
   }
   std::string groups = audio_choices.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group);
   if (!presentation.GetSubtitleSource().subtitles().empty()) groups += ",SUBTITLES=\"subtitles\"";
+  uint64_t subtitle_bitrate = 0;
+  for (const proto::SubtitleTrack& track : presentation.GetSubtitleSource().subtitles()) {
+    subtitle_bitrate = std::max(subtitle_bitrate, EstimateWebVttBitrate(track, presentation.GetDuration()));
+  }
   for (RenditionIndex index = 0; index < presentation.renditions.size(); ++index) {
     const RenditionMedia& media = *presentation.renditions[index]->media;
     const SegmentList& video = presentation.renditions[index]->tracks[kVideoTrack];
     text += fmt::format(
         "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS=\"{}{}\",RESOLUTION={}x{},FRAME-RATE={:.3f}{}\n",
-        video.peak_bits_per_second + audio_peak_bitrate, video.mean_bits_per_second + audio_mean_bitrate,
+        video.peak_bits_per_second + audio_peak_bitrate + subtitle_bitrate,
+        video.mean_bits_per_second + audio_mean_bitrate + subtitle_bitrate,
         GetCodecString(media.GetMovieTrack(kVideoTrack)), fmt::join(audio_codecs, ""),
         media.GetTrack(kVideoTrack).width(), media.GetTrack(kVideoTrack).height(), GetPeakFrameRate(media), groups);
     text += fmt::format("{}{}/{}/playlist.m3u8\n", base_url, index, kVideoTrack);
@@ -52,10 +57,13 @@ std::string FormatVariants(const Presentation& presentation, std::string_view ba
 std::string FormatKeyTags(const RenditionMedia& media, TrackIndex track) {
   const TrackProtection protection = GetProtection(media.GetMovieTrack(track));
   if (protection.scheme.empty()) return "";
+  std::vector<ProtectionSystem> systems = ListProtectionSystems(media);
+  // A playlist without the tag would declare that its segments are not encrypted.
+  if (systems.empty()) systems.push_back(MakeCommonProtectionSystem(protection.default_key_id));
   std::string text;
-  for (const ProtectionSystem& system : ListProtectionSystems(media)) {
+  for (const ProtectionSystem& system : systems) {
     text +=
-        fmt::format("#EXT-X-KEY:METHOD={},URI=\"data:text/plain;base64,{}\",KEYID=0x{:02x},KEYFORMAT=\"urn:uuid:{}\"\n",
+        fmt::format("#EXT-X-KEY:METHOD={},URI=\"data:text/plain;base64,{}\",KEYID=0x{:02X},KEYFORMAT=\"urn:uuid:{}\"\n",
                     protection.scheme == "cbcs" ? "SAMPLE-AES" : "SAMPLE-AES-CTR", system.base64_box,
                     fmt::join(protection.default_key_id, ""), system.uuid);
   }

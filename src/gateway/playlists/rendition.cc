@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "media/mp4/fragment_writer.h"
+
 namespace stripecast {
 namespace {
 
 constexpr Duration kMinSegmentDuration = 1s;
 constexpr Duration kMaxSegmentDuration = 12s;
-constexpr uint64_t kFragmentOverhead = 128;
-constexpr uint64_t kSampleOverhead = 16;
+constexpr uint64_t kUnitOverhead = kMovieFragmentOverhead + kMaxTrackFragmentOverhead;
 
 // Returns, for each unit, whether a segment starts with it.
 std::vector<bool> FindSegmentStarts(const Timeline& timeline) {
@@ -38,7 +39,7 @@ std::vector<Segment> ListSegments(const proto::MediaTrack& track, const std::vec
     }
     is_start_due = false;
     segments.back().last_unit = unit;
-    segments.back().size += track.byte_counts(unit) + kFragmentOverhead + kSampleOverhead * track.sample_counts(unit);
+    segments.back().size += track.byte_counts(unit) + kUnitOverhead + kMaxSampleOverhead * track.sample_counts(unit);
   }
   segments.back().end_ticks =
       std::max(track.end_decode_time() + track.presentation_offset(), segments.back().start_ticks + 1);

@@ -16,7 +16,7 @@ struct Segment {
   UnitIndex last_unit = 0;
   int64_t start_ticks = 0;  // Presentation times, in the track's timescale.
   int64_t end_ticks = 0;
-  uint64_t size = 0;  // An upper bound, for clear samples.
+  uint64_t size = 0;  // An upper bound.
 };
 
 struct SegmentList {

@@ -6,6 +6,7 @@
 #include <unicode/uchar.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace stripecast {
@@ -34,7 +35,14 @@ void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<Tr
   std::string name = SanitizeName(label.name());
   if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
   while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
-  choices.push_back({index, name, ConvertToLanguageTag(label.language())});
+  const std::string language = ConvertToLanguageTag(label.language());
+  const bool is_first_of_language = std::ranges::count(choices, language, &TrackChoice::language) == 0;
+  choices.push_back({.index = index, .name = name, .language = language, .is_autoselected = is_first_of_language});
+}
+
+ProtectionSystem DescribeProtectionSystem(const Box& box) {
+  return {FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)),
+          absl::Base64Escape(std::string(AsText(box.bytes)))};
 }
 
 std::string FormatCueTime(int64_t time_us) {
@@ -54,7 +62,11 @@ std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation) {
   const auto is_source_default = [&](const TrackChoice& choice) {
     return media.GetTrack(choice.index).label().is_default();
   };
-  if (!choices.empty()) std::ranges::max_element(choices, {}, is_source_default)->is_default = true;
+  const auto default_choice = std::ranges::max_element(choices, {}, is_source_default);
+  for (TrackChoice& choice : choices) {
+    choice.is_default = choice.index == default_choice->index;
+    if (choice.language == default_choice->language) choice.is_autoselected = choice.is_default;
+  }
   return choices;
 }
 
@@ -92,11 +104,20 @@ double GetPeakFrameRate(const RenditionMedia& media) {
 std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media) {
   std::vector<ProtectionSystem> systems;
   for (const Box& box : ParseBoxes(FindBox(AsBytes(media.description().movie_header()), {"moov"}))) {
-    if (box.type != "pssh") continue;
-    systems.push_back({FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)),
-                       absl::Base64Escape(std::string(AsText(box.bytes)))});
+    if (box.type == "pssh") systems.push_back(DescribeProtectionSystem(box));
   }
   return systems;
+}
+
+ProtectionSystem MakeCommonProtectionSystem(ByteSpan key_id) {
+  BoxWriter writer;
+  writer.BeginFullBox("pssh", 1, 0);
+  writer.WriteBytes(AsBytes(absl::HexStringToBytes("1077efecc0b24d02ace33c1e52e2fb4b")));
+  writer.WriteInteger(1, 4);  // The key count.
+  writer.WriteBytes(key_id);
+  writer.WriteInteger(0, 4);  // The size of the system's own data.
+  writer.EndBox();
+  return DescribeProtectionSystem(ParseBoxes(AsBytes(writer.bytes())).front());
 }
 
 std::string FormatUuid(ByteSpan bytes) {
@@ -113,6 +134,13 @@ std::string WriteWebVtt(const proto::SubtitleTrack& track) {
     text += fmt::format("\n{} --> {}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()), cue.text());
   }
   return text;
+}
+
+uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration) {
+  constexpr size_t kMaxHeaderSize = 34;  // Of the file, and of a cue.
+  size_t size = kMaxHeaderSize;
+  for (const proto::SubtitleCue& cue : track.cues()) size += kMaxHeaderSize + cue.text().size();
+  return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) / ToSeconds(std::max(duration, 1us))));
 }
 
 }  // namespace stripecast

@@ -4,10 +4,6 @@
 
 #include "media/mp4/movie.h"
 
-extern "C" {
-#include <libavutil/opt.h>
-}
-
 namespace stripecast {
 namespace {
 
@@ -44,6 +40,15 @@ void RestoreVp8EntryType(std::string& header) {
   header.replace(type.data() - header.data(), type.size(), "vp08");
 }
 
+bool InitializeMuxer(AVFormatContext& muxer) {
+  AVDictionary* options = nullptr;
+  av_dict_parse_string(&options, "movflags=frag_custom+delay_moov+default_base_moof:use_editlist=0:write_btrt=0", "=",
+                       ":", 0);
+  const int status = avformat_init_output(&muxer, &options);
+  av_dict_free(&options);
+  return status >= 0;
+}
+
 std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<const HeaderTrack> tracks) {
   AVFormatContext* muxer = nullptr;
   avformat_alloc_output_context2(&muxer, nullptr, format_name, nullptr);
@@ -51,10 +56,8 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
   const std::unique_ptr<AVFormatContext, decltype(&FreeMuxer)> owner(muxer, FreeMuxer);
   muxer->flags |= AVFMT_FLAG_BITEXACT;
   muxer->strict_std_compliance = FF_COMPLIANCE_EXPERIMENTAL;  // For FLAC and TrueHD.
-  av_set_options_string(muxer->priv_data,
-                        "movflags=frag_custom+delay_moov+default_base_moof:use_editlist=0:write_btrt=0", "=", ":");
   for (const HeaderTrack& track : tracks) AddStream(*track.stream, *muxer);
-  if (avformat_init_output(muxer, nullptr) < 0) return std::nullopt;
+  if (!InitializeMuxer(*muxer)) return std::nullopt;
   muxer->flags |= AVFMT_FLAG_AUTO_BSF;  // Initialization clears it, but ADTS AAC needs its filter.
   if (avformat_write_header(muxer, nullptr) < 0) return std::nullopt;
   bool has_failed = false;

@@ -57,20 +57,25 @@ SubtitleReader::SubtitleReader(const Demuxer& demuxer) {
 void SubtitleReader::AddPacket(AVPacket& packet) {
   const auto track = tracks_.find(packet.stream_index);
   if (track == tracks_.end() || packet.pts == AV_NOPTS_VALUE) return;
-  AVCodecContext* decoder = track->second.decoder.get();
-  const int64_t start_us = av_rescale_q(packet.pts, decoder->pkt_timebase, {1, AV_TIME_BASE});
   // The packets of a fragmented MP4 have no duration, so their cues end with the next packet.
   auto& cues = *track->second.subtitles.mutable_cues();
-  if (!cues.empty() && cues.rbegin()->end_us() <= cues.rbegin()->start_us()) cues.rbegin()->set_end_us(start_us);
+  if (!cues.empty() && cues.rbegin()->end_us() <= cues.rbegin()->start_us()) {
+    cues.rbegin()->set_end_us(av_rescale_q(packet.pts, track->second.decoder->pkt_timebase, {1, AV_TIME_BASE}));
+  }
+  DecodeCues(packet, track->second);
+}
+
+// The CEA-608 decoder returns a caption with the packet that ends it, so the times are not those of `packet`.
+void SubtitleReader::DecodeCues(AVPacket& packet, Track& track) {
   AVSubtitle subtitle{};
   int has_subtitle = 0;
-  if (avcodec_decode_subtitle2(decoder, &subtitle, &has_subtitle, &packet) < 0) return;
+  if (avcodec_decode_subtitle2(track.decoder.get(), &subtitle, &has_subtitle, &packet) < 0) return;
   for (const AVSubtitleRect* region : std::span(subtitle.rects, subtitle.num_rects)) {
     std::string text = region->ass == nullptr ? "" : ConvertAssToCueText(region->ass);
     if (text.empty()) continue;
-    proto::SubtitleCue& cue = *cues.Add();
-    cue.set_start_us(start_us);
-    cue.set_end_us(av_rescale_q(av_sat_add64(packet.pts, packet.duration), decoder->pkt_timebase, {1, AV_TIME_BASE}));
+    proto::SubtitleCue& cue = *track.subtitles.add_cues();
+    cue.set_start_us(av_sat_add64(subtitle.pts, int64_t{subtitle.start_display_time} * 1000));
+    cue.set_end_us(av_sat_add64(subtitle.pts, int64_t{subtitle.end_display_time} * 1000));
     cue.set_text(std::move(text));
   }
   avsubtitle_free(&subtitle);
@@ -78,7 +83,11 @@ void SubtitleReader::AddPacket(AVPacket& packet) {
 
 std::vector<proto::SubtitleTrack> SubtitleReader::TakeTracks() {
   std::vector<proto::SubtitleTrack> tracks;
-  for (auto& [index, track] : tracks_) tracks.push_back(std::move(track.subtitles));
+  const Packet flush_packet(av_packet_alloc());
+  for (auto& [index, track] : tracks_) {
+    DecodeCues(*flush_packet, track);
+    tracks.push_back(std::move(track.subtitles));
+  }
   return tracks;
 }
 

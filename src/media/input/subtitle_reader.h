@@ -29,6 +29,8 @@ class SubtitleReader {
     proto::SubtitleTrack subtitles;
   };
 
+  static void DecodeCues(AVPacket& packet, Track& track);
+
   std::map<int, Track> tracks_;  // By stream index.
 };
 

@@ -6,6 +6,11 @@
 
 namespace stripecast {
 
+// Upper bounds for the bytes that the writer adds to the samples and the auxiliary boxes.
+constexpr size_t kMovieFragmentOverhead = 32;
+constexpr size_t kMaxTrackFragmentOverhead = 96;
+constexpr size_t kMaxSampleOverhead = 16;
+
 // Returns a `moof` box for `fragments` and the header of the `mdat` box, which their data completes. Offsets are
 // relative to the `moof` box. Each fragment must have a decode time.
 std::string WriteFragmentHeader(uint32_t sequence_number, std::span<const TrackFragment> fragments);

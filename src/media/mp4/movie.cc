@@ -122,6 +122,14 @@ void WriteTrackBox(const Box& box, size_t depth, std::optional<int64_t> media_ti
   }
 }
 
+// `brands` is the payload of the source's box, if it has one.
+void WriteFileTypeBox(ByteSpan brands, BoxWriter& writer) {
+  writer.BeginBox("ftyp");
+  writer.WriteBytes(brands.empty() ? AsBytes({"iso6\0\0\0\0", 8}) : brands);
+  if (!AsText(brands).contains("iso6")) writer.WriteBytes(AsBytes("iso6"));
+  writer.EndBox();
+}
+
 void WriteMovieBox(const Box& box, const TrackEdits& edits, BoxWriter& writer) {
   if (box.type == "moov" || box.type == "mvex") {
     writer.BeginBox(box.type);
@@ -134,11 +142,6 @@ void WriteMovieBox(const Box& box, const TrackEdits& edits, BoxWriter& writer) {
   } else if (box.type == "trak") {
     const auto edit = edits.find(ReadFieldAfterTimes(FindBox(box.payload, {"tkhd"})));
     if (edit != edits.end()) WriteTrackBox(box, 0, edit->second, writer);
-  } else if (box.type == "ftyp") {
-    writer.BeginBox(box.type);
-    writer.WriteBytes(box.payload);
-    if (!AsText(box.payload).contains("iso6")) writer.WriteBytes(AsBytes("iso6"));
-    writer.EndBox();
   } else if (box.type == "mvhd") {
     WriteWithZeroDuration(box, 4, writer);
   } else if (box.type == "pssh" || (box.type == "trex" && edits.contains(ReadExtendedTrackId(box)))) {
@@ -180,6 +183,7 @@ const MovieTrack* Movie::FindTrack(uint32_t id) const {
 
 std::string WriteInitSegment(ByteSpan header, const TrackEdits& edits) {
   BoxWriter writer;
+  WriteFileTypeBox(FindBox(header, {"ftyp"}), writer);
   for (const Box& box : ParseBoxes(header)) WriteMovieBox(box, edits, writer);
   return writer.bytes();
 }

@@ -1,5 +1,6 @@
 #include "media/tracks/description_builder.h"
 
+#include "media/mp4/fragment_writer.h"
 #include "media/tracks/rendition_media.h"
 
 namespace stripecast {
@@ -35,9 +36,13 @@ void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::Media
   const int unit = track.decode_times_size() - 1;
   const int64_t decode_time = fragment.decode_time.value_or(track.end_decode_time());
   starts_.try_emplace(track.track_id(), TrackStart{decode_time, decode_time + fragment.samples[0].composition_offset});
-  if (track.sample_counts(unit) == 0) track.set_decode_times(unit, decode_time);
+  const bool is_first_in_unit = track.sample_counts(unit) == 0;
+  if (is_first_in_unit) track.set_decode_times(unit, decode_time);
   track.set_sample_counts(unit, track.sample_counts(unit) + fragment.samples.size());
-  for (const ByteSpan bytes : fragment.data) track.set_byte_counts(unit, track.byte_counts(unit) + bytes.size());
+  size_t byte_count = is_first_in_unit ? 0 : track.byte_counts(unit) + kMaxTrackFragmentOverhead;
+  for (const ByteSpan bytes : fragment.data) byte_count += bytes.size();
+  for (const Box& box : fragment.auxiliary_boxes) byte_count += box.bytes.size();
+  track.set_byte_counts(unit, byte_count);
   track.set_end_decode_time(std::min(decode_time + fragment.GetDuration(), kMaxTicks));
 }
 
