@@ -577,6 +577,7 @@ components:
         faulty_slots: {type: array, items: {type: integer}}
         is_draining: {type: boolean}
         has_spare: {type: boolean}
+        has_stale_address: {type: boolean, description: Clients are not yet given the new address of a node.}
         is_admitting: {type: boolean}
         admitted_viewers: {type: integer}
         capacity_viewers: {type: integer, description: An estimate at the current mix of titles.}

@@ -104,6 +104,7 @@ class ClusterStarter {
       const uint32_t index = group.at("group");
       const std::string redundancy = group.at("redundancy");
       if (redundancy != "full") return fmt::format("group {} is {}", index, redundancy);
+      if (group.at("has_stale_address") == true) return fmt::format("group {} has a node's old address", index);
       if (group.at("is_admitting") != true) return fmt::format("group {} admits no viewers yet", index);
     }
     return std::nullopt;

@@ -103,6 +103,15 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
           {"rebuild", entry.state == "rebuilding" ? DescribeRebuild(report) : Json()}};
 }
 
+// Returns whether clients are still given an address from which a slot's holder has moved.
+bool HasStaleAddress(const GroupView& group) {
+  return !std::ranges::equal(group.config.slots(), group.slots, [](const auto& assignment, const SlotView& slot) {
+    const proto::NodeProperties& node = slot.properties;
+    return node.internal_address().empty() || (node.internal_address() == assignment.internal_address() &&
+                                               node.viewer_address() == assignment.viewer_address());
+  });
+}
+
 Json DescribeGroup(const GroupView& group) {
   Json faulty_slots = Json::array();
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {
@@ -117,6 +126,7 @@ Json DescribeGroup(const GroupView& group) {
           {"faulty_slots", faulty_slots},
           {"is_draining", group.config.is_draining()},
           {"has_spare", group.has_spare},
+          {"has_stale_address", HasStaleAddress(group)},
           {"is_admitting", group.admission.is_admitting()},
           {"admitted_viewers", group.admission.admitted_viewers()},
           {"capacity_viewers", group.admission.capacity_viewers()},
