@@ -17,6 +17,25 @@ TitleList ListTitles(ClientSession& session, bool is_damaged_only) {
   });
 }
 
+// Each title is serialized at once, on its own line, because JSON values take several times the memory of their text.
+std::string FormatTitlesAsJson(const TitleList& titles) {
+  std::vector<std::string> lines;
+  for (const proto::TitleInfo& title : titles) lines.push_back(SerializeJson(ConvertTitleToJson(title)));
+  return fmt::format("[{}]", fmt::join(lines, ",\n "));
+}
+
+std::string FormatTitlesAsTable(const TitleList& titles) {
+  Table table = {{"DURATION", "UNITS", "MBIT/S", "SIZE", "NAME"}};
+  for (const proto::TitleInfo& info : titles) {
+    const Json title = ConvertTitleToJson(info);
+    std::vector<double> bitrates;
+    for (const Json& rendition : title["renditions"]) bitrates.push_back(rendition["bitrate_mbit"]);
+    table.push_back({FormatDuration(title["duration_s"]), title["unit_count"].dump(),
+                     fmt::format("{:.1f}", fmt::join(bitrates, "/")), FormatBytes(title["total_bytes"]), info.name()});
+  }
+  return FormatTable(std::move(table));
+}
+
 struct TitlesCommand {
   void AddOptions(CLI::App& app) {
     app.add_flag("--damaged", is_damaged_only,
@@ -24,18 +43,8 @@ struct TitlesCommand {
   }
 
   void Run(CommandContext& context) const {
-    Json titles = Json::array();
-    Table table = {{"DURATION", "UNITS", "MBIT/S", "SIZE", "NAME"}};
-    for (const proto::TitleInfo& info : ListTitles(context.OpenSession(Role::kBackend), is_damaged_only)) {
-      Json title = ConvertTitleToJson(info);
-      std::vector<double> bitrates;
-      for (const Json& rendition : title["renditions"]) bitrates.push_back(rendition["bitrate_mbit"]);
-      table.push_back({FormatDuration(title["duration_s"]), title["unit_count"].dump(),
-                       fmt::format("{:.1f}", fmt::join(bitrates, "/")), FormatBytes(title["total_bytes"]),
-                       info.name()});
-      if (context.is_json()) titles.push_back(std::move(title));
-    }
-    context.PrintResult(titles, FormatTable(std::move(table)));
+    const TitleList titles = ListTitles(context.OpenSession(Role::kBackend), is_damaged_only);
+    PrintLine(context.is_json() ? FormatTitlesAsJson(titles) : FormatTitlesAsTable(titles));
   }
 
   bool is_damaged_only = false;
