@@ -3,11 +3,12 @@
 import functools
 import shutil
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.programs import REPOSITORY
 
@@ -20,7 +21,7 @@ def clear_environment(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture
-def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
+def start_cluster(tmp_path: Path) -> Iterator[StartCluster]:
     """Starts clusters with the arguments of LocalCluster.up. A crash of any daemon fails the test; the logs stay."""
     clusters: list[LocalCluster] = []
 
@@ -39,13 +40,13 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., LocalCluster]) -> LocalCluster:
+def cluster(start_cluster: StartCluster) -> LocalCluster:
     """The default cluster: one group of eight nodes, a spare, a head-end and a gateway."""
     return start_cluster()
 
 
 @pytest.fixture(scope="session")
-def make_film(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Path]]:
+def make_film(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MakeFilm]:
     """Generates a film with 2 s GOPs, whose export equals the file. Tests share the result and must not change it."""
     directory = tmp_path_factory.mktemp("films")
 

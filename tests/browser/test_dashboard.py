@@ -1,10 +1,10 @@
 """The dashboard in a real browser."""
 
-from collections.abc import Callable
 
 from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
+from tests.cluster.fixture_types import StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 
@@ -15,9 +15,7 @@ def wait_for_text(browser: Chrome, selector: str, expected_text: str) -> None:
     wait_until(lambda: expected_text in browser.execute_script(script, selector), f"{selector} shows {expected_text!r}")
 
 
-def test_shows_a_dead_node_its_replacement_and_a_dead_headend(
-    start_cluster: Callable[..., LocalCluster], browser: Chrome
-) -> None:
+def test_shows_a_dead_node_its_replacement_and_a_dead_headend(start_cluster: StartCluster, browser: Chrome) -> None:
     cluster = start_cluster(groups=2, group_size=4, settings={"headend.spare_delay_s": 600})
     browser.get(cluster.run("dashboard").stdout.strip())
     wait_for_text(browser, "#banner.ok", "All 9 nodes are healthy")

@@ -3,7 +3,6 @@
 import os
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +11,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
 from selenium.webdriver.support.select import Select
 
+from tests.cluster.fixture_types import StartCluster
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_samples import AAC, H264, WITH_SUBTITLES, encode_media
@@ -69,7 +69,7 @@ class PlayerPage:
 
 @pytest.mark.parametrize("engine, extension", [("hls", "mp4"), ("dash", "mp4"), ("hls", "ts"), ("dash", "ts")])
 def test_plays_seeks_and_switches_audio_through_node_faults(
-    start_cluster: Callable[..., LocalCluster], browser: WebDriver, tmp_path: Path, engine: str, extension: str
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str, extension: str
 ) -> None:
     cluster = start_cluster(group_size=3)  # In a small group, each fault soon affects a unit.
     cluster.run("ingest", encode_media(tmp_path / f"film.{extension}", TWO_TONES, 90), "--title", TITLE)

@@ -1,6 +1,7 @@
 """The requests that a player makes to a gateway."""
 
 import re
+from pathlib import Path
 from urllib.parse import urljoin
 
 from tests.cluster.local_cluster import LocalCluster, Response
@@ -8,6 +9,12 @@ from tests.cluster.local_cluster import LocalCluster, Response
 
 def issue_url(cluster: LocalCluster, *arguments: object) -> str:
     return cluster.run("url", *arguments).stdout.strip()
+
+
+def ingest_film(cluster: LocalCluster, *paths: Path) -> str:
+    """Returns the title's HLS URL."""
+    cluster.run("ingest", *paths, "--title", "film")
+    return issue_url(cluster, "film")
 
 
 class HlsClient:

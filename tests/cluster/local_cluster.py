@@ -75,6 +75,9 @@ class LocalCluster:
         command = self.make_command("export", "-o", "-", "--", title)
         return subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=180).stdout
 
+    def list_title_names(self, *flags: str) -> list[str]:
+        return [title["name"] for title in self.run_json("titles", *flags)]
+
     def get_status(self) -> Any:
         return self.run_json("status")
 

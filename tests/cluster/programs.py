@@ -12,6 +12,14 @@ def make_command(*arguments: object, program: str = "stripecast") -> list[str]:
     return [str(PROGRAM_DIRECTORY / program), *map(str, arguments)]
 
 
+def compile_preload_library(source_name: str, output_directory: Path, *flags: str) -> str:
+    """Compiles a source file of this directory, and returns the value for LD_PRELOAD."""
+    library_path = (output_directory / source_name).with_suffix(".so")
+    source_path = Path(__file__).with_name(source_name)
+    subprocess.run(["g++", "-shared", "-fPIC", *flags, source_path, "-o", library_path], check=True)
+    return str(library_path)
+
+
 def run_program(
     *arguments: object, program: str = "stripecast", check: bool = True, timeout_s: float = 180
 ) -> subprocess.CompletedProcess[str]:

@@ -1,6 +1,5 @@
 """The admission promise and the backend's stream API, on real processes."""
 
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -8,6 +7,7 @@ from typing import Any
 import pytest
 
 from tests.cluster.backend import Backend
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.title_replicas import list_replicas
@@ -25,7 +25,7 @@ def fill_cluster(backend: Backend) -> list[Any]:
 
 @pytest.mark.parametrize("mirror_level", [0, 1])
 def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], mirror_level: int
+    start_cluster: StartCluster, make_film: MakeFilm, mirror_level: int
 ) -> None:
     # The storage budget fixes the mirror level, since a further layer would add capacity during the test.
     settings = {"headend.catalog.max_storage_overhead": [1.2, 1.45][mirror_level]}
@@ -55,7 +55,7 @@ def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
 
 
 def test_look_ahead_adds_capacity_and_plays_through_a_failure(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     def measure_capacity(cluster: LocalCluster) -> int:
         cluster.run("ingest", make_film(), "--title", "film")
@@ -75,7 +75,7 @@ def test_look_ahead_adds_capacity_and_plays_through_a_failure(
 
 
 def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+    start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
     cluster = start_cluster({"headend.admission.reconnect_grace_s": 1})
     cluster.run("ingest", make_film(), "--title", "film")
@@ -92,9 +92,7 @@ def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
     wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 0, "the reservation ends", 10)
 
 
-def test_repeated_idempotency_key_gets_one_stream(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_repeated_idempotency_key_gets_one_stream(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(headends=3)
     cluster.run("ingest", make_film(), "--title", "film")
     backend = Backend(cluster)
@@ -111,7 +109,7 @@ def test_repeated_idempotency_key_gets_one_stream(
 
 
 @pytest.mark.sanitized
-def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
     first = cluster.play("film")
@@ -127,7 +125,7 @@ def test_resume_and_revocation_evict_the_viewer(cluster: LocalCluster, make_film
     assert backend.call("POST", first.stream_id, "resume").status == 403
 
 
-def test_delayed_resume_does_not_evict_a_later_viewer(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_delayed_resume_does_not_evict_a_later_viewer(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     backend = Backend(cluster)
     stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
@@ -138,7 +136,7 @@ def test_delayed_resume_does_not_evict_a_later_viewer(cluster: LocalCluster, mak
     playback.assert_ends_without_stall()
 
 
-def test_invalid_requests_name_their_cause(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_invalid_requests_name_their_cause(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     backend = Backend(cluster)
     for response, status, cause in [

@@ -1,20 +1,17 @@
 """Publishing, replacing, deleting and restoring titles, on real processes."""
 
 import shutil
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 import pytest
 
 from tests.cluster.backend import Backend
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.title_replicas import count_replica_files, list_replicas
 
-StartCluster = Callable[..., LocalCluster]
-MakeFilm = Callable[..., Path]
 
 RENDITION = dict.fromkeys(["manifest_sha256", "sha256", "source_sha256"], "a" * 64) | dict.fromkeys(
     ["duration_us", "unit_count", "data_bytes", "parity_bytes", "max_unit_length"], 1
@@ -25,10 +22,6 @@ def begin_ingest(cluster: LocalCluster, name: str) -> str:
     """Returns the path of the new ingest."""
     grant = cluster.request("POST", f"/v1/titles/{name}/ingests", {"rendition_count": 1}, role="ingest").json
     return f"/v1/titles/{name}/ingests/{grant['ingest_id']}"
-
-
-def list_names(cluster: LocalCluster) -> list[str]:
-    return [title["name"] for title in cluster.run_json("titles")]
 
 
 def read_catalog(cluster: LocalCluster) -> list[Any]:
@@ -91,7 +84,7 @@ def test_viewers_finish_a_replaced_and_a_deleted_version(start_cluster: StartClu
 
 def test_publish_fails_after_a_slot_change_or_expiry(start_cluster: StartCluster) -> None:
     cluster = start_cluster({"headend.catalog.ingest_timeout_s": 8}, group_size=3, gateways=0)
-    assert list_names(cluster) == []
+    assert cluster.list_title_names() == []
     assert cluster.request("DELETE", "/v1/titles/unknown/ingests/0000000000000001").status == 200
     path = begin_ingest(cluster, "film")
     cluster.run("nodes", "replace", cluster.get_node(0, 1)["name"])
@@ -100,7 +93,7 @@ def test_publish_fails_after_a_slot_change_or_expiry(start_cluster: StartCluster
 
     wait_until(lambda: not cluster.run_json("catalog", "summary")["groups"][0]["replica_count"], "the ingest expires")
     assert "has expired" in cluster.request("POST", path + "/publish", body).json["error"]["message"]
-    assert list_names(cluster) == []
+    assert cluster.list_title_names() == []
 
 
 @pytest.mark.parametrize("restarts_headends", [False, True])

@@ -6,19 +6,15 @@ import os
 import re
 import shutil
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import REPOSITORY, run_program
-
-
-def list_title_names(cluster: LocalCluster) -> list[str]:
-    return [title["name"] for title in cluster.run_json("titles")]
 
 
 def assert_fails_with(result: subprocess.CompletedProcess[str], expected_message: str) -> None:
@@ -83,7 +79,7 @@ def test_every_configuration_key_is_documented(server: str, tmp_path: Path) -> N
 
 
 def test_titles_lists_checksums_and_a_missing_title_is_an_error(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("STRIPECAST_CLUSTER", str(cluster.directory))
     film = make_film()
@@ -101,9 +97,7 @@ def test_titles_lists_checksums_and_a_missing_title_is_an_error(
     assert output.read_text() == "previous"
 
 
-def test_interrupted_export_keeps_the_existing_file(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path
-) -> None:
+def test_interrupted_export_keeps_the_existing_file(cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     output = tmp_path / "exports" / "film.mp4"
     output.parent.mkdir()
@@ -124,7 +118,7 @@ def test_interrupted_export_keeps_the_existing_file(
 
 @pytest.mark.sanitized
 def test_directory_ingest_continues_after_a_failure_and_resumes(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     library = tmp_path / "library"
     (library / "series").mkdir(parents=True)
@@ -144,7 +138,7 @@ def test_directory_ingest_continues_after_a_failure_and_resumes(
 
 
 def test_replacement_needs_its_flag_and_several_files_become_renditions(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     encodes = [make_film(bitrate_mbit=0.5), make_film()]
@@ -157,7 +151,7 @@ def test_replacement_needs_its_flag_and_several_files_become_renditions(
         assert (tmp_path / "output").read_bytes() == encode.read_bytes()
 
 
-def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: MakeFilm) -> None:
     film = make_film(duration_s=2)
     names = [
         'it\'s "quoted"',
@@ -172,7 +166,7 @@ def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: Calla
     ]
     for name in names:
         cluster.run("ingest", film, f"--title={name}")
-    assert list_title_names(cluster) == sorted(names)
+    assert cluster.list_title_names() == sorted(names)
     for name, playback in [(name, cluster.play("--", name)) for name in names]:
         playback.assert_ends_without_stall()
         assert cluster.export_title(name) == film.read_bytes()
@@ -182,10 +176,10 @@ def test_title_names_work_or_are_refused(cluster: LocalCluster, make_film: Calla
 
     for name in ("", "..", "two\nlines", "\x1b[2J", "x" * 256, os.fsdecode(b"latin-1 \xe9")):
         assert_fails_with(cluster.run("ingest", film, "--title", name, check=False), "invalid title name")
-    assert list_title_names(cluster) == []
+    assert cluster.list_title_names() == []
 
 
-def test_progress_bar_shows_only_on_a_terminal(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_progress_bar_shows_only_on_a_terminal(cluster: LocalCluster, make_film: MakeFilm) -> None:
     assert cluster.run("ingest", make_film(), "--title", "piped").stderr == ""
     reader, terminal = os.openpty()
     subprocess.run(cluster.make_command("ingest", make_film()), stderr=terminal, check=True)

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.cluster_state import pause_process, wait_for_event
-from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.stored_files import flip_byte, list_replica_files, wait_for_full_redundancy
 
@@ -22,7 +22,7 @@ METADATA_PATTERNS = ["identity.json", "group.config", "markers.log", "positions/
 
 @pytest.mark.parametrize("damage", DAMAGE_FUNCTIONS)
 def test_each_metadata_file_is_damaged_on_another_node(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path, damage: str
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, damage: str
 ) -> None:
     cluster = start_cluster(spares=0, gateways=0)
     film = make_film(30)
@@ -53,7 +53,7 @@ def test_each_metadata_file_is_damaged_on_another_node(
 
 
 def test_former_holder_returns_with_the_only_copy_of_a_piece(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster = start_cluster({"headend.spare_delay_s": 1}, group_size=4, gateways=0)
     film = make_film()
@@ -73,7 +73,7 @@ def test_former_holder_returns_with_the_only_copy_of_a_piece(
 
 
 def test_node_that_lost_its_identity_keeps_irreplaceable_pieces(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+    start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
     cluster = start_cluster(spares=0, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")

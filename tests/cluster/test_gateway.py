@@ -3,27 +3,17 @@
 import os
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-from xml.etree import ElementTree
 
 import pytest
 
-from tests.cluster.hls_client import HlsClient, issue_url
+from tests.cluster.fixture_types import MakeFilm, StartCluster
+from tests.cluster.hls_client import HlsClient, ingest_film, issue_url
 from tests.cluster.local_cluster import LocalCluster, kill_process
-from tests.cluster.media_samples import AAC, H264, SAMPLES, encode_media
+from tests.cluster.media_samples import AAC, H264, encode_media
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import run_program
-
-StartCluster = Callable[..., LocalCluster]
-MakeFilm = Callable[..., Path]
-
-
-def ingest_film(cluster: LocalCluster, *paths: Path) -> str:
-    """Returns the title's HLS URL."""
-    cluster.run("ingest", *paths, "--title", "film")
-    return issue_url(cluster, "film")
 
 
 def look_up_stream(cluster: LocalCluster, stream_id: str) -> Any:
@@ -122,36 +112,6 @@ def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalClus
     client = HlsClient(cluster, expiring_url)
     wait_until(lambda: client.send_request("0/0/0.m4s").status == 401, "the URL expires")
     assert client.send_request(expiring_url).status == 401
-
-
-def test_playlists_describe_tracks_and_keep_user_text_as_text(cluster: LocalCluster, tmp_path: Path) -> None:
-    arguments = SAMPLES["subtitles.mkv"] + " -metadata:s:a:0 'title=\"<Режија>\"\n#EXT&' -c:a:1 ac3"
-    title = '../"<b>Филм</b>" & ?#%'
-    cluster.run("ingest", encode_media(tmp_path / "film.mkv", arguments), "--title", title)
-    client = HlsClient(cluster, issue_url(cluster, title))
-    assert 'NAME="\'<Режија>\' #EXT&",LANGUAGE="en",DEFAULT=YES' in client.master_playlist
-    assert 'CODECS="avc1.64000c,ac-3,mp4a.40.2",RESOLUTION=320x180,FRAME-RATE=25.000' in client.master_playlist
-    assert 'CODECS="avc1.64000c,mp4a.40.2"' in client.master_playlist
-    assert client.fetch_durations("0/0") == pytest.approx([2, 2, 2, 1], abs=0.03)
-    assert "Fish &amp; <i>chips</i> --&gt; 2 &lt; 3" in client.fetch_body("subtitles/0/cues.vtt").decode()
-    manifest = client.send_request("manifest.mpd")
-    assert manifest.headers["access-control-allow-origin"] == "*"
-    labels = [label.text for label in ElementTree.fromstring(manifest.body).findall(".//{*}Label")]
-    assert labels == ["'<Режија>' #EXT&", "fra", "srp"]
-
-
-def test_playlists_and_init_segments_follow_rfc_8216(cluster: LocalCluster, tmp_path: Path) -> None:
-    arguments = SAMPLES["variable-rate.mkv"] + " -c:a pcm_s16le -metadata:s:a 'title=Cafe\u0301\u0085noir'"
-    client = HlsClient(cluster, ingest_film(cluster, encode_media(tmp_path / "film.mkv", arguments, 10)))
-    assert 'NAME="Caf\u00e9 noir"' in client.master_playlist and "FRAME-RATE=25.000" in client.master_playlist
-    assert b"iso6" in client.fetch_body("0/0/init.mp4").partition(b"moov")[0]
-
-
-def test_playlists_state_the_longest_segment_of_any_rendition(cluster: LocalCluster, tmp_path: Path) -> None:
-    encodes = [encode_media(tmp_path / f"{size}.mp4", f"{H264} -an -g {size}") for size in (50, 125)]
-    client = HlsClient(cluster, ingest_film(cluster, *encodes))
-    assert b"#EXT-X-TARGETDURATION:5\n" in client.fetch_body("0/0/playlist.m3u8")
-    assert b'minBufferTime="PT5.000S"' in client.fetch_body("manifest.mpd")
 
 
 def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path: Path) -> None:

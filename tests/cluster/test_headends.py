@@ -2,8 +2,6 @@
 
 import shutil
 import time
-from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 
@@ -14,10 +12,9 @@ from tests.cluster.cluster_state import (
     wait_for_ready_groups,
     wait_for_state,
 )
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.polling import wait_until
-
-StartCluster = Callable[..., LocalCluster]
 
 
 def can_admit_viewer(cluster: LocalCluster, url: str = "") -> bool:
@@ -38,7 +35,7 @@ def list_assignments(cluster: LocalCluster) -> list[tuple[str, int | None, int |
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_admission_resumes_within_5_s_of_an_owner_failure(
-    start_cluster: StartCluster, make_film: Callable[..., Path], fault: str
+    start_cluster: StartCluster, make_film: MakeFilm, fault: str
 ) -> None:
     cluster = start_cluster(group_size=4, headends=3, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
@@ -70,7 +67,7 @@ def test_groups_are_shared_evenly_among_live_headends(start_cluster: StartCluste
     wait_for_ready_groups(cluster, group_count=4)
 
 
-def test_owner_admits_viewers_while_etcd_is_down(start_cluster: StartCluster, make_film: Callable[..., Path]) -> None:
+def test_owner_admits_viewers_while_etcd_is_down(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=4, headends=2, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
     assert all(can_admit_viewer(cluster, url) for url in cluster.headend_urls)
@@ -84,9 +81,7 @@ def test_owner_admits_viewers_while_etcd_is_down(start_cluster: StartCluster, ma
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_each_etcd_member_fails_in_turn(
-    start_cluster: StartCluster, make_film: Callable[..., Path], fault: str
-) -> None:
+def test_each_etcd_member_fails_in_turn(start_cluster: StartCluster, make_film: MakeFilm, fault: str) -> None:
     cluster = start_cluster(group_size=3, headends=2, metadata_members=3, gateways=0)
     for member in cluster.get_status()["metadata"]:
         with pause_process(member["pid"]):

@@ -4,11 +4,11 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.polling import wait_until
 from tests.cluster.stored_files import wait_for_full_redundancy
@@ -38,20 +38,18 @@ def ingest_until_step(cluster: LocalCluster, film: Path, step: str) -> subproces
     return process
 
 
-@pytest.mark.parametrize("victim", ["client", "nodes", "headends", "metadata"])
-def test_kill_at_each_step(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], victim: str
-) -> None:
+@pytest.mark.parametrize("target", ["client", "nodes", "headends", "metadata"])
+def test_kill_at_each_step(start_cluster: StartCluster, make_film: MakeFilm, target: str) -> None:
     cluster = start_cluster({"headend.catalog.ingest_timeout_s": 15}, group_size=GROUP_SIZE, spares=0, gateways=0)
     film = make_film(60, 2)
     acknowledged_titles = set()
     for step in INGEST_STEPS:
         status = cluster.get_status()
         ingest = ingest_until_step(cluster, film, step)
-        if victim == "client":
+        if target == "client":
             ingest.kill()
         else:
-            kill_process(status[victim][0]["pid"])
+            kill_process(status[target][0]["pid"])
         cluster.up()
         if ingest.wait(120) == 0:
             acknowledged_titles.add(step)
@@ -61,7 +59,7 @@ def test_kill_at_each_step(
         return len(find_cluster_files(cluster, "*")) == 2 * GROUP_SIZE * len(cluster.run_json("titles"))
 
     wait_until(has_only_published_files, "the files of aborted attempts are removed", 60)
-    listed_titles = {title["name"] for title in cluster.run_json("titles")}
+    listed_titles = set(cluster.list_title_names())
     assert acknowledged_titles <= listed_titles
     assert all(report["damaged_piece_count"] == 0 for report in cluster.run_json("verify"))
     cluster.kill_node(0, 1)
@@ -70,7 +68,7 @@ def test_kill_at_each_step(
 
 
 @pytest.mark.sanitized
-def test_retry_in_another_group(start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]) -> None:
+def test_retry_in_another_group(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(groups=2, group_size=GROUP_SIZE, spares=0, gateways=0)
     film = make_film(60, 2)
     pids = [cluster.get_node(group, 0)["pid"] for group in (0, 1)]
@@ -84,9 +82,7 @@ def test_retry_in_another_group(start_cluster: Callable[..., LocalCluster], make
     assert cluster.export_title("writing") == film.read_bytes()
 
 
-def test_no_title_is_saved_without_every_slot(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_no_title_is_saved_without_every_slot(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(spares=0, gateways=0)
     film = make_film()
     cluster.kill_node(0, 5)

@@ -2,20 +2,20 @@
 
 import os
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from tests.cluster import programs
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 
 BUILD_DIRECTORY = programs.PROGRAM_DIRECTORY.parent
 
 
 def test_packaged_programs_start_a_cluster_ingest_and_play(
-    start_cluster: Callable[..., LocalCluster],
-    make_film: Callable[..., Path],
+    start_cluster: StartCluster,
+    make_film: MakeFilm,
     tmp_path: Path,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -47,7 +47,7 @@ def test_packaged_programs_start_a_cluster_ingest_and_play(
 
 
 def test_example_builds_against_the_installed_library_and_plays(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     prefix, example_build = tmp_path / "prefix", tmp_path / "example"
     example = prefix / "share" / "stripecast" / "examples" / "play_title"

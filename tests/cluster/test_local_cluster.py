@@ -5,12 +5,12 @@ import os
 import re
 import signal
 import subprocess
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.programs import run_program
 
@@ -54,7 +54,7 @@ def test_status_survives_dead_processes_and_up_restarts_only_those(cluster: Loca
 
 @pytest.mark.sanitized
 def test_down_keeps_data_and_topology_in_a_movable_directory(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster = start_cluster(groups=2, group_size=3, spares=0, headends=2, metadata_members=3, link_mbit=200)
     cluster.run("ingest", make_film(), "--title", "film")
@@ -70,7 +70,7 @@ def test_down_keeps_data_and_topology_in_a_movable_directory(
     assert cluster.export_title("film") == make_film().read_bytes()
 
 
-def test_existing_cluster_grows_but_does_not_shrink(start_cluster: Callable[..., LocalCluster]) -> None:
+def test_existing_cluster_grows_but_does_not_shrink(start_cluster: StartCluster) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     cluster.up(groups=2, spares=3)
     cluster.run("groups", "add")
@@ -80,7 +80,7 @@ def test_existing_cluster_grows_but_does_not_shrink(start_cluster: Callable[...,
 
 
 def test_removed_group_and_retired_node_stay_removed_after_a_restart(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+    start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     for title in ("a", "b"):

@@ -11,6 +11,7 @@ import pytest
 
 from tests.cluster import compare_playback
 from tests.cluster.hls_client import HlsClient, issue_url
+from tests.cluster.hls_conformance import check_presentation
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_samples import (
     AAC,
@@ -39,6 +40,7 @@ def find_mismatches(cluster: LocalCluster, source: Path) -> list[str]:
     exported = source.with_name(f"{source.name}.export")
     exported.write_bytes(cluster.export_title(source.name))
     assert (exported.read_bytes() == source.read_bytes()) == (source.name in UNCHANGED_SAMPLES), source.name
+    check_presentation(HlsClient(cluster, issue_url(cluster, source.name)))
     verdicts = {"HLS": compare_media(source, issue_url(cluster, source.name))}
     if source.name in DASH_SAMPLES:
         verdicts["DASH"] = compare_media(source, issue_url(cluster, source.name, "--dash"))
@@ -83,6 +85,16 @@ def test_fragmented_file_with_a_url_like_name_keeps_its_subtitles(
     cluster.run("ingest", encode_media(tmp_path / "concat:a|b.mp4", arguments).name, "--title", "film")
     cues = HlsClient(cluster, issue_url(cluster, "film")).fetch_body("subtitles/0/cues.vtt").decode()
     assert "Fish &amp; <i>chips</u></i>" in cues and "00:00:03.500 --> 00:00:05.000\nДруги" in cues
+
+
+def test_closed_captions_keep_their_times(cluster: LocalCluster, tmp_path: Path) -> None:
+    # CEA-608 commands: show "AB" at 1 s, erase it at 2 s, and show "CD" at 4 s.
+    commands = {1: "9420 9470 c1c2 942f", 2: "942c 942c", 4: "9420 9470 43c4 942f", 5: "8080"}
+    lines = ["Scenarist_SCC V1.0", *(f"00:00:0{time_s}:00\t{codes}" for time_s, codes in commands.items()), ""]
+    (tmp_path / "captions.scc").write_text("\n\n".join(lines))
+    cluster.run("ingest", encode_media(tmp_path / "film.mov", f"-i captions.scc -map 0 -map 2 {H264} -c:s copy"))
+    cues = HlsClient(cluster, issue_url(cluster, "film")).fetch_body("subtitles/0/cues.vtt").decode()
+    assert "00:00:01.000 --> 00:00:02.000\nAB\n\n00:00:04.000 --> " in cues and cues.endswith("\nCD\n")
 
 
 def test_truncated_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -1,12 +1,11 @@
 """docs/openapi.yaml against a running head-end."""
 
 import re
-from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import yaml  # type: ignore[import]
 
+from tests.cluster.fixture_types import MakeFilm
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.programs import REPOSITORY
 
@@ -58,7 +57,7 @@ def test_each_operation_exists_with_its_roles(cluster: LocalCluster) -> None:
                 assert is_allowed == (not schemes or {role: []} in schemes), f"{method} {path} as {role}"
 
 
-def test_responses_match_their_schemas(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFilm) -> None:
     parameters = {"name": "film"}
 
     def check_call(method: str, pattern: str, body: object = None) -> Any:

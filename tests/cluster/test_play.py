@@ -3,11 +3,11 @@
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 
@@ -25,9 +25,7 @@ def decode_frame_hashes(film: Path) -> list[bytes]:
 
 
 @pytest.mark.sanitized
-def test_feeds_ffmpeg_without_stall_while_a_node_is_killed(
-    cluster: LocalCluster, make_film: Callable[..., Path]
-) -> None:
+def test_feeds_ffmpeg_without_stall_while_a_node_is_killed(cluster: LocalCluster, make_film: MakeFilm) -> None:
     film = make_film(duration_s=32)  # Over two stripes, so every slot holds a unit that plays after the kill.
     cluster.run("ingest", film, "--title", "film")
     playback = cluster.play("film", output="-")
@@ -43,7 +41,7 @@ def test_feeds_ffmpeg_without_stall_while_a_node_is_killed(
 
 @pytest.mark.sanitized
 def test_two_dead_nodes_stall_on_an_exact_prefix_until_they_return(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster = start_cluster(group_size=4, spares=0)
     film, output = make_film(duration_s=20), tmp_path / "output.mp4"
@@ -65,7 +63,7 @@ def test_two_dead_nodes_stall_on_an_exact_prefix_until_they_return(
 
 
 @pytest.mark.sanitized
-def test_blocked_pipe_pauses_playback(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_blocked_pipe_pauses_playback(cluster: LocalCluster, make_film: MakeFilm) -> None:
     film = make_film(duration_s=12)
     cluster.run("ingest", film, "--title", "film")
     playback = cluster.play("film", output="-")
@@ -79,7 +77,7 @@ def test_blocked_pipe_pauses_playback(cluster: LocalCluster, make_film: Callable
 
 
 def test_ends_and_releases_its_reservation_when_the_output_fails_or_on_a_signal(
-    cluster: LocalCluster, make_film: Callable[..., Path]
+    cluster: LocalCluster, make_film: MakeFilm
 ) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     blocked, closed, full = (cluster.play("film", output=output) for output in ("-", "-", "/dev/full"))
@@ -97,7 +95,7 @@ def test_ends_and_releases_its_reservation_when_the_output_fails_or_on_a_signal(
 
 @pytest.mark.parametrize("extension", ["mp4", "ts"])
 def test_resumed_output_decodes_from_the_stored_position(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path, extension: str
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path, extension: str
 ) -> None:
     film, output = make_film(extension=extension), tmp_path / f"output.{extension}"
     cluster.run("ingest", film, "--title", "film")
@@ -113,7 +111,7 @@ def test_resumed_output_decodes_from_the_stored_position(
     assert decode_frame_hashes(output) == decode_frame_hashes(film)[50 * first_index :]
 
 
-def test_revocation_ends_playback_with_an_error(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_revocation_ends_playback_with_an_error(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     playback = cluster.play("film", "--account", "account-7")
     assert "account-7" in cluster.run("streams", "lookup", playback.stream_id).stdout

@@ -2,11 +2,11 @@
 
 import shutil
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import PROGRAM_DIRECTORY
@@ -21,12 +21,8 @@ from tests.cluster.stored_files import (
 SHORT_SPARE_DELAY = {"headend.spare_delay_s": 1}
 
 
-def list_damaged_titles(cluster: LocalCluster) -> list[str]:
-    return [title["name"] for title in cluster.run_json("titles", "--damaged")]
-
-
 def test_all_nodes_are_destroyed_in_turn_under_load(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster = start_cluster(SHORT_SPARE_DELAY, spares=8, gateways=0)
     films = {"one-unit": make_film(2), "short": make_film(), "long": make_film(60, 2)}
@@ -48,9 +44,7 @@ def test_all_nodes_are_destroyed_in_turn_under_load(
         assert cluster.export_title(name) == film.read_bytes()
 
 
-def test_rebuild_resumes_after_a_crash(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_rebuild_resumes_after_a_crash(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(SHORT_SPARE_DELAY, group_size=3, gateways=0, link_mbit=10)
     cluster.run("ingest", make_film(60, 2), "--title", "film")
     spare = next(node for node in cluster.get_status()["nodes"] if node["slot"] is None)
@@ -68,9 +62,7 @@ def test_rebuild_resumes_after_a_crash(
 
 
 @pytest.mark.sanitized
-def test_lost_stripe_blocks_nothing_and_is_repaired_later(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_lost_stripe_blocks_nothing_and_is_repaired_later(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(SHORT_SPARE_DELAY, group_size=4, gateways=0)
     film = make_film()
     cluster.run("ingest", film, "--title", "damaged")
@@ -79,7 +71,7 @@ def test_lost_stripe_blocks_nothing_and_is_repaired_later(
     flip_byte(survivor_file)
     destroy_node(cluster, 0, 0)
 
-    assert wait_until(lambda: list_damaged_titles(cluster), "the damage is reported") == ["damaged"]
+    assert wait_until(lambda: cluster.list_title_names("--damaged"), "the damage is reported") == ["damaged"]
     wait_until(lambda: cluster.run("verify", "intact", check=False).returncode == 0, "the other title is rebuilt")
     assert "slot 0 has 1 damaged pieces" in cluster.run("verify", "damaged", check=False).stderr
     assert cluster.run("export", "damaged", "-o", "/dev/null", check=False).returncode != 0
@@ -87,30 +79,28 @@ def test_lost_stripe_blocks_nothing_and_is_repaired_later(
     cluster.kill_node(0, 0)
     flip_byte(survivor_file)
     cluster.up()
-    wait_until(lambda: not list_damaged_titles(cluster), "the stripe is repaired", 60)
+    wait_until(lambda: not cluster.list_title_names("--damaged"), "the stripe is repaired", 60)
     assert cluster.run_json("verify", "damaged")[0]["damaged_piece_count"] == 0
     assert cluster.export_title("damaged") == film.read_bytes()
 
 
 def test_two_lost_disks_are_reported_and_repaired_from_the_source(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+    start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
     cluster = start_cluster(spares=2, gateways=0)
     film = make_film()
     cluster.run("ingest", film, "--title", "film")
     for node in [destroy_node(cluster, 0, slot) for slot in (2, 6)]:
         cluster.run("nodes", "replace", node["name"], "--force")
-    assert wait_until(lambda: list_damaged_titles(cluster), "the damage is reported") == ["film"]
+    assert wait_until(lambda: cluster.list_title_names("--damaged"), "the damage is reported") == ["film"]
 
     wait_for_full_redundancy(cluster)
     cluster.run("ingest", film, "--title", "film")
-    assert list_damaged_titles(cluster) == []
+    assert cluster.list_title_names("--damaged") == []
     assert cluster.export_title("film") == film.read_bytes()
 
 
-def test_double_failures_are_repaired_from_another_replica(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_double_failures_are_repaired_from_another_replica(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(groups=2, group_size=3, spares=2, gateways=0)
     cluster.run("ingest", make_film(60, 2), "--title", "film")
     source_group, group = (0, 1) if list_replica_files(cluster.get_node(0, 0)) else (1, 0)
@@ -133,7 +123,7 @@ def test_double_failures_are_repaired_from_another_replica(
     assert [list_replica_files(spare, "*.layer0")[0].read_bytes() for spare in spares] == expected_contents
 
 
-def test_stale_disk_catches_up(cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path) -> None:
+def test_stale_disk_catches_up(cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path) -> None:
     film = make_film()
     cluster.run("ingest", film, "--title", "deleted")
     node = cluster.kill_node(0, 4)
@@ -153,9 +143,7 @@ def test_stale_disk_catches_up(cluster: LocalCluster, make_film: Callable[..., P
     assert cluster.export_title("added") == film.read_bytes()
 
 
-def test_replaced_node_keeps_its_files_until_it_is_reassigned(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_replaced_node_keeps_its_files_until_it_is_reassigned(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(SHORT_SPARE_DELAY, group_size=4, gateways=0)
     film = make_film()
     cluster.run("ingest", film, "--title", "film")
@@ -171,7 +159,7 @@ def test_replaced_node_keeps_its_files_until_it_is_reassigned(
     assert cluster.export_title("film") == film.read_bytes()
 
 
-def test_restarted_node_serves_without_a_headend(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_restarted_node_serves_without_a_headend(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(60, 2), "--title", "film")
     restarted_node, lost_node = cluster.get_node(0, 0), cluster.get_node(0, 1)
     playback = cluster.play("film", "--from", 28)

@@ -1,17 +1,13 @@
 """Hot replicas, mirror layers, drain and rebalance, on real processes."""
 
-import shutil
-from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from tests.cluster.backend import Backend
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.stored_files import destroy_node
 from tests.cluster.title_replicas import count_replica_files, list_replicas
-
-StartCluster = Callable[..., LocalCluster]
-MakeFilm = Callable[..., Path]
 
 
 def request_streams(backend: Backend, name: str, stream_count: int, stream_ids: list[str]) -> bool:
@@ -115,8 +111,7 @@ def test_two_lost_disks_are_repaired_from_another_replica(start_cluster: StartCl
         return len(list_replicas(cluster, "film")) == 2
 
     wait_until(is_copied_under_demand, "the title is copied")
-    for node in [cluster.kill_node(0, slot) for slot in (0, 1)]:
-        shutil.rmtree(node["data_directory"])
+    for node in [destroy_node(cluster, 0, slot) for slot in (0, 1)]:
         cluster.run("nodes", "replace", node["name"], "--force")
     assert cluster.run_json("titles", "--damaged") == []
 

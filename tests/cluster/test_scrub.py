@@ -1,12 +1,12 @@
 """Damaged files are never exported, and are repaired by reads, by `verify` and by the periodic scrub."""
 
 import os
-import signal
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.cluster_state import pause_process
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.stored_files import flip_byte, list_replica_files
@@ -14,7 +14,7 @@ from tests.cluster.title_replicas import list_replicas
 
 
 @pytest.mark.sanitized
-def test_verify_repairs_data_parity_and_manifests(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_verify_repairs_data_parity_and_manifests(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     for slot in range(8):  # The first piece of one of the slots is a parity.
         expected_contents = {path: path.read_bytes() for path in list_replica_files(cluster.get_node(0, slot))}
@@ -26,9 +26,7 @@ def test_verify_repairs_data_parity_and_manifests(cluster: LocalCluster, make_fi
         assert {path: path.read_bytes() for path in expected_contents} == expected_contents
 
 
-def test_periodic_scrub_repairs_a_truncated_file(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
-) -> None:
+def test_periodic_scrub_repairs_a_truncated_file(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster({"node.scrub_interval_s": 2}, group_size=3, spares=0, gateways=0)
     cluster.run("ingest", make_film())
     (path,) = list_replica_files(cluster.get_node(0, 2), "*.layer0")
@@ -38,9 +36,7 @@ def test_periodic_scrub_repairs_a_truncated_file(
 
 
 @pytest.mark.parametrize("slot_offset", [0, 1], ids=["found-by-manifest-read", "found-by-piece-read"])
-def test_node_recovers_from_damage_to_every_file(
-    cluster: LocalCluster, make_film: Callable[..., Path], slot_offset: int
-) -> None:
+def test_node_recovers_from_damage_to_every_file(cluster: LocalCluster, make_film: MakeFilm, slot_offset: int) -> None:
     film = make_film(60, 2)
     cluster.run("ingest", film, "--title", "film")
     replica_id = int(list_replicas(cluster, "film")[0]["replica_id"], 16)  # Selects the slot that sends the manifest.
@@ -54,12 +50,8 @@ def test_node_recovers_from_damage_to_every_file(
     wait_until(lambda: {path: path.read_bytes() for path in expected_contents} == expected_contents, "all is repaired")
 
 
-def test_export_with_a_silent_node(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_export_with_a_silent_node(cluster: LocalCluster, make_film: MakeFilm) -> None:
     film = make_film(60, 2)
     cluster.run("ingest", film, "--title", "film")
-    pid = cluster.get_node(0, 2)["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with pause_process(cluster.get_node(0, 2)["pid"]):
         assert cluster.export_title("film") == film.read_bytes()
-    finally:
-        os.kill(pid, signal.SIGCONT)

@@ -4,11 +4,11 @@ import json
 import socket
 import ssl
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
@@ -28,7 +28,7 @@ def wait_for_log_message(cluster: LocalCluster, message: str) -> None:
     wait_until(lambda: all(message in cluster.read_log(name) for name in names), f"every daemon logs {message!r}")
 
 
-def test_each_role_has_only_its_operations(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_each_role_has_only_its_operations(cluster: LocalCluster, make_film: MakeFilm) -> None:
     tokens = {role: cluster.issue_token(role) for role in ("backend", "ingest", "admin")}
     operations = [
         (["ingest", str(make_film(duration_s=2)), "--title", "film"], {"ingest", "admin"}),
@@ -82,9 +82,7 @@ def test_gateway_keys_sign_only_backend_tokens(cluster: LocalCluster, tmp_path: 
 
 
 @pytest.mark.sanitized
-def test_key_rotation_ends_old_tokens_but_no_stream(
-    cluster: LocalCluster, make_film: Callable[..., Path], tmp_path: Path
-) -> None:
+def test_key_rotation_ends_old_tokens_but_no_stream(cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path) -> None:
     film, output = make_film(duration_s=32), tmp_path / "output.mp4"
     cluster.run("ingest", film, "--title", "film")
     old_token = cluster.issue_token("admin")
@@ -121,7 +119,7 @@ def test_invalid_key_file_leaves_the_previous_keys_in_use(cluster: LocalCluster)
 
 @pytest.mark.sanitized
 def test_tls_cluster_plays_through_a_failure_and_verifies_certificates(
-    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path], tmp_path: Path
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
     cluster = start_cluster(with_tls=True, group_size=4)
     film, output = make_film(), tmp_path / "output.mp4"

@@ -2,7 +2,6 @@
 
 import shutil
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -15,14 +14,15 @@ from tests.cluster.cluster_state import (
     wait_for_ready_groups,
     wait_for_state,
 )
+from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster, kill_process
+from tests.cluster.stored_files import destroy_node
 
 SPARE_DELAY_S = 2
-StartCluster = Callable[..., LocalCluster]
 
 
 @pytest.fixture
-def start_with_film(start_cluster: StartCluster, make_film: Callable[..., Path]) -> StartCluster:
+def start_with_film(start_cluster: StartCluster, make_film: MakeFilm) -> StartCluster:
     def start_and_ingest(spares: int) -> LocalCluster:
         cluster = start_cluster(spares=spares, gateways=0, settings={"headend.spare_delay_s": SPARE_DELAY_S})
         cluster.run("ingest", make_film(), "--title", "film")
@@ -38,9 +38,7 @@ def assert_survives_node_loss(cluster: LocalCluster, film: Path) -> None:
 
 
 @pytest.mark.sanitized
-def test_paused_node_is_replaced_and_wakes_as_a_spare(
-    start_with_film: StartCluster, make_film: Callable[..., Path]
-) -> None:
+def test_paused_node_is_replaced_and_wakes_as_a_spare(start_with_film: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_with_film(spares=1)
     node = cluster.get_node(0, 3)
     with pause_process(node["pid"]):
@@ -51,7 +49,7 @@ def test_paused_node_is_replaced_and_wakes_as_a_spare(
 
 
 def test_second_failure_gets_no_spare_until_the_first_holder_is_reinstated(
-    start_with_film: StartCluster, make_film: Callable[..., Path]
+    start_with_film: StartCluster, make_film: MakeFilm
 ) -> None:
     cluster = start_with_film(spares=2)
     first = cluster.get_node(0, 3)
@@ -68,9 +66,7 @@ def test_second_failure_gets_no_spare_until_the_first_holder_is_reinstated(
     assert_survives_node_loss(cluster, make_film())
 
 
-def test_spare_that_dies_before_its_rebuild_is_replaced(
-    start_with_film: StartCluster, make_film: Callable[..., Path]
-) -> None:
+def test_spare_that_dies_before_its_rebuild_is_replaced(start_with_film: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_with_film(spares=1)
     spare = next(node for node in cluster.get_status()["nodes"] if node["state"] == "spare")
     cluster.up(spares=2)
@@ -83,10 +79,9 @@ def test_spare_that_dies_before_its_rebuild_is_replaced(
     assert_survives_node_loss(cluster, make_film())
 
 
-def test_node_with_an_empty_disk_needs_no_spare(start_with_film: StartCluster, make_film: Callable[..., Path]) -> None:
+def test_node_with_an_empty_disk_needs_no_spare(start_with_film: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_with_film(spares=0)
-    node = cluster.kill_node(0, 3)
-    shutil.rmtree(node["data_directory"])
+    node = destroy_node(cluster, 0, 3)
     cluster.up()
     wait_for_event(cluster, "rebuild_completed")
     assert cluster.get_node(0, 3)["node_id"] != node["node_id"]
@@ -108,7 +103,7 @@ def test_maintenance_starts_no_rebuild_and_excludes_a_second_node(start_with_fil
     assert "spare_assigned" not in list_event_types(cluster)
 
 
-def test_healthy_node_is_replaced_and_retired(start_with_film: StartCluster, make_film: Callable[..., Path]) -> None:
+def test_healthy_node_is_replaced_and_retired(start_with_film: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_with_film(spares=1)
     name = cluster.get_node(0, 3)["name"]
     playback = cluster.play("film")

@@ -12,6 +12,7 @@ import pytest
 
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.programs import compile_preload_library
 from tests.cluster.stored_cluster import MIRROR_LEVEL, STORED_HOST, ExpectedState
 from tests.cluster.stored_files import read_node_metric
 from tests.cluster.title_replicas import count_replica_files, list_replicas
@@ -20,12 +21,10 @@ ARCHIVE_DIRECTORY = Path(__file__).with_name("stored_clusters")
 POSITION_RETENTION_S = 30 * 86400
 
 
-def set_wall_clock(monkeypatch: pytest.MonkeyPatch, library_path: Path, unix_time_s: int) -> None:
+def set_wall_clock(monkeypatch: pytest.MonkeyPatch, directory: Path, unix_time_s: int) -> None:
     """Applies to the programs that start from now on."""
-    source_path = Path(__file__).with_name("wall_clock_offset.cc")
     offset_flag = f"-DOFFSET_S={unix_time_s - int(time.time())}"
-    subprocess.run(["g++", "-shared", "-fPIC", offset_flag, source_path, "-o", library_path], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library_path))
+    monkeypatch.setenv("LD_PRELOAD", compile_preload_library("wall_clock_offset.cc", directory, offset_flag))
     assert int(subprocess.check_output(["date", "+%s"])) == pytest.approx(unix_time_s, abs=60)
 
 
@@ -44,14 +43,11 @@ def test_stored_cluster_opens(
     if catalog_source == "nodes":
         shutil.rmtree(directory / "data/etcd-0")
     expected = ExpectedState(**json.loads((directory / "expected.json").read_text()))
-    set_wall_clock(monkeypatch, tmp_path / "wall_clock_offset.so", expected.unix_time_s + POSITION_RETENTION_S)
+    set_wall_clock(monkeypatch, tmp_path, expected.unix_time_s + POSITION_RETENTION_S)
     cluster = start_cluster(link_mbit=1000)
 
     assert {title["name"]: title["sha256"] for title in cluster.run_json("titles")} == expected.sha256_by_title
-    wait_until(
-        lambda: STORED_HOST.encode() not in cluster.request("GET", "/v1/titles/mirrored").body,
-        "the slots have their nodes' new addresses",
-    )
+    assert STORED_HOST.encode() not in cluster.request("GET", "/v1/titles/mirrored").body
     assert list_replicas(cluster, "mirrored")[0]["mirror_level"] >= MIRROR_LEVEL
     deleted_replica = {"replica_id": expected.deleted_replica_id}
     wait_until(lambda: count_replica_files(cluster, deleted_replica) == 0, "the tombstone has reached every node")

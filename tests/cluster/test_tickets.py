@@ -6,10 +6,9 @@ import json
 import socket
 import struct
 import time
-from collections.abc import Callable
-from pathlib import Path
 
 from tests.cluster.backend import Backend
+from tests.cluster.fixture_types import MakeFilm
 from tests.cluster.local_cluster import LocalCluster
 
 # Field numbers in src/protocol/viewer.proto and ticket.proto.
@@ -42,7 +41,7 @@ def send_subscription(address: str, ticket: str) -> int:
         return field_number
 
 
-def test_missing_altered_and_expired_tickets_get_nothing(cluster: LocalCluster, make_film: Callable[..., Path]) -> None:
+def test_missing_altered_and_expired_tickets_get_nothing(cluster: LocalCluster, make_film: MakeFilm) -> None:
     cluster.run("ingest", make_film(duration_s=2), "--title", "film")
     grant = Backend(cluster).admit(title="film").json
     address, ticket = grant["group"]["slots"][0]["viewer_address"], grant["ticket"]

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import socket
 import subprocess
 import sys
@@ -15,14 +14,14 @@ from typing import Any
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import REPOSITORY, make_command
+from tools.scenario.sampler import read_process_usage
 
 TITLE_COUNT = 4
 CLIENT_PROCESS_COUNT = 2
 
 
 def read_cpu_seconds(pids: list[int]) -> float:
-    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
+    return sum(read_process_usage(pid)[0] for pid in pids)
 
 
 def measure_cores(processes: dict[str, list[int]], duration_s: float) -> dict[str, float]:

@@ -87,9 +87,8 @@ class FaultLedger:
 
     def _has_control_plane(self) -> bool:
         members = self._cluster.members
-        return bool(self.list_reachable(self._cluster.headends)) and 2 * len(self.list_reachable(members)) > len(
-            members
-        )
+        has_etcd_quorum = 2 * len(self.list_reachable(members)) > len(members)
+        return has_etcd_quorum and bool(self.list_reachable(self._cluster.headends))
 
     def _list_slot_faults(self) -> list[tuple[Slot, Fault]]:
         return [(fault.slot, fault) for fault in self._faults if fault.slot and fault not in self._repaired_faults]
