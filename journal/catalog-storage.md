@@ -59,6 +59,10 @@ admissions exhaust; before that change they took 2.5 ms. What remains of a start
 CPU-seconds for the three head-ends, and they spend 5. A third of the time of `titles --json` is page faults in the CLI,
 which holds the whole list as JSON values.
 
+The CLI now serializes one title at a time; `malloc` and `free` had been over a quarter of its profile. With 20,000 titles on shared
+cores, in alternate runs, it took 0.74, 0.58 and 0.98 s and 89 MiB, against 1.32, 1.33 and 0.90 s and 144 MiB. The runs vary too much
+to give a factor, and 100,000 titles were not measured again.
+
 ## Faults that tests found
 
 - A drain with one dead node never ended, because tombstones waited for that node. Its peers now pass them on.
