@@ -83,7 +83,7 @@ bool PositionArchive::MayHaveRecentRecord(StreamId id) const {
   return HasFile(file) && (filter.empty() || filter[GetIdFilterIndex(id)]);
 }
 
-void PositionArchive::UpdateFile(FileId file, Update update, Completion<StreamRecordMap> done) {
+void PositionArchive::UpdateFile(FileId file, Update update, FileCompletion done) {
   operations_.push_back({std::to_underlying(file), std::move(update), std::move(done)});
   if (operations_.size() == 1) StartOperation();
 }
@@ -129,14 +129,21 @@ void PositionArchive::ApplyUpdate(StreamRecordMap records) {
 }
 
 void PositionArchive::FinishOperation(Result<StreamRecordMap> result) {
-  if (const uint32_t file_index = operations_.front().file_index; result && file_index < kRecentFileCount) {
+  const uint32_t file_index = operations_.front().file_index;
+  if (result && file_index < kRecentFileCount) {
     id_filters_[file_index].assign(kIdFilterSize, false);
     for (const auto& [id, record] : *result) id_filters_[file_index][GetIdFilterIndex(id)] = true;
   }
-  Completion<StreamRecordMap> done = std::move(operations_.front().done);
-  operations_.pop_front();
+  std::vector<FileCompletion> completions;
+  for (Operation& operation : operations_) {
+    const bool is_read = operation.update.merged_records.empty() && operation.update.removed_records.empty();
+    if (completions.empty() || (result && is_read && operation.file_index == file_index)) {
+      completions.push_back(std::exchange(operation.done, nullptr));
+    }
+  }
+  std::erase_if(operations_, [](const Operation& operation) { return !operation.done; });
   if (!operations_.empty()) StartOperation();
-  done(std::move(result));
+  for (FileCompletion& done : completions) done(result);
 }
 
 }  // namespace stripecast

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <bitset>
-#include <deque>
+#include <list>
 #include <vector>
 
 #include "io/disk.h"
@@ -13,12 +13,14 @@ namespace stripecast {
 
 // The records of idle streams: two hash tables on disk. Each file holds one range of ids, whose high bits are uniformly
 // distributed. The recent files are few, so that each can take new records every minute. The bucket files are many, so
-// that each stays small. Memory does not depend on the number of records. Operations run one at a time, in order. Not
-// thread-safe.
+// that each stays small. Memory does not depend on the number of records. Operations run one at a time, and the
+// queued reads of a file share the result of its current operation. Not thread-safe.
 class PositionArchive {
  public:
   // Recent files sort before bucket files.
   enum class FileId : uint32_t {};
+
+  using FileCompletion = Callback<const Result<StreamRecordMap>&>;
 
   struct Update {
     StreamRecordMap merged_records;
@@ -47,13 +49,13 @@ class PositionArchive {
 
   // Durably applies `update`, which may be empty, to `file` and drops the records that are older than
   // kPositionRetention. Returns all records of the file.
-  void UpdateFile(FileId file, Update update, Completion<StreamRecordMap> done);
+  void UpdateFile(FileId file, Update update, FileCompletion done);
 
  private:
   struct Operation {
     uint32_t file_index = 0;
     Update update;
-    Completion<StreamRecordMap> done;
+    FileCompletion done;
   };
 
   void ListFiles(Completion<> done);
@@ -67,7 +69,7 @@ class PositionArchive {
   std::bitset<kRecentFileCount + kBucketCount> stored_files_;
   // For each recent file, a Bloom filter of its ids with one hash function. It is empty until the file has been read.
   std::array<std::vector<bool>, kRecentFileCount> id_filters_;
-  std::deque<Operation> operations_;
+  std::list<Operation> operations_;
   Lifetime lifetime_;
 };
 

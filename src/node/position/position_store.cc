@@ -71,8 +71,8 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
     if (needs_recent_file || needs_bucket) archived_ids.insert(id);
   }
   auto add_records = [page, archived_ids = std::move(archived_ids)](const StreamRecordMap& records) {
-    for (const auto& [id, record] : records) {
-      if (archived_ids.contains(id)) *page->add_records() = record;
+    for (const StreamId id : archived_ids) {
+      if (const auto entry = records.find(id); entry != records.end()) *page->add_records() = entry->second;
     }
   };
   MergeFiles(std::move(files), std::move(add_records), CompleteWithPage(page, std::move(done)));
@@ -159,16 +159,17 @@ void PositionStore::ArchiveIdleRecords() {
   for (const auto& [id, record] : update.merged_records) {
     if (GetAge(record) > kPositionRetention) log_.EraseRecord(id);
   }
-  auto on_updated = [this, bucket](Result<StreamRecordMap> records) {
+  auto on_updated = [this, bucket](const Result<StreamRecordMap>& records) {
     if (!records) return archive_timer_->StartAfter(kArchiveInterval);
     StreamRecordMap old_records;
-    for (auto& [id, record] : *records) {
+    for (const auto& [id, record] : *records) {
       if (log_.entries().contains(id)) {
         // The merge into the log ends a reservation that a delayed write or an import has restored.
-        const bool has_changed = MergeStreamRecord(log_.MergeRecord(record)->record, record);
+        proto::StreamRecord merged_record = record;
+        const bool has_changed = MergeStreamRecord(log_.MergeRecord(record)->record, merged_record);
         if (!has_changed && IsIdle(record)) log_.EraseRecord(id);
       } else if (PositionArchive::GetBucket(id) == bucket && GetAge(record) >= kMinBucketAge) {
-        old_records.emplace(id, std::move(record));
+        old_records.emplace(id, record);
       }
     }
     MoveToBucket(bucket, old_records);

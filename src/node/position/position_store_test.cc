@@ -195,6 +195,18 @@ TEST_F(PositionStoreTest, ReadsAndScansFindRecordsDuringMovesAndPowerLosses) {
   for (const StreamId id : expected_ids) ASSERT_EQ(ReadPosition(id), 7);
 }
 
+TEST_F(PositionStoreTest, ConcurrentLookupsShareOneFileRead) {
+  constexpr int kLookupCount = 1000;
+  WriteRecord(MakeId(0), 7);
+  world.RunFor(2min);
+  int record_count = 0;
+  for (int index = 0; index < kLookupCount; ++index) {
+    store->ReadRecords({MakeId(0)}, [&](const auto& page) { record_count += page.value().records_size(); });
+  }
+  world.RunFor(10 * process->host().max_disk_latency);
+  EXPECT_EQ(record_count, kLookupCount);
+}
+
 TEST_F(PositionStoreTest, ADelayedWriteDoesNotHideAnArchivedPosition) {
   WriteRecord(MakeId(0), 7);
   world.RunFor(2min);
