@@ -16,7 +16,7 @@ bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit) {
 }
 
 UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
-  UnitPlan plan{.sender = map_.GetSlot(PieceId::ForUnit(unit)), .xor_units = {GetPrefixBegin(unit), unit + 1}};
+  UnitPlan plan{.sender = GetStoringSlot(unit), .xor_units = {GetPrefixBegin(unit), unit + 1}};
   if (plan.sender != schedule_.excluded_slot() || unit >= schedule_.exclusion_end_unit()) return plan;
 
   plan.is_reconstructed = true;

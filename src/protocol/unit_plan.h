@@ -30,6 +30,7 @@ class UnitPlanner {
       : ticket_(ticket), map_(map), timeline_(timeline), schedule_(schedule) {}
 
   [[nodiscard]] UnitPlan PlanUnit(UnitIndex unit) const;
+  [[nodiscard]] SlotIndex GetStoringSlot(UnitIndex unit) const { return map_.GetSlot(PieceId::ForUnit(unit)); }
 
   // Returns the first unit of the XOR that the viewer holds when `unit` is next; `unit` itself if it holds none.
   [[nodiscard]] UnitIndex GetPrefixBegin(UnitIndex unit) const;

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kChainTime = 400ms;
 // Below the nodes' slack guard, so that a burst of seeks, which may use slack down to the guard, causes no failover.
 constexpr Duration kLastResortSlack = 1100ms;
+// Reconstructions only add to the load of a group that is late as a whole. A slot is therefore too slow only if its
+// unit is this much later than the median of the recent ones.
+constexpr Duration kMinExcessDelay = 500ms;
 // Bytes that have arrived explain this multiple of the time that the downlink needs for them.
 constexpr double kDownlinkTolerance = 1.5;
 // With the silence timeout, this covers three consecutive retransmission timeouts of TCP.
@@ -15,10 +18,10 @@ constexpr Duration kRetransmissionTime = 1s;
 constexpr int kRetransmissionHandshakeCount = 6;
 // Waiting for a retransmission leaves this slack, plus the time of one transfer.
 constexpr Duration kMinRetransmissionSlack = 1700ms;
-// A failover costs the transfers of the following unit, of a part of the lost one, and of its reconstruction.
-constexpr int kFailoverTransferCount = 4;
+// A longer transfer is limited by the downlink, whose rate one sample does not predict. See journal/last-resort.md.
+constexpr Duration kMaxFastTransferTime = 100ms;
 // Enough to require a second unit before the first frame, which gives the next one the slack of steady playback.
-constexpr Duration kMaxFailoverTransferTime = 1500ms;
+constexpr Duration kSlowFailoverTransferTime = 1500ms;
 // The nodes' slack guard covers a transfer of this duration.
 constexpr Duration kGuardedTransferTime = 500ms;
 // A transfer with a longer gap no longer counts as about to complete.
@@ -43,6 +46,11 @@ void ArrivalMonitor::RecordTransfer(size_t length, Duration duration) {
   const Sample sample{length, ToSeconds(duration) / static_cast<double>(length)};
   if (sample_count_ == 0) samples_.fill(sample);
   samples_[sample_count_++ % samples_.size()] = sample;
+}
+
+void ArrivalMonitor::RecordSlack(Duration slack) {
+  std::ranges::rotate(recent_slacks_, recent_slacks_.begin() + 1);
+  recent_slacks_.back() = slack;
 }
 
 void ArrivalMonitor::RecordProgress(TimePoint now) {
@@ -79,7 +87,7 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   const Duration busy_time = FromSeconds(kDownlinkTolerance * seconds_per_byte * static_cast<double>(received_length));
   const TimePoint wait_start = std::max(slots[slot].owed_since, progress_time_);
   const TimePoint last_payload_time = std::ranges::max(slots, {}, &SlotActivity::last_payload_time).last_payload_time;
-  return std::max({deadline - kLastResortSlack - EstimateTransferTime(transfer.length - transfer.received_length),
+  return std::max({deadline - GetLastResortSlack() - EstimateTransferTime(transfer.length - transfer.received_length),
                    std::min(GetRestartTime(transfer), slots[slot].last_payload_time + kMaxTransferGap),
                    slots[slot].rate_limit_end_time + kAnnouncementMargin,
                    std::clamp(last_payload_time, wait_start, wait_start + busy_time) + GetSilenceTimeout()});
@@ -102,12 +110,18 @@ Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
   // However short it is, another slot's transfer restarts the silence timeout.
   const Duration total_transfer_time =
       std::max<Duration>({silence_timeout_, 2 * hop_count * transfer_time,
-                          std::min(kFailoverTransferCount * transfer_time, kMaxFailoverTransferTime)});
+                          transfer_time > kMaxFastTransferTime ? kSlowFailoverTransferTime : 0s});
   return GetSilenceTimeout() + kChainTime + total_transfer_time + (kBacklogFactor * sender_backlog_);
 }
 
 Duration ArrivalMonitor::GetSilenceTimeout() const {
   return silence_timeout_ + std::min(2 * handshake_time_, silence_timeout_);
+}
+
+Duration ArrivalMonitor::GetLastResortSlack() const {
+  auto sorted = recent_slacks_;
+  std::ranges::sort(sorted);
+  return std::min(kLastResortSlack, sorted[sorted.size() / 2] - kMinExcessDelay);
 }
 
 Duration ArrivalMonitor::EstimateTransferTime(size_t length) const {

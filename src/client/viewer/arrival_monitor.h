@@ -40,6 +40,8 @@ class ArrivalMonitor {
   void RecordTransfer(size_t length, Duration duration);
   // Call for each complete slice, whether or not it is of use.
   void RecordPayload(size_t length) { received_length_ += length; }
+  // Call for each unit that arrives after the first frame, with the time that remains until its deadline.
+  void RecordSlack(Duration slack);
   // Call when the first missing unit has arrived.
   void RecordProgress(TimePoint now);
   // The first sample may come from a slow node. Until a second one or RecordLateSender, the downlink is therefore
@@ -53,7 +55,7 @@ class ArrivalMonitor {
 
   // The last resort against a slow node that its group does not suspect. Returns the time from which `slot` counts as
   // too slow for the first missing unit: when only a reconstruction can still meet `deadline`, the downlink does not
-  // explain the delay, and `transfer` is not about to complete.
+  // explain the delay, the unit is later than those before it, and `transfer` is not about to complete.
   [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot,
                                       const TransferProgress& transfer, TimePoint deadline) const;
 
@@ -71,6 +73,7 @@ class ArrivalMonitor {
   // Returns from when a new transfer would finish before the rest of `transfer` does at its mean rate so far.
   [[nodiscard]] TimePoint GetRestartTime(const TransferProgress& transfer) const;
   [[nodiscard]] Duration GetSilenceTimeout() const;
+  [[nodiscard]] Duration GetLastResortSlack() const;
   // A `length` of 0 stands for the longest unit that is known.
   [[nodiscard]] Duration EstimateTransferTime(size_t length) const;
 
@@ -84,6 +87,7 @@ class ArrivalMonitor {
   bool has_had_late_sender_ = false;
   std::array<Sample, 3> samples_;
   size_t sample_count_ = 0;
+  std::array<Duration, 3> recent_slacks_{Duration::max(), Duration::max(), Duration::max()};
 };
 
 }  // namespace stripecast

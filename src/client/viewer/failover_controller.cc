@@ -10,11 +10,13 @@ constexpr Duration kResendInterval = 250ms;
 constexpr Duration kRenewalDelay = 5s;
 // A node that sends another slot's unit this long after a change of the schedule does not hear the viewer.
 constexpr Duration kMaxScheduleDelay = 4s;
+constexpr const char* kTooSlowReason = "too slow";
 
 }  // namespace
 
 SlotMask FailoverController::Reset(SlotMask unavailable_slots, bool is_new_group) {
   notification_times_.fill(session_.loop.Now());
+  hedge_.reset();
   if (is_new_group) failover_policy_ = {};
   failover_policy_.Update(unavailable_slots, /*has_reconstruction_failed=*/false, session_.loop.Now());
   const std::optional<SlotIndex> slot = failover_policy_.excluded_slot();
@@ -38,11 +40,12 @@ void FailoverController::UpdateExclusion(bool has_reconstruction_failed) {
   renewal_time_ = std::popcount(faulty_slots) > 1 ? std::min(renewal_time_, now + kRenewalDelay) : TimePoint::max();
 
   const std::optional<SlotIndex> previous_slot = failover_policy_.excluded_slot();
-  failover_policy_.Update(faulty_slots, has_reconstruction_failed, now);
+  if (faulty_slots != 0 || has_reconstruction_failed) hedge_.reset();
+  failover_policy_.Update(hedge_ ? GetSlotBit(hedge_->slot) : faulty_slots, has_reconstruction_failed, now);
   const std::optional<SlotIndex> slot = failover_policy_.excluded_slot();
   if (slot && slot != previous_slot) {
     BeginScheduleChange();
-    session_.links.Disconnect(*slot, session_.links.GetFaultReason(*slot));
+    if (!hedge_) session_.links.Disconnect(*slot, session_.links.GetFaultReason(*slot));
     session_.state.ExcludeSlot(*slot);
   } else if (!slot && (previous_slot || has_reconstruction_failed)) {
     BeginScheduleChange();
@@ -56,7 +59,7 @@ void FailoverController::UpdateExclusion(bool has_reconstruction_failed) {
   if (session_.state.schedule().generation() == 0) return;  // No unit has a sender yet, so none has changed.
   if (previous_slot && slot != previous_slot) session_.observer.OnSlotReturned(*previous_slot);
   if (slot && slot != previous_slot && !session_.links.is_closed())
-    session_.observer.OnSlotExcluded(*slot, session_.links.GetFaultReason(*slot));
+    session_.observer.OnSlotExcluded(*slot, hedge_ ? kTooSlowReason : session_.links.GetFaultReason(*slot));
 }
 
 void FailoverController::StartTimer() {
@@ -70,6 +73,19 @@ void FailoverController::StartTimer() {
     expiry_time = std::min(expiry_time, session_.arrival_monitor.GetSilenceTime(activities, slot));
   }
   timer_.StartAt(expiry_time);
+}
+
+void FailoverController::HandleSeek() {
+  resend_units_.clear();
+  if (std::exchange(hedge_, std::nullopt)) UpdateExclusion(/*has_reconstruction_failed=*/false);
+}
+
+void FailoverController::HandleUnitArrival(SlotIndex sender, UnitIndex unit) {
+  if (!hedge_ || hedge_->unit != unit) return;
+  if (sender != hedge_->slot) AvoidSlot(hedge_->slot, kTooSlowReason);
+  hedge_.reset();
+  session_.reporter.QueueForSlot(session_.state.planner().PlanUnit(unit).sender);
+  UpdateExclusion(/*has_reconstruction_failed=*/false);
 }
 
 void FailoverController::HandleUnitFailure(SlotIndex slot, UnitIndex unit, const std::string& reason) {
@@ -87,6 +103,15 @@ void FailoverController::HandleUnexpectedSlice(SlotIndex slot, UnitIndex unit) {
   }
   AvoidSlot(slot, "follows an old schedule");
   UpdateExclusion(/*has_reconstruction_failed=*/false);
+}
+
+void FailoverController::HandleLateUnit() {
+  const UnitIndex unit = session_.assembler.next_unit();
+  const UnitPlan plan = session_.state.planner().PlanUnit(unit);
+  session_.arrival_monitor.RecordLateSender();
+  // Any hop of a reconstruction may be the slow one, so the slot in hold-down sends the unit itself.
+  if (!plan.is_reconstructed) hedge_ = Hedge{plan.sender, unit};
+  UpdateExclusion(/*has_reconstruction_failed=*/plan.is_reconstructed);
 }
 
 void FailoverController::AvoidSlot(SlotIndex slot, const std::string& reason) const {
@@ -118,11 +143,12 @@ std::vector<SlotActivity> FailoverController::GetSlotActivities() const {
 
 TimePoint FailoverController::GetLateTime(std::span<const SlotActivity> activities) const {
   const UnitIndex unit = session_.assembler.next_unit();
-  if (session_.links.GetFaultySlots() != 0 || unit >= session_.state.timeline().unit_count()) return TimePoint::max();
+  if (hedge_ || session_.links.GetFaultySlots() != 0 || unit >= session_.state.timeline().unit_count())
+    return TimePoint::max();
   const UnitPlan plan = session_.state.planner().PlanUnit(unit);
   TransferProgress progress;
-  if (const auto entry = session_.assembler.transfers().find(unit); entry != session_.assembler.transfers().end()) {
-    progress = {entry->second.start_time, entry->second.received_length, entry->second.data.size()};
+  if (const auto* transfer = session_.assembler.FindTransfer(unit, plan.sender)) {
+    progress = {transfer->start_time, transfer->received_length, transfer->data.size()};
   }
   return session_.arrival_monitor.GetLateTime(activities, plan.sender, progress, session_.state.GetDeadline(unit));
 }
@@ -133,13 +159,7 @@ void FailoverController::OnTimerExpired() {
   for (SlotIndex slot = 0; slot < activities.size(); ++slot) {
     if (now >= session_.arrival_monitor.GetSilenceTime(activities, slot)) session_.links.Disconnect(slot, "silent");
   }
-  if (now >= GetLateTime(activities)) {
-    const UnitPlan plan = session_.state.planner().PlanUnit(session_.assembler.next_unit());
-    session_.arrival_monitor.RecordLateSender();
-    // Any hop of a reconstruction may be the slow one, so the slot in hold-down sends the unit itself.
-    if (!plan.is_reconstructed) AvoidSlot(plan.sender, "too slow");
-    UpdateExclusion(/*has_reconstruction_failed=*/plan.is_reconstructed);
-  }
+  if (now >= GetLateTime(activities)) HandleLateUnit();
   if (now >= session_.reporter.GetKeepaliveTime()) session_.reporter.QueueForAll();
   if (now >= resend_time_ && !resend_units_.empty()) RequestResends();
   if (now >= renewal_time_) {

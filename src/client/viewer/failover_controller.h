@@ -10,7 +10,10 @@
 namespace stripecast {
 
 // Watches for units that do not arrive, and responds: it excludes and returns slots as ArrivalMonitor and
-// FailoverPolicy decide, requests failed units again, and renews the grant if the group stays unusable. Not
+// FailoverPolicy decide, requests failed units again, and renews the grant if the group stays unusable.
+//
+// A slot that seems too slow may be healthy, and its reconstruction may depend on the node that is not. That exclusion
+// is therefore hedged: the slot keeps its connection and its transfer until either copy of the unit has arrived. Not
 // thread-safe.
 class FailoverController {
  public:
@@ -40,11 +43,18 @@ class FailoverController {
 
   // `slot` considers `unit` sent, but the viewer does not have it.
   void QueueResend(SlotIndex slot, UnitIndex unit) { resend_units_.insert_or_assign(unit, slot); }
-  void CancelResends() { resend_units_.clear(); }
+  void HandleSeek();
+  void HandleUnitArrival(SlotIndex sender, UnitIndex unit);
   void HandleUnitFailure(SlotIndex slot, UnitIndex unit, const std::string& reason);
   void HandleUnexpectedSlice(SlotIndex slot, UnitIndex unit);
 
  private:
+  struct Hedge {
+    SlotIndex slot = 0;
+    UnitIndex unit = 0;
+  };
+
+  void HandleLateUnit();
   // Disconnects a slot that is alive but of no use, if the stream can do without it.
   void AvoidSlot(SlotIndex slot, const std::string& reason) const;
   [[nodiscard]] std::vector<SlotActivity> GetSlotActivities() const;
@@ -57,6 +67,7 @@ class FailoverController {
   // A slot's units do not count as owed before this time, because it could not yet know of them.
   std::array<TimePoint, kMaxGroupSize> notification_times_{};
   TimePoint schedule_change_time_;
+  std::optional<Hedge> hedge_;
   std::map<UnitIndex, SlotIndex> resend_units_;
   TimePoint resend_time_;  // The earliest time for the next resend request.
   TimePoint renewal_time_ = TimePoint::max();

@@ -46,7 +46,7 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   state_.Seek(unit, needs_pre_roll, loop_.Now());
   assembler_.Restart(state_.schedule().first_unit());
   seek_target_ = state_.schedule().startup_end_unit() - 1;
-  failover_.CancelResends();
+  failover_.HandleSeek();
   OpenStartupLinks();
 }
 
@@ -195,9 +195,13 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
   const Duration playhead =
       std::min(state_.GetPlayhead(now), GetTimeline().GetStartTime(std::max(seek_target_, assembler_.next_unit())));
+  if (state_.schedule().state() != proto::Schedule::STARTING) {
+    arrival_monitor_.RecordSlack(GetTimeline().GetStartTime(slice.unit()) - playhead);
+  }
   if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance) {
     assembler_.Discard(slice.unit());
   }
+  failover_.HandleUnitArrival(slot, slice.unit());
   while (!links_.is_closed()) {
     std::optional<ReceivedUnit> unit = assembler_.PopUnit();
     if (!unit) break;

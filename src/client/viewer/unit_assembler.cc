@@ -15,49 +15,54 @@ Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice
   const UnitIndex unit = slice.unit();
   if (HasArrived(unit)) return {};
   if (slice.offset() == 0) {
-    const UnitPlan plan = planner_.PlanUnit(unit);
     const UnitRange xor_units{slice.xor_begin(), slice.xor_end()};
-    const bool is_usable = xor_units == plan.xor_units || xor_units == UnitRange{unit, unit + 1};
-    if (plan.sender != sender || !is_usable || slice.unit_length() < length || slice.unit_length() > kMaxUnitLength) {
+    const bool is_usable = xor_units == planner_.PlanUnit(unit).xor_units || xor_units == UnitRange{unit, unit + 1};
+    if (!IsExpectedSender(unit, sender) || !is_usable || slice.unit_length() < length ||
+        slice.unit_length() > kMaxUnitLength) {
       return {};
     }
-    Discard(unit);
-    transfers_[unit] = {.sender = sender,
-                        .xor_units = xor_units,
-                        .expected_checksum = slice.unit_checksum(),
-                        .data = Buffer::Allocate(slice.unit_length()),
-                        .start_time = now};
+    DiscardIf([&](UnitIndex index, const Transfer& other) { return index == unit && other.sender == sender; });
+    transfers_.emplace(unit, Transfer{.sender = sender,
+                                      .xor_units = xor_units,
+                                      .expected_checksum = slice.unit_checksum(),
+                                      .data = Buffer::Allocate(slice.unit_length()),
+                                      .start_time = now});
   }
-  const auto entry = transfers_.find(unit);
-  if (entry == transfers_.end() || entry->second.sender != sender || entry->second.received_length != slice.offset() ||
-      length > entry->second.data.size() - slice.offset()) {
+  const Transfer* const transfer = FindTransfer(unit, sender);
+  if (transfer == nullptr || transfer->received_length != slice.offset() ||
+      length > transfer->data.size() - slice.offset()) {
     return {};
   }
-  return entry->second.data.Slice(slice.offset(), length);
+  return transfer->data.Slice(slice.offset(), length);
 }
 
 const UnitAssembler::Transfer* UnitAssembler::FinishSlice(const proto::UnitSlice& slice, const Buffer& payload,
                                                           TimePoint now) {
-  const auto entry = transfers_.find(slice.unit());
-  if (entry == transfers_.end()) return nullptr;
+  const auto [begin, end] = transfers_.equal_range(slice.unit());
+  const auto entry = std::find_if(begin, end, [&](const auto& candidate) {
+    return payload.span().data() == candidate.second.data.span().subspan(candidate.second.received_length).data();
+  });
+  if (entry == end) return nullptr;
   Transfer& transfer = entry->second;
-  if (payload.span().data() != transfer.data.span().subspan(transfer.received_length).data()) return nullptr;
   if (transfer.xor_units.end - transfer.xor_units.begin == 1) {
     transfer.received_checksum = ComputeChecksum(payload.span(), transfer.received_checksum);
   }
   transfer.received_length += payload.size();
   transfer.arrival_time = now;
+  if (transfer.IsComplete()) {
+    DiscardIf([&](UnitIndex unit, const Transfer& other) { return unit == slice.unit() && &other != &transfer; });
+  }
   return &transfer;
 }
 
 std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
   if (!HasArrived(next_unit_)) return std::nullopt;
-  Transfer& transfer = transfers_.at(next_unit_);
+  Transfer& transfer = transfers_.find(next_unit_)->second;
   const bool needs_prefix = transfer.xor_units.begin < next_unit_;
   const bool needs_next_unit = transfer.xor_units.end > next_unit_ + 1;
   if (needs_next_unit) {
     if (!HasArrived(next_unit_ + 1)) return std::nullopt;
-    const Transfer& following = transfers_.at(next_unit_ + 1);
+    const Transfer& following = transfers_.find(next_unit_ + 1)->second;
     // After a change of the excluded slot, each of the two payloads may need the other unit.
     if (following.xor_units != UnitRange{next_unit_ + 1, next_unit_ + 2}) {
       Discard(next_unit_);
@@ -73,7 +78,7 @@ std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
       .data = transfer.data,
       .checksum = needs_prefix || needs_next_unit ? ComputeChecksum(transfer.data.span()) : transfer.received_checksum,
       .arrival_time = transfer.arrival_time,
-      .is_reconstructed = planner_.PlanUnit(next_unit_).is_reconstructed};
+      .is_reconstructed = transfer.sender != planner_.GetStoringSlot(next_unit_)};
   if (unit.checksum != transfer.expected_checksum) {
     if (needs_next_unit) Discard(next_unit_ + 1, /*is_corrupt=*/true);
     Discard(next_unit_, /*is_corrupt=*/true);
@@ -85,20 +90,37 @@ std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
 }
 
 void UnitAssembler::Discard(UnitIndex unit, bool is_corrupt) {
-  if (const auto entry = transfers_.extract(unit)) on_discard_(unit, entry.mapped(), is_corrupt);
+  DiscardIf([unit](UnitIndex index, const Transfer& /*transfer*/) { return index == unit; }, is_corrupt);
 }
 
 void UnitAssembler::DiscardAbandonedTransfers(SlotMask failed_slots) {
-  for (auto next = transfers_.begin(); next != transfers_.end();) {
-    const auto& [unit, transfer] = *next++;
-    if (transfer.IsComplete()) continue;
-    if (HasSlot(failed_slots, transfer.sender) || planner_.PlanUnit(unit).sender != transfer.sender) Discard(unit);
-  }
+  DiscardIf([&](UnitIndex unit, const Transfer& transfer) {
+    return !transfer.IsComplete() &&
+           (HasSlot(failed_slots, transfer.sender) || !IsExpectedSender(unit, transfer.sender));
+  });
+}
+
+const UnitAssembler::Transfer* UnitAssembler::FindTransfer(UnitIndex unit, SlotIndex sender) const {
+  const auto [begin, end] = transfers_.equal_range(unit);
+  const auto entry = std::find_if(begin, end, [&](const auto& candidate) { return candidate.second.sender == sender; });
+  return entry == end ? nullptr : &entry->second;
 }
 
 bool UnitAssembler::HasArrived(UnitIndex unit) const {
   const auto entry = transfers_.find(unit);
   return unit < next_unit_ || (entry != transfers_.end() && entry->second.IsComplete());
+}
+
+bool UnitAssembler::IsExpectedSender(UnitIndex unit, SlotIndex sender) const {
+  return sender == planner_.GetStoringSlot(unit) || sender == planner_.PlanUnit(unit).sender;
+}
+
+void UnitAssembler::DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt) {
+  std::erase_if(transfers_, [&](const auto& entry) {
+    const bool is_discarded = predicate(entry.first, entry.second);
+    if (is_discarded) on_discard_(entry.first, entry.second, is_corrupt);
+    return is_discarded;
+  });
 }
 
 void UnitAssembler::AddToPrefix(UnitIndex unit, const Buffer& data) {

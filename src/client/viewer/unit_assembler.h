@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -11,7 +12,8 @@ namespace stripecast {
 // Turns slices into verified units, in order.
 //
 // It keeps the XOR of the units of the current segment that it has already produced. A reconstruction then needs only
-// the segment's remaining pieces, and the viewer acts as the last hop. It does no I/O. Not thread-safe.
+// the segment's remaining pieces, and the viewer acts as the last hop. A unit that an excluded slot still sends is
+// accepted beside its reconstruction, and the first complete transfer is kept. It does no I/O. Not thread-safe.
 class UnitAssembler {
  public:
   // The part of a unit that has arrived from one sender.
@@ -48,21 +50,24 @@ class UnitAssembler {
   std::optional<ReceivedUnit> PopUnit();
 
   void Discard(UnitIndex unit, bool is_corrupt = false);
-  // Discards the incomplete transfers whose sender is in `failed_slots` or is no longer the planned one.
+  // Discards the incomplete transfers whose sender is in `failed_slots` or may no longer send the unit.
   void DiscardAbandonedTransfers(SlotMask failed_slots);
 
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
-  [[nodiscard]] const std::map<UnitIndex, Transfer>& transfers() const { return transfers_; }
+  [[nodiscard]] const std::multimap<UnitIndex, Transfer>& transfers() const { return transfers_; }
+  [[nodiscard]] const Transfer* FindTransfer(UnitIndex unit, SlotIndex sender) const;
   [[nodiscard]] bool HasArrived(UnitIndex unit) const;
 
  private:
+  [[nodiscard]] bool IsExpectedSender(UnitIndex unit, SlotIndex sender) const;
+  void DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt = false);
   void AddToPrefix(UnitIndex unit, const Buffer& data);
 
   const UnitPlanner& planner_;
   DiscardHandler on_discard_;
   UnitIndex next_unit_ = 0;
-  std::map<UnitIndex, Transfer> transfers_;
-  Buffer prefix_;  // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
+  std::multimap<UnitIndex, Transfer> transfers_;  // A complete transfer is the only one of its unit.
+  Buffer prefix_;                                 // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
 };
 
 }  // namespace stripecast

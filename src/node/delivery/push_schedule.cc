@@ -68,7 +68,8 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
 }
 
 bool PushSchedule::IsExpected(const Push& push) const {
-  return !IsReceived(push.unit) && planner_.PlanUnit(push.unit) == push.plan;
+  // A viewer that excludes this slot without closing the connection accepts whichever copy arrives first.
+  return !IsReceived(push.unit) && (!push.plan.is_reconstructed || planner_.PlanUnit(push.unit) == push.plan);
 }
 
 bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const {
