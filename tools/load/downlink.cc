@@ -10,24 +10,34 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kTurnDuration = 10ms;
+constexpr double kMaxCatchUpSeconds = 0.5;
 
-// Runs waiting readers in arrival order, each once the bytes of the earlier ones are paid for.
+// Runs waiting readers in arrival order, each once the bytes of the earlier ones are paid for. A link keeps working
+// while its host is busy, so the time for which a late event loop leaves data waiting lengthens the next turns. Idle
+// time does not.
 class ReadScheduler {
  public:
   ReadScheduler(EventLoop& loop, double bytes_per_second)
       : loop_(loop),
-        turn_bytes_(1 + static_cast<size_t>(bytes_per_second * ToSeconds(kTurnDuration))),
-        bucket_(bytes_per_second, static_cast<double>(turn_bytes_), loop.Now()),
+        turn_bytes_(1 + (bytes_per_second * ToSeconds(kTurnDuration))),
+        bucket_(bytes_per_second, bytes_per_second * kMaxCatchUpSeconds, loop.Now()),
         timer_(loop.CreateTimer([this] { RunNextReader(); })) {}
 
-  [[nodiscard]] size_t turn_bytes() const { return turn_bytes_; }
+  [[nodiscard]] size_t GetTurnBytes() const {
+    const double share = bucket_.GetBalance(loop_.Now()) / static_cast<double>(readers_.size() + 1);
+    return static_cast<size_t>(std::max(turn_bytes_, share));
+  }
 
   void WaitForTurn(Callback<> reader) {
+    if (readers_.empty() && !is_backlogged_) {
+      bucket_.Consume(std::max(0.0, bucket_.GetBalance(loop_.Now()) - turn_bytes_), loop_.Now());
+    }
     readers_.push_back(std::move(reader));
     if (readers_.size() == 1) ScheduleNextReader();
   }
 
-  void RecordRead(size_t byte_count) {
+  void RecordRead(size_t byte_count, bool is_backlogged) {
+    is_backlogged_ = is_backlogged;
     bucket_.Consume(static_cast<double>(byte_count), loop_.Now());
     ScheduleNextReader();
   }
@@ -45,7 +55,8 @@ class ReadScheduler {
   }
 
   EventLoop& loop_;
-  size_t turn_bytes_;
+  double turn_bytes_;
+  bool is_backlogged_ = false;
   TokenBucket bucket_;
   std::deque<Callback<>> readers_;
   std::unique_ptr<Timer> timer_;
@@ -66,14 +77,14 @@ class DownlinkConnection final : public Connection {
     }
     Result<size_t> byte_count = connection_->Read(prefix);
     allowed_bytes_ -= byte_count.value_or(0);
-    scheduler_->RecordRead(byte_count.value_or(0));
+    scheduler_->RecordRead(byte_count.value_or(0), /*is_backlogged=*/allowed_bytes_ == 0);
     return byte_count;
   }
 
   void WaitReadable(Callback<> on_ready) override {
     connection_->WaitReadable([this, on_ready = std::move(on_ready)]() mutable {
       scheduler_->WaitForTurn(lifetime_.Bind([this, on_ready = std::move(on_ready)]() mutable {
-        allowed_bytes_ = scheduler_->turn_bytes();
+        allowed_bytes_ = scheduler_->GetTurnBytes();
         on_ready();
       }));
     });
