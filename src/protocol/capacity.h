@@ -1,11 +1,17 @@
 #pragma once
 
+#include <algorithm>
+
 namespace stripecast {
 
 // What admission and the nodes' schedulers agree on.
 
-// The payload that a node sends for each raw bit of its link: 1448 of 1514 bytes, less framing and acknowledgements.
-constexpr double kLinkGoodputShare = 0.95;
+// Returns the payload bits that a node sends in a second. That is 1448 of 1514 bytes, less framing and
+// acknowledgements, of what heartbeats, keepalives and status reports leave.
+constexpr double GetLinkGoodput(double link_mbit) {
+  constexpr double kMembershipMbit = 0.3;
+  return 0.95e6 * (link_mbit - std::min(kMembershipMbit, link_mbit / 10));
+}
 
 // The share of each survivor's link and disk that a rebuild gets ahead of viewers' traffic that is not yet urgent.
 // Admission reserves it where a spare exists or a rebuild runs.

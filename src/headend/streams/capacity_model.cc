@@ -25,7 +25,6 @@ constexpr double kStreamOverheadBitsPerSecond = 10'000;
 constexpr double kCoveredOverheadShare = 0.01;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
-double GetLinkGoodput(const GroupResources& resources) { return resources.link_mbit * 1e6 * kLinkGoodputShare; }
 double GetDiskRate(const GroupResources& resources) { return resources.disk_mib_s * (8 << 20); }
 double GetSurvivorCount(const GroupResources& resources) { return resources.group_size - 1; }
 
@@ -74,7 +73,7 @@ StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
 
 double ComputeLoadShare(const GroupResources& resources, const StreamLoad& load) {
   if (load.played_rate <= 0) return 0;
-  return std::max(ComputeResourceShare(resources, load, load.link_rate, GetLinkGoodput(resources)),
+  return std::max(ComputeResourceShare(resources, load, load.link_rate, GetLinkGoodput(resources.link_mbit)),
                   ComputeResourceShare(resources, load, load.disk_rate, GetDiskRate(resources)));
 }
 
@@ -89,23 +88,23 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
 }
 
 double ComputeBudget(const GroupResources& resources) {
-  return GetSurvivorCount(resources) * std::min(GetLinkGoodput(resources), GetDiskRate(resources)) *
+  return GetSurvivorCount(resources) * std::min(GetLinkGoodput(resources.link_mbit), GetDiskRate(resources)) *
          GetStreamShare(resources);
 }
 
 double ComputeBusiestLinkLimit(const GroupResources& resources) {
-  return GetLinkGoodput(resources) * std::min(1.0, GetStreamShare(resources) + kMaxSkewShare);
+  return GetLinkGoodput(resources.link_mbit) * std::min(1.0, GetStreamShare(resources) + kMaxSkewShare);
 }
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length) {
-  return 8.0 * unit_length <= kUnitSeconds * std::min(GetLinkGoodput(resources), GetDiskRate(resources));
+  return 8.0 * unit_length <= kUnitSeconds * std::min(GetLinkGoodput(resources.link_mbit), GetDiskRate(resources));
 }
 
 double ComputeInPhaseLimit(const GroupResources& resources, const StreamLoad& group_load, double window_s) {
   // Within the window, the node sends a unit for each stream in phase instead of that stream's even share.
   const double excess_s = (kUnitSeconds * resources.group_size) - window_s;
   if (excess_s <= 0) return std::numeric_limits<double>::infinity();
-  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources);
+  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources.link_mbit);
   return (capacity * (window_s + kMaxInPhaseBacklogSeconds) - group_load.link_rate * window_s) / excess_s;
 }
 
@@ -116,7 +115,7 @@ double ComputeCrowdLimit(const GroupResources& resources, const StreamLoad& grou
   const double period_s = window_s + kUnitSeconds;
   const double excess_s = (2 * peak_ratio * kUnitSeconds * resources.group_size) - period_s;
   if (excess_s <= 0) return std::numeric_limits<double>::infinity();
-  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources);
+  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources.link_mbit);
   return std::max(kMinCrowdShare * capacity,
                   (capacity * (period_s + kMaxPlacementBacklogSeconds) - group_load.link_rate * period_s) / excess_s);
 }

@@ -41,7 +41,7 @@ void EgressScheduler::Transfer::AddBytes(size_t byte_count) {
 
 EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard)
     : loop_(runtime.loop),
-      bytes_per_second_(link_mbit * 1e6 / 8 * kLinkGoodputShare),
+      bytes_per_second_(GetLinkGoodput(link_mbit) / 8),
       link_bytes_(bytes_per_second_, bytes_per_second_ * kBurstSeconds, loop_.Now()),
       queue_(bytes_per_second_, slack_guard, loop_.Now()),
       pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
