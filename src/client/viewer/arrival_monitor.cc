@@ -26,7 +26,7 @@ constexpr Duration kSlowFailoverTransferTime = 1500ms;
 constexpr Duration kGuardedTransferTime = 500ms;
 // A transfer with a longer gap no longer counts as about to complete.
 constexpr Duration kMaxTransferGap = 200ms;
-// A node that delays a stream for exceeding its rate limit is not slow. It renews its announcement within this time.
+// A node renews its announcement of an unavoidable delay within this time.
 constexpr Duration kAnnouncementMargin = 300ms;
 // Other nodes may have a longer queue than the one that sent the last unit.
 constexpr int kBacklogFactor = 3;
@@ -89,7 +89,7 @@ TimePoint ArrivalMonitor::GetLateTime(std::span<const SlotActivity> slots, SlotI
   const TimePoint last_payload_time = std::ranges::max(slots, {}, &SlotActivity::last_payload_time).last_payload_time;
   return std::max({deadline - GetLastResortSlack() - EstimateTransferTime(transfer.length - transfer.received_length),
                    std::min(GetRestartTime(transfer), slots[slot].last_payload_time + kMaxTransferGap),
-                   slots[slot].rate_limit_end_time + kAnnouncementMargin,
+                   slots[slot].unavoidable_delay_end_time + kAnnouncementMargin,
                    std::clamp(last_payload_time, wait_start, wait_start + busy_time) + GetSilenceTimeout()});
 }
 

@@ -14,7 +14,7 @@ struct SlotActivity {
   TimePoint silent_since;  // Its last message, or the end of the delay that it announced.
   TimePoint last_payload_time;
   TimePoint owed_since = TimePoint::max();  // When the slot should have started its first missing unit.
-  TimePoint rate_limit_end_time;            // The end of the last delay that it announced for the rate limit.
+  TimePoint unavoidable_delay_end_time;     // See proto::NodeMessage::is_delay_unavoidable.
   size_t partial_slice_length = 0;          // What has arrived of an incomplete slice.
   std::optional<TimePoint> deadline;        // Of its first missing unit, while the stream plays.
 };

@@ -40,6 +40,14 @@ TEST_F(ArrivalMonitorTest, AFastViewerExcludesASlowNodeBeforeTheDeadline) {
   EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 4s), kRelease + 2800ms);
 }
 
+TEST_F(ArrivalMonitorTest, TwoLateUnitsPostponeTheLastResortButOneDoesNot) {
+  monitor_.RecordSlack(600ms);
+  monitor_.RecordSlack(4s);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 4s), kRelease + 2900ms);
+  monitor_.RecordSlack(700ms);
+  EXPECT_EQ(monitor_.GetLateTime(slots_, 0, {}, kRelease + 4s), kRelease + 3800ms);
+}
+
 TEST_F(ArrivalMonitorTest, AnAlmostCompleteTransferContinuesWhileItsBytesArrive) {
   monitor_.RecordTransfer(1000, 500ms);
   slots_[0].last_payload_time = kRelease + 3s;
@@ -82,6 +90,11 @@ TEST_F(ArrivalMonitorTest, TheFailoverBudgetCoversALongerFollowingUnit) {
   monitor_.RecordTransfer(1000, 100ms);
   EXPECT_LT(monitor_.GetFailoverBudget(1), 2s);
   monitor_.set_following_unit_length(6000);
+  EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
+}
+
+TEST_F(ArrivalMonitorTest, AViewerThatItsDownlinkLimitsBuffersASecondUnit) {
+  monitor_.RecordTransfer(1000, 150ms);
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
 }
 

@@ -40,7 +40,7 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   if (message.has_announced_delay_ms()) {
     if (message.announced_delay_ms() > 0)
       announced_time = now + std::chrono::milliseconds(message.announced_delay_ms());
-    if (message.is_rate_limited()) rate_limit_end_time = announced_time;
+    if (message.is_delay_unavoidable()) unavoidable_delay_end_time = std::max(now, announced_time);
     return;
   }
   if (message.has_subscribed()) {
@@ -157,7 +157,7 @@ SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const TimePoint receive_time = link.channel->last_receive_time();
   return {.silent_since = std::max(receive_time, link.announced_time),
           .last_payload_time = link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time,
-          .rate_limit_end_time = link.rate_limit_end_time,
+          .unavoidable_delay_end_time = link.unavoidable_delay_end_time,
           .partial_slice_length = link.channel->partial_payload_length()};
 }
 

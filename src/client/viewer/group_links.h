@@ -79,7 +79,7 @@ class GroupLinks {
     bool may_retry_early = true;
     TimePoint last_payload_time;
     TimePoint announced_time;
-    TimePoint rate_limit_end_time;
+    TimePoint unavoidable_delay_end_time;
     SlotMask suspected_slots = 0;  // As this node reports them.
     std::string failure_reason;
   };

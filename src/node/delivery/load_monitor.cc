@@ -118,7 +118,9 @@ void LoadMonitor::PublishHealth() {
   if (membership_.GetSlot()) has_disk_fault_ = current_.time < disk_fault_end_time_;
   NodeLoad load = detector_.load();
   load.egress_bytes_per_second = GetRate(&Sample::egress_bytes);
+  load.is_behind_schedule = data_path_.disk_scheduler().IsBehindSchedule();
   membership_.SetLoad(load);
+  is_group_overloaded_ = load.is_behind_schedule && membership_.GetPeerLoad().value_or(NodeLoad{}).is_behind_schedule;
 
   const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
   if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;

@@ -29,6 +29,8 @@ class LoadMonitor {
   // Called when a scheduled unit has been sent, with the time to its deadline.
   void RecordSlack(Duration slack);
 
+  // Returns whether this node and most of its peers are behind schedule, so that reconstructions would only add delay.
+  [[nodiscard]] bool is_group_overloaded() const { return is_group_overloaded_; }
   // Everything but the subscription count.
   [[nodiscard]] const proto::DeliveryStatus& status() const { return status_; }
 
@@ -62,6 +64,7 @@ class LoadMonitor {
   ThroughputProbe probe_;
   TimePoint disk_fault_end_time_;
   bool has_disk_fault_ = false;
+  bool is_group_overloaded_ = false;
   bool is_lagging_ = false;
   proto::DeliveryStatus status_;
   prometheus::Counter& late_units_;

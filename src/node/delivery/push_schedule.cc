@@ -55,7 +55,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
     if (schedule_.state() == proto::Schedule::STARTING) {
       push.priority = {WorkClass::kStartup, schedule_.generation() > 1 ? now : now + kStartDelay};
-    } else if (schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead) {
+    } else if (IsOverdue(unit)) {
       // After an outage, the units of all stalled viewers together would stall those that still play.
       push.priority = {WorkClass::kStartup, now + kStallDelay};
     } else {
@@ -70,6 +70,10 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
 bool PushSchedule::IsExpected(const Push& push) const {
   // A viewer that excludes this slot without closing the connection accepts whichever copy arrives first.
   return !IsReceived(push.unit) && (!push.plan.is_reconstructed || planner_.PlanUnit(push.unit) == push.plan);
+}
+
+bool PushSchedule::IsOverdue(UnitIndex unit) const {
+  return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
 }
 
 bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const {

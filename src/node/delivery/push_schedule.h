@@ -31,6 +31,8 @@ class PushSchedule {
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
+  // Returns whether the viewer has stalled at `unit`.
+  [[nodiscard]] bool IsOverdue(UnitIndex unit) const;
   // Returns whether the viewer's downlink may explain a slow transfer of `unit`, which is then no sign of a slow node.
   [[nodiscard]] bool IsLimitedByDownlink(UnitIndex unit) const;
 

@@ -48,13 +48,25 @@ TEST_F(PushScheduleTest, APauseStopsPushes) {
   EXPECT_FALSE(schedule_.FindPush(0, kStart + 1h));
 }
 
-TEST_F(PushScheduleTest, AnExcludedSlotSendsNothing) {
+TEST_F(PushScheduleTest, AnExcludedSlotOnlyFinishesTheUnitThatIsStillMissing) {
   const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
   message_.set_excluded_slot(push.plan.sender);
   message_.set_exclusion_end_unit(kMaxUnitCount);
   ASSERT_TRUE(schedule_.Update(message_, kStart));
-  EXPECT_FALSE(schedule_.IsExpected(push));
   EXPECT_FALSE(schedule_.FindPush(0, kStart));
+  EXPECT_TRUE(schedule_.IsExpected(push));
+  message_.add_received_units(kOwnUnit);
+  ASSERT_TRUE(schedule_.Update(message_, kStart));
+  EXPECT_FALSE(schedule_.IsExpected(push));
+}
+
+TEST_F(PushScheduleTest, OnlyTheUnitOfAStallIsOverdue) {
+  message_.set_state(proto::Schedule::STALLED);
+  message_.set_playhead_us(Duration(10s).count());
+  ASSERT_TRUE(schedule_.Update(message_, kStart));
+  EXPECT_TRUE(schedule_.IsOverdue(kOwnUnit));
+  EXPECT_FALSE(schedule_.IsOverdue(kOwnUnit + 1));
+  EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.work_class, WorkClass::kStartup);
 }
 
 TEST_F(PushScheduleTest, OnlyALargeUnitOrASlowViewerIsLimitedByTheDownlink) {

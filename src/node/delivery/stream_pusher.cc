@@ -26,9 +26,9 @@ StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, c
 
 }  // namespace
 
-void AnnounceDelay(Channel& channel, Duration delay, bool is_rate_limited) {
+void AnnounceDelay(Channel& channel, Duration delay, bool is_delay_unavoidable) {
   proto::NodeMessage message;
-  message.set_is_rate_limited(is_rate_limited);
+  message.set_is_delay_unavoidable(is_delay_unavoidable);
   message.set_announced_delay_ms(delay / 1ms);
   if (!channel.IsBlocked()) channel.Send(message);
 }
@@ -46,7 +46,10 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
   for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
-  std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
+  std::erase_if(deliveries_, [this](const auto& entry) {
+    // An overdue unit starts again with its lower priority.
+    return !schedule_.IsExpected(entry.second.push()) || (entry.second.IsQueued() && schedule_.IsOverdue(entry.first));
+  });
   StartPushes();
   return {};
 }
@@ -62,7 +65,7 @@ void StreamPusher::OnTimerExpired() {
       delay = std::clamp(delivery.push().priority.deadline - kCriticalSlack - now, Duration::zero(), delay);
     }
     if (stream_.channel.IsBlocked()) delay = Duration::zero();
-    AnnounceDelay(stream_.channel, delay, is_rate_limited_);
+    AnnounceDelay(stream_.channel, delay, is_rate_limited_ || stream_.context.load_monitor.is_group_overloaded());
     stream_.context.data_path.egress().RecordControlPacket(now);
     announcement_time_ = now + delay + kAnnouncementInterval;
   }

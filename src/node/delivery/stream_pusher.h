@@ -10,7 +10,7 @@ namespace stripecast {
 // While a node owes a viewer something, it is never silent for longer than this plus the delay that it last announced.
 constexpr Duration kAnnouncementInterval = 200ms;
 
-void AnnounceDelay(Channel& channel, Duration delay, bool is_rate_limited = false);
+void AnnounceDelay(Channel& channel, Duration delay, bool is_delay_unavoidable = false);
 
 // Pushes this node's units of one stream on a timer, as the viewer's latest schedule dictates. Not thread-safe.
 class StreamPusher {

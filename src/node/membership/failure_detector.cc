@@ -92,12 +92,12 @@ std::optional<NodeLoad> FailureDetector::GetMedianLoad() const {
     if (peer.health) loads.push_back(peer.health->load);
   }
   if (loads.empty()) return std::nullopt;
-  const auto get_median = [&loads](double NodeLoad::* field) {
+  const auto get_median = [&loads](auto field) {
     std::ranges::sort(loads, {}, field);
     return loads[loads.size() / 2].*field;
   };
   return NodeLoad{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
-                  get_median(&NodeLoad::egress_bytes_per_second)};
+                  get_median(&NodeLoad::egress_bytes_per_second), get_median(&NodeLoad::is_behind_schedule)};
 }
 
 }  // namespace stripecast

@@ -15,6 +15,7 @@ struct NodeLoad {
   double late_read_share = 0;
   double late_transfer_share = 0;
   double egress_bytes_per_second = 0;
+  bool is_behind_schedule = false;  // See DiskScheduler::IsBehindSchedule.
 };
 
 // What one heartbeat says about its sender.

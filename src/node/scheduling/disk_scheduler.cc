@@ -8,6 +8,7 @@ constexpr Duration kCpuOverloadTimerDelay = 15ms;
 constexpr Duration kCpuOverloadDuration = 100ms;
 constexpr Duration kDeferralInterval = 20ms;
 constexpr Duration kCatchUpBacklog = 1200ms;
+constexpr Duration kSlackGuardTolerance = 300ms;
 // A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
 constexpr Duration kSecondUnitLeadTime = 2s;
 // A longer backlog may, on another node or after a failover, age until such a unit no longer overtakes it.
@@ -54,6 +55,8 @@ void DiskScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_
 void DiskScheduler::RecordTimerDelay(Duration delay) {
   if (delay > kCpuOverloadTimerDelay) cpu_overload_end_time_ = loop_.Now() + kCpuOverloadDuration;
 }
+
+bool DiskScheduler::IsBehindSchedule() const { return !queue_.HasSlack(loop_.Now() - kSlackGuardTolerance); }
 
 Duration DiskScheduler::EstimateStartupBacklog() const {
   return std::max(queue_.GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),

@@ -71,11 +71,11 @@ WorkQueue::Job* WorkQueue::GetFirstJob(WorkClass work_class) const {
   return jobs.empty() ? nullptr : jobs.begin()->second;
 }
 
-bool WorkQueue::HasSlack(TimePoint now) const {
+bool WorkQueue::HasSlack(TimePoint start_time) const {
   double backlog_bytes = 0;
   for (const auto& [key, job] : jobs_[std::to_underlying(WorkClass::kScheduled)]) {
     backlog_bytes += static_cast<double>(job->remaining_bytes);
-    if (backlog_bytes > ToSeconds(job->priority.deadline - now - slack_guard_) * bytes_per_second_) return false;
+    if (backlog_bytes > ToSeconds(job->priority.deadline - start_time - slack_guard_) * bytes_per_second_) return false;
   }
   return true;
 }

@@ -46,6 +46,8 @@ class WorkQueue {
   [[nodiscard]] Job* SelectJob(TimePoint now) const;
   // Returns the time that the jobs with the class of `priority` and no later deadline need.
   [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
+  // Returns whether the scheduled jobs, served from `start_time` on, keep the slack guard.
+  [[nodiscard]] bool HasSlack(TimePoint start_time) const;
   // Returns whether `job` can wait without cost to a viewer or to the reserved share of a rebuild.
   [[nodiscard]] bool IsDeferrable(const Job& job, TimePoint now) const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
@@ -54,7 +56,6 @@ class WorkQueue {
   using JobMap = std::map<std::pair<TimePoint, uint64_t>, Job*>;
 
   [[nodiscard]] Job* GetFirstJob(WorkClass work_class) const;
-  [[nodiscard]] bool HasSlack(TimePoint now) const;
 
   double bytes_per_second_;
   Duration slack_guard_;

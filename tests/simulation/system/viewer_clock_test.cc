@@ -1,26 +1,9 @@
-#include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
-
-#include "client/api/stream_api.h"
-#include "client/ingest/title_client.h"
-#include "client/viewer/viewer.h"
-#include "tests/simulation/system/simulated_cluster.h"
-#include "tests/simulation/system/synthetic_title.h"
+#include "tests/simulation/system/single_viewer_fixture.h"
 
 namespace stripecast {
 namespace {
 
-struct EventCounter final : ViewerObserver {
-  void OnUnitReceived(const ReceivedUnit& /*unit*/) override { ++received_count; }
-  void OnUnitPlaying(const ReceivedUnit& /*unit*/) override { ++played_count; }
-  void OnStall(UnitIndex /*unit*/) override { ++stall_count; }
-  void OnEnded() override {}
-  void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
-
-  int received_count = 0;
-  int played_count = 0;
-  int stall_count = 0;
-};
+using ViewerClockTest = SingleViewerFixture;
 
 // Its clock is `lateness` ahead of the one on which its timers expire.
 struct LateTimerLoop final : EventLoop {
@@ -39,37 +22,19 @@ struct LateTimerLoop final : EventLoop {
   Duration lateness{};
 };
 
-TEST(ViewerClockTest, StallsForALateUnitThatArrivesBeforeTheDeadlineTimerRuns) {
-  spdlog::set_level(spdlog::level::err);
-  SimulatedWorld world;
-  SimulatedCluster cluster(world);
-  world.RunFor(5s);
-  SimulatedProcess process(world, "viewer");
-  const auto headends = cluster.CreateClient(process);
-  SyntheticTitle title = SyntheticTitle::Generate("film", world.random());
-  title.units.assign(20, {title.units[0].data, 2s});
-  const auto client = TitleClient::Create(process.runtime(), *headends, cluster.token());
-  ASSERT_TRUE(world.Await<IngestResult>(
-      [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
-
-  LateTimerLoop loop(process.loop());
-  const Runtime runtime{loop, process.runtime().transport, process.runtime().metrics};
-  EventCounter events;
-  std::unique_ptr<Viewer> viewer;
-  StreamApi(*headends).AdmitStream({.title = title.name}, [&](const AdmissionResult& grant) {
-    viewer = Viewer::Start(runtime, grant.value(), StreamApi(*headends).CreateGrantRenewer(), {}, events);
-  });
-  ASSERT_TRUE(world.RunUntil([&] { return events.played_count == 2; }));
-  for (SimulatedServer* node : cluster.ListServers("node")) node->SetPaused(true);
-  ASSERT_TRUE(world.RunUntil([&] { return events.played_count == events.received_count; }));
-  const int punctual_count = events.played_count;
+TEST_F(ViewerClockTest, StallsForALateUnitThatArrivesBeforeTheDeadlineTimerRuns) {
+  LateTimerLoop loop(process_.loop());
+  const auto viewer = StartPlayback(1000, loop);
+  for (SimulatedServer* node : cluster_.ListServers("node")) node->SetPaused(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return events_.played_count == events_.received_count; }));
+  const int punctual_count = events_.played_count;
 
   loop.lateness = 2100ms;
-  for (SimulatedServer* node : cluster.ListServers("node")) node->SetPaused(false);
-  ASSERT_TRUE(world.RunUntil([&] { return events.received_count > punctual_count; }));
-  ASSERT_EQ(events.stall_count, 0) << "the deadline timer ran before the unit was read";
-  ASSERT_TRUE(world.RunUntil([&] { return events.played_count == punctual_count + 1; }));
-  EXPECT_EQ(events.stall_count, 1);
+  for (SimulatedServer* node : cluster_.ListServers("node")) node->SetPaused(false);
+  ASSERT_TRUE(world_.RunUntil([&] { return events_.received_count > punctual_count; }));
+  ASSERT_EQ(events_.stall_count, 0) << "the deadline timer ran before the unit was read";
+  ASSERT_TRUE(world_.RunUntil([&] { return events_.played_count == punctual_count + 1; }));
+  EXPECT_EQ(events_.stall_count, 1);
 }
 
 }  // namespace
