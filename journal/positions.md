@@ -21,7 +21,7 @@ A group at peak ends about 3.3 streams a second, or 8.6 million in 30 days: too 
 
 Chosen, on these estimates and without building the others: two preallocated log files that alternate, and 4,096 bucket
 files for idle records. A lookup of an idle stream reads one bucket, about 200 KB at full size. The log also keeps working
-on a full disk.
+on a full disk. Sixteen files for recently ended streams were added later; see [flatness.md](flatness.md).
 
 A restarted node always catches up, since a stale disk looks like a current one. Copying everything each time would take
 minutes at full size, and a rolling restart would then leave no read quorum. The log therefore stores when it was last
@@ -66,16 +66,26 @@ disk and omit the only current one. It now counts from then on, but finishes the
 
 ## No resume without an owner
 
-If a group's owner fails while etcd is down, the group resumes no one until etcd is back. Two designs would avoid that, and
-neither was built:
+If a group's owner fails while etcd is down, the group resumes no one until etcd is back. These designs would avoid that, and
+none was built:
 
 - Any head-end reissues the ticket of a stream that has a reservation, in the dead owner's term. Nothing would fence two
   such head-ends from each other: one that pauses between its read and its write would later restore an old position.
 - Head-ends elect an owner through the nodes, with a ballot below the term. To be safe, a node must sync each ballot before
   it answers and recover it after a stale disk, and the deposed owner's replica pins must be invalidated. That is a second
   consensus protocol, for a failure of two etcd members and a head-end at once.
+- Any head-end signs the current epoch again and writes nothing. The previous viewer is then not fenced: two viewers share
+  one reservation, and the old one's reports or seeks can replace the new one's position.
+- Any head-end writes the epoch that it read plus one, so that a delayed write loses to later reports. Two clients at two
+  head-ends then get the same epoch. Unique epochs bring back the delayed write, and a conditional write needs intersecting
+  write quorums, which three of eight are not.
+- Any head-end writes a fence first and reads the position afterwards. The position is then right, but a delayed fence
+  evicts the viewer that another head-end has started, unless epochs are ordered by clocks of different machines.
+- A standby sends the nodes a configuration with the next term, which is adopted when etcd returns. It cannot tell an outage
+  from its own partition. The real owner may meanwhile commit a spare under the same version, which the adoption would undo.
 
-The error is `unavailable`, which clients retry, and the reservation's clock stops. docs/positions.md states the limit.
+The error is `unavailable`, which clients retry, and the reservation's clock stops. docs/positions.md states the limit, and
+`test_reservation_outlasts_an_outage_of_the_owner_and_etcd` checks it.
 
 ## The cost of a report
 

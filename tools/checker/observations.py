@@ -28,6 +28,7 @@ class Observations:
     rebuild_mbit: float | None = None
     degraded_groups_at_end: int | None = None
     storage_overhead: float | None = None
+    replica_overhead: float | None = None
     max_node_rss_mib: float | None = None
     max_headend_rss_mib: float | None = None
 

@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from tools.checker.growth import compute_growth
 from tools.checker.observations import Observations
 from tools.checker.tally import Tally, Window
 from tools.scenario_file import Scenario, ScenarioError
@@ -63,6 +64,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "host_gbit_per_cpu_s": compute_ratio(played_gbit, observations.host_cpu_s),
         "server_gbit_per_cpu_s": compute_ratio(played_gbit, observations.server_cpu_s),
         "storage_overhead": observations.storage_overhead,
+        "replica_overhead": observations.replica_overhead,
         "max_node_rss_mib": observations.max_node_rss_mib,
         "max_headend_rss_mib": observations.max_headend_rss_mib,
         "max_buffer_s": tally.maximums.get("max_buffer_s"),
@@ -70,6 +72,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "max_headend_wait_s": tally.maximums.get("max_headend_wait_s"),
         "failed_ingests": observations.failed_ingests,
         "crashed_servers": len(observations.crashed_servers),
+        **compute_growth(tally, observations, scenario.duration_s, cluster.group_size),
     }
 
 

@@ -63,6 +63,8 @@ class ViewerCheck:
         if int(unit) not in self._allowed_first_units:
             report_key = "position_violations" if self._is_resuming else "wrong_units"
             self._report(self._time, report_key, f"starts at unit {unit}, expected {sorted(self._allowed_first_units)}")
+        if not self._is_resuming:
+            self._context.add_count(self._time, "new_streams")
         self._group = int(group)
         self._is_resuming = False
         self._positions = []

@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
 from tools.checker.observations import Observations
@@ -14,6 +15,7 @@ from tools.scenario.server import Server, measure_disk_bytes
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_MIB = os.sysconf("SC_PAGE_SIZE") / 2**20
+POSITION_ARCHIVE_PATTERNS = ("positions/recent-??", "positions/bucket-????")
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,25 @@ def count_descriptors(process_id: int) -> int:
     return 0
 
 
+def measure_position_archive_bytes(nodes: list[Server]) -> int:
+    byte_count = 0
+    for node, pattern in product(nodes, POSITION_ARCHIVE_PATTERNS):
+        with suppress(FileNotFoundError):  # A restart may be emptying the disk.
+            byte_count += sum(path.stat().st_blocks * 512 for path in node.data_directory.glob(pattern))
+    return byte_count
+
+
+def measure_disk_use(cluster: Cluster) -> dict[str, float]:
+    """Replicas grow with demand and position archives with each stream, so "total_node_disk_mib" excludes both."""
+    other_bytes = measure_disk_bytes(cluster.nodes, excluded_patterns=("replicas", *POSITION_ARCHIVE_PATTERNS))
+    return {
+        "total_node_disk_mib": round(other_bytes / 2**20, 1),
+        "total_etcd_disk_mib": round(measure_disk_bytes(cluster.members) / 2**20, 1),
+        "replica_bytes": measure_disk_bytes(cluster.nodes, "replicas"),
+        "position_archive_bytes": measure_position_archive_bytes(cluster.nodes),
+    }
+
+
 class Sampler:
     def __init__(
         self, cluster: Cluster, observations: Observations, window_start: float, get_time: Callable[[], float]
@@ -58,6 +79,7 @@ class Sampler:
         # Both keep the last values of processes that have ended.
         self._cpu_s_by_process: dict[str, dict[int, float]] = {role: {} for role in self._servers_by_role}
         self._metrics_by_process: dict[int, dict[str, float]] = {}
+        self._other_descriptor_counts: dict[str, int] = {}  # By node, without the connections of its viewers.
         self._previous_counters: Counters | None = None
         self._window_start_counters: Counters | None = None
 
@@ -71,6 +93,7 @@ class Sampler:
             cpu_s[role] = sum(self._cpu_s_by_process[role].values())
             row[f"max_{role}_rss_mib"] = round(max((usage[1] for usage in usages.values()), default=0), 1)
             row[f"max_{role}_descriptors"] = max(map(count_descriptors, process_ids), default=0)
+        row["max_node_other_descriptors"] = max(self._other_descriptor_counts.values(), default=0)
         counters = Counters(now, cpu_s, read_link_bytes())
         if self._previous_counters:
             self._observations.samples.append(row | self._compute_rates(self._previous_counters, counters))
@@ -81,11 +104,17 @@ class Sampler:
             self._observations.max_headend_rss_mib = max(peak_mib, row["max_headend_rss_mib"])
 
     async def sample_disk_use(self) -> None:
-        row: dict[str, float] = {"second": int(self._get_time())}
-        for role in ("node", "etcd"):
-            byte_count = await asyncio.to_thread(measure_disk_bytes, self._servers_by_role[role])
-            row[f"total_{role}_disk_mib"] = round(byte_count / 2**20, 1)
-        self._observations.samples.append(row)
+        self._observations.samples.append(
+            {"second": int(self._get_time())} | await asyncio.to_thread(measure_disk_use, self._cluster)
+        )
+
+    async def sample_etcd_heap(self, members: list[Server]) -> None:
+        """Records the live heap. Go collects garbage at twice that size, and resident memory lags by many minutes."""
+        second, scrapes = int(self._get_time()), await asyncio.gather(*map(self._cluster.http.fetch_metrics, members))
+        if heap_sizes := [metrics["go_memstats_next_gc_bytes"] / 2 for metrics in scrapes if metrics]:
+            self._observations.samples.append(
+                {"second": second, "max_etcd_heap_mib": round(max(heap_sizes) / 2**20, 1)}
+            )
 
     async def scrape_nodes(self, nodes: list[Server]) -> None:
         await asyncio.gather(*map(self._scrape_node, nodes))
@@ -130,6 +159,9 @@ class Sampler:
         if not metrics or not process_id or process_id != node.get_process_id():
             return
         self._metrics_by_process[process_id] = metrics
+        self._other_descriptor_counts[node.name] = count_descriptors(process_id) - int(
+            metrics["stripecast_subscriptions"]
+        )
         if self._get_time() >= self._window_start:
             rss_mib = read_process_usage(process_id)[1] - metrics["stripecast_unit_cache_bytes"] / 2**20
             self._observations.max_node_rss_mib = max(self._observations.max_node_rss_mib or 0, rss_mib)

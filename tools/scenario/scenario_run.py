@@ -23,7 +23,7 @@ from tools.scenario_file import Event, ScenarioError
 MAX_SAMPLED_NODES_PER_S = 250
 MAX_SCRAPE_BATCH_SIZE = 32
 MIN_SCRAPE_BATCH_COUNT = 4
-DISK_SAMPLE_INTERVAL_S = 60
+RESOURCE_SAMPLE_INTERVAL_S = 60
 # The time that restarted servers get before a title that does not read back counts as lost.
 RECOVERY_TIMEOUT_S = 30
 
@@ -85,7 +85,7 @@ class ScenarioRun:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._load.run_viewers())
             event_tasks = [(event, tasks.create_task(self._run_event(event))) for event in self._scenario.events]
-            endless_tasks = [tasks.create_task(self._poll_status()), tasks.create_task(self._poll_disk_use())]
+            endless_tasks = [tasks.create_task(self._poll_status()), tasks.create_task(self._poll_resource_use())]
             await self._sample_until_end(tasks)
             await self._record_final_state()
             for task in endless_tasks + [task for event, task in event_tasks if event.for_s]:
@@ -122,10 +122,11 @@ class ScenarioRun:
             await self._refresh_status()
             await asyncio.sleep(1 if self._ledger.outage_start is None else 0.1)
 
-    async def _poll_disk_use(self) -> None:
+    async def _poll_resource_use(self) -> None:
         while True:
             await self._sampler.sample_disk_use()
-            await asyncio.sleep(DISK_SAMPLE_INTERVAL_S)
+            await self._sampler.sample_etcd_heap(self._ledger.list_reachable(self._cluster.members))
+            await asyncio.sleep(RESOURCE_SAMPLE_INTERVAL_S)
 
     def _record_crashes(self) -> None:
         for server in filter(Server.has_crashed, self._cluster.servers):
@@ -143,8 +144,9 @@ class ScenarioRun:
         reachable_nodes = set(self._ledger.list_reachable(self._cluster.nodes))
         full_groups -= {group for (group, _), node in self._cluster.holders.items() if node not in reachable_nodes}
         observations.degraded_groups_at_end = scenario.cluster.groups - len(full_groups)
-        disk_bytes = measure_disk_bytes(self._cluster.holders.values())
-        observations.storage_overhead = disk_bytes / sum(self._saved_title_bytes.values())
+        title_bytes = sum(self._saved_title_bytes.values())
+        observations.storage_overhead = measure_disk_bytes(self._cluster.holders.values()) / title_bytes
+        observations.replica_overhead = measure_disk_bytes(self._cluster.nodes, "replicas") / title_bytes
 
     async def _read_back_titles(self) -> None:
         """Restarts what a read needs: the control plane, and the nodes of groups that have more than one dead."""

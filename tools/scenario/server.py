@@ -44,9 +44,16 @@ class Server:
             self.control_group.add_process(process_id)
 
 
-def measure_disk_bytes(servers: Iterable[Server]) -> int:
+def measure_disk_bytes(servers: Iterable[Server], subdirectory: str = "", excluded_patterns: Iterable[str] = ()) -> int:
     """Ignores the exit code of du, which fails when a server removes a file meanwhile."""
-    command = ["du", "--summarize", "--total", "--block-size=1", *(str(server.data_directory) for server in servers)]
+    command = [
+        "du",
+        "--summarize",
+        "--total",
+        "--block-size=1",
+        *(f"--exclude={pattern}" for pattern in excluded_patterns),
+    ]
+    command += [str(server.data_directory / subdirectory) for server in servers]
     return int(subprocess.run(command, capture_output=True).stdout.splitlines()[-1].split()[0])
 
 

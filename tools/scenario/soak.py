@@ -17,6 +17,20 @@ RECOVERY_S = 20
 # A rebuild is assumed to get at least this share of a link.
 MIN_REBUILD_SHARE = 0.05
 MAX_STORAGE_OVERHEAD = 1.5
+# A run of at least this duration must also be flat. The bounds allow for sampling noise; see journal/flatness.md.
+FLATNESS_DURATION_S = 1800
+FLATNESS_MAXIMUMS = {
+    "node_rss_growth_mib": 3,
+    "headend_rss_growth_mib": 2,
+    "etcd_heap_growth_mib": 2,
+    "node_descriptor_growth": 10,
+    "headend_descriptor_growth": 40,
+    "etcd_descriptor_growth": 5,
+    "node_disk_growth_mib": 1,
+    "etcd_disk_growth_mib": 1,
+    "position_bytes_per_stream": 120,
+    "replica_overhead": MAX_STORAGE_OVERHEAD,
+}
 
 
 def estimate_rebuild_s(scenario: Scenario) -> float:
@@ -73,12 +87,15 @@ def generate_soak(base: Scenario, seed: int, duration_s: float) -> JsonObject:
             if at_s > duration_s:
                 break
             events.append(event)
+    maximums: dict[str, float] = {"crashed_servers": 0, "degraded_groups_at_end": 0}
+    if duration_s >= FLATNESS_DURATION_S:
+        maximums |= FLATNESS_MAXIMUMS
     return base.document | {
         "name": f"{base.name}_soak_{seed}",
         "seed": seed,
         "duration_s": duration_s,
         "events": sorted(events, key=lambda event: float(event["at_s"])),
-        "expect": {"min": {"final_slack_p10_s": 1.5}, "max": {"crashed_servers": 0, "degraded_groups_at_end": 0}},
+        "expect": {"min": {"final_slack_p10_s": 1.5}, "max": maximums},
     }
 
 
@@ -86,7 +103,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tools.scenario.soak", description=__doc__)
     parser.add_argument("base", type=Path, metavar="FILE")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=float, default=1800, metavar="SECONDS")
+    parser.add_argument("--duration", type=float, default=FLATNESS_DURATION_S, metavar="SECONDS")
     arguments = parser.parse_args()
     print(json.dumps(generate_soak(load_scenario(arguments.base), arguments.seed, arguments.duration), indent=1))
     return 0
