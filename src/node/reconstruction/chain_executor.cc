@@ -13,8 +13,6 @@ constexpr Duration kBackgroundHopTimeout = 60s;
 // Partials are due this long before the result, which still has to reach the viewer.
 constexpr Duration kPartialLeadTime = 200ms;
 
-bool IsBackground(const Priority& priority) { return priority.work_class >= WorkClass::kRebuild; }
-
 }  // namespace
 
 ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store,
@@ -69,7 +67,7 @@ void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuf
   for (const auto& [slot, task] : tasks) {
     if (slot == *own_slot) continue;
     *message.mutable_task() = task;
-    links_.Send({slot, IsBackground(request.priority)}, message);
+    links_.Send(slot, message);
     hop.required_peers |= GetSlotBit(slot);
   }
   hop.failure_recipients = hop.required_peers;
@@ -92,11 +90,11 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
   AdvanceHop(hop);
 }
 
-void ChainExecutor::OnPeerFailure(PeerLinkId id, const Error& error) {
+void ChainExecutor::OnPeerFailure(SlotIndex slot, const Error& error) {
   for (auto next = hops_.begin(); next != hops_.end();) {
     Hop& hop = next++->second;
     // This also notifies that peer, on a new connection: after a reboot it knows nothing of the one that failed.
-    if (HasSlot(hop.required_peers, id.slot) && IsBackground(hop.priority) == id.is_background) FailHop(hop, error);
+    if (HasSlot(hop.required_peers, slot)) FailHop(hop, error);
   }
 }
 
@@ -125,7 +123,7 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
   hop.transfer.emplace(egress_,
                        EgressScheduler::TransferOptions{
                            .priority = hop.priority,
-                           .channel = &links_.GetChannel({task.downstream_slot(), IsBackground(hop.priority)}),
+                           .channel = &links_.GetChannel(task.downstream_slot()),
                            .slice_length = task.slice_length(),
                            .send_slice = [this, &hop](size_t offset, size_t length) { SendSlice(hop, offset, length); },
                        });
@@ -137,7 +135,7 @@ void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(),
                                              std::span(task.upstream_slots().data(), task.upstream_slots_size()));
   for (const SlotIndex slot : task.upstream_slots()) hop.required_peers |= GetSlotBit(slot % kMaxGroupSize);
-  if (IsBackground(hop.priority)) hop.timer->StartAfter(kBackgroundHopTimeout);
+  if (hop.priority.work_class >= WorkClass::kRebuild) hop.timer->StartAfter(kBackgroundHopTimeout);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
     if (!replica) return FailHop(hop, replica.error());
@@ -200,8 +198,7 @@ void ChainExecutor::SendSlice(Hop& hop, size_t offset, size_t length) {
   message.set_chain_id(hop.id);
   message.mutable_slice()->set_offset(offset);
   if (is_last) message.mutable_slice()->set_checksum(hop.partial->GetExpectedChecksum());
-  links_.Send({hop.task.downstream_slot(), IsBackground(hop.priority)}, message,
-              hop.partial->output().Slice(offset, length));
+  links_.Send(hop.task.downstream_slot(), message, hop.partial->output().Slice(offset, length));
   if (is_last) FinishHop(hop, {});
 }
 
@@ -210,7 +207,7 @@ void ChainExecutor::FailHop(Hop& hop, const Error& error) {
   message.set_chain_id(hop.id);
   EncodeError(error, *message.mutable_failure());
   for (SlotIndex slot = 0; membership_.GetSlot() && slot < kMaxGroupSize; ++slot) {
-    if (HasSlot(hop.failure_recipients, slot)) links_.Send({slot, IsBackground(hop.priority)}, message);
+    if (HasSlot(hop.failure_recipients, slot)) links_.Send(slot, message);
   }
   if (!hop.completions.empty()) failed_chains_.Increment();
   FinishHop(hop, std::unexpected(error));

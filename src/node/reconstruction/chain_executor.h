@@ -66,7 +66,7 @@ class ChainExecutor : private PeerLinks::Observer {
   };
 
   void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) override;
-  void OnPeerFailure(PeerLinkId id, const Error& error) override;
+  void OnPeerFailure(SlotIndex slot, const Error& error) override;
 
   Hop& GetOrCreateHop(ChainId id);
   void StartForwardingHop(Hop& hop, const proto::ChainMessage& message);

@@ -27,7 +27,7 @@ void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
       std::cmp_greater_equal(message.sender_slot(), owner.membership_.GetGroupConfig().slots_size())) {
     return owner.CloseLink(*this, "the message is malformed or for another group");
   }
-  id = PeerLinkId{message.sender_slot(), message.is_background()};
+  slot = message.sender_slot();
   owner.observer_.OnPeerMessage(message, std::move(payload));
 }
 
@@ -40,29 +40,28 @@ PeerLinks::PeerLinks(const NodeContext& context, const Membership& membership, O
                                        [this](std::unique_ptr<Channel> channel) { AddLink(std::move(channel)); });
 }
 
-Channel& PeerLinks::GetChannel(PeerLinkId id) {
-  Link*& link = outgoing_links_[id];
+Channel& PeerLinks::GetChannel(SlotIndex slot) {
+  Link*& link = outgoing_links_[slot];
   if (link == nullptr) {
-    const std::string& address = membership_.GetGroupConfig().slots(static_cast<int>(id.slot)).internal_address();
+    const std::string& address = membership_.GetGroupConfig().slots(static_cast<int>(slot)).internal_address();
     link = &AddLink(context_.rpc_client.OpenChannel(address, kServiceName));
-    link->id = id;
+    link->slot = slot;
     link->address = address;
   }
   link->last_use_time = context_.runtime.loop.Now();
   return *link->channel;
 }
 
-void PeerLinks::Send(PeerLinkId id, proto::ChainMessage& message, Buffer payload) {
+void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload) {
   message.set_sender_slot(membership_.GetSlot().value_or(0));
-  message.set_is_background(id.is_background);
-  GetChannel(id).Send(message, std::move(payload));
+  GetChannel(slot).Send(message, std::move(payload));
 }
 
 void PeerLinks::DropStaleLinks() {
-  for (const auto& [id, link] : std::map(outgoing_links_)) {
+  for (const auto& [slot, link] : std::map(outgoing_links_)) {
     const auto& slots = membership_.GetGroupConfig().slots();
-    if (!membership_.GetSlot() || std::cmp_greater_equal(id.slot, slots.size()) ||
-        slots[static_cast<int>(id.slot)].internal_address() != link->address) {
+    if (!membership_.GetSlot() || std::cmp_greater_equal(slot, slots.size()) ||
+        slots[static_cast<int>(slot)].internal_address() != link->address) {
       CloseLink(*link, "the group's assignments have changed");
     }
   }
@@ -74,10 +73,10 @@ PeerLinks::Link& PeerLinks::AddLink(std::unique_ptr<Channel> channel) {
 }
 
 void PeerLinks::CloseLink(Link& link, std::string_view cause) {
-  if (link.id) {
-    if (!link.address.empty()) outgoing_links_.erase(*link.id);
-    observer_.OnPeerFailure(*link.id, {ErrorCode::kUnavailable,
-                                       fmt::format("the connection with slot {} failed: {}", link.id->slot, cause)});
+  if (link.slot) {
+    if (!link.address.empty()) outgoing_links_.erase(*link.slot);
+    observer_.OnPeerFailure(*link.slot, {ErrorCode::kUnavailable,
+                                         fmt::format("the connection with slot {} failed: {}", *link.slot, cause)});
   }
   links_.remove_if([&link](const Link& candidate) { return &candidate == &link; });
 }

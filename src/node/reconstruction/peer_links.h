@@ -10,15 +10,8 @@
 
 namespace stripecast {
 
-// Background work has its own connections, so that no viewer's partial waits behind it in a socket buffer.
-struct PeerLinkId {
-  SlotIndex slot = 0;
-  bool is_background = false;
-  auto operator<=>(const PeerLinkId&) const = default;
-};
-
-// The connections that carry partial XORs between the nodes of a group: one in each direction for each PeerLinkId,
-// opened on demand. The receiving end sends keepalives, so a cut between just two nodes is noticed in under a second.
+// The connections that carry partial XORs between the nodes of a group: one in each direction for each pair, opened on
+// demand. The receiving end sends keepalives, so a cut between just two nodes is noticed in under a second.
 // Not thread-safe.
 class PeerLinks {
  public:
@@ -26,15 +19,15 @@ class PeerLinks {
    public:
     virtual ~Observer() = default;
     virtual void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) = 0;
-    // Messages of `id` may be lost in either direction. Its channel may be destroyed after this call.
-    virtual void OnPeerFailure(PeerLinkId id, const Error& error) = 0;
+    // Messages to or from `slot` may be lost. The channel to `slot` may be destroyed after this call.
+    virtual void OnPeerFailure(SlotIndex slot, const Error& error) = 0;
   };
 
   PeerLinks(const NodeContext& context, const Membership& membership, Observer& observer);
 
-  // Both require that this node holds a slot, and that `id` names one of its group.
-  Channel& GetChannel(PeerLinkId id);
-  void Send(PeerLinkId id, proto::ChainMessage& message, Buffer payload = {});
+  // Both require that this node holds a slot, and that `slot` is one of its group.
+  Channel& GetChannel(SlotIndex slot);
+  void Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload = {});
 
   // Fails the links to nodes that no longer hold their slot, and all links if this node holds none.
   void DropStaleLinks();
@@ -47,8 +40,8 @@ class PeerLinks {
 
     PeerLinks& owner;
     std::unique_ptr<Channel> channel;
-    std::optional<PeerLinkId> id;  // Of an incoming link, known from its first message.
-    std::string address;           // Empty for an incoming link.
+    std::optional<SlotIndex> slot;  // Of an incoming link, known from its first message.
+    std::string address;            // Empty for an incoming link.
     int silent_tick_count = 0;
     TimePoint last_use_time;
   };
@@ -61,7 +54,7 @@ class PeerLinks {
   const Membership& membership_;
   Observer& observer_;
   std::list<Link> links_;
-  std::map<PeerLinkId, Link*> outgoing_links_;
+  std::map<SlotIndex, Link*> outgoing_links_;
   std::unique_ptr<Timer> keepalive_timer_;
 };
 
