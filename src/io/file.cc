@@ -5,6 +5,9 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
 namespace stripecast {
 
 Result<std::shared_ptr<const File>> File::Open(const std::filesystem::path& path, int flags) {
@@ -70,9 +73,10 @@ std::unexpected<Error> MakeFileError(std::string_view operation, const std::file
   if (cause.value() == ENOENT) code = ErrorCode::kNotFound;
   if (cause.value() == EACCES) code = ErrorCode::kPermissionDenied;
   if (cause.value() == ENOSPC || cause.value() == EDQUOT) code = ErrorCode::kResourceExhausted;
-  // ext4 and XFS report a failed metadata checksum as EBADMSG, and a corrupt structure as EUCLEAN.
-  if (cause.value() == EIO || cause.value() == EBADMSG || cause.value() == EUCLEAN) code = ErrorCode::kDataLoss;
-  if (cause.value() == EISDIR) code = ErrorCode::kDataLoss;  // A directory has replaced the file.
+  // ext4 and XFS report a failed metadata checksum as EBADMSG, and a corrupt structure as EUCLEAN. EISDIR means that a
+  // directory has replaced the file. The others come from the block layer.
+  constexpr std::array kDataLossErrors{EBADMSG, EUCLEAN, EISDIR, EIO, ENODATA, EILSEQ, EREMOTEIO, ENXIO};
+  if (std::ranges::count(kDataLossErrors, cause.value()) > 0) code = ErrorCode::kDataLoss;
   return MakeError(code, "cannot {} \"{}\": {}", operation, path.string(), cause.message());
 }
 
