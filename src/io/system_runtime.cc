@@ -4,12 +4,17 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "io/system_disk.h"
 #include "io/system_loop.h"
 #include "io/system_transport.h"
 
 namespace stripecast {
 namespace {
+
+constexpr double kUnsentLinkSeconds = 0.0026;
+constexpr int kMinUnsentBytes = 8 << 10;
 
 void RaiseDescriptorLimit() {
   rlimit limit{};
@@ -29,9 +34,14 @@ void GrowDescriptorTable() {
 class SystemRuntimeImpl final : public SystemRuntime {
  public:
   SystemRuntimeImpl(TlsContext tls, bool shares_ports)
-      : transport_(CreateSystemTransport(loop_, std::move(tls), shares_ports)) {}
+      : socket_options_{shares_ports}, transport_(CreateSystemTransport(loop_, std::move(tls), socket_options_)) {}
 
   Runtime GetRuntime() override { return {loop_, *transport_, metrics_}; }
+
+  void SetLinkRate(double link_mbit) override {
+    socket_options_.max_unsent_bytes = static_cast<int>(
+        std::clamp<double>(link_mbit * 1e6 / 8 * kUnsentLinkSeconds, kMinUnsentBytes, kMaxUnsentBytes));
+  }
 
   Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
     return OpenSystemDisk(loop_, directory);
@@ -46,6 +56,7 @@ class SystemRuntimeImpl final : public SystemRuntime {
  private:
   prometheus::Registry metrics_;
   SystemLoop loop_;
+  SocketOptions socket_options_;
   std::unique_ptr<Transport> transport_;
 };
 

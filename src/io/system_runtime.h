@@ -31,6 +31,9 @@ class SystemRuntime {
   virtual ~SystemRuntime() = default;
 
   virtual Runtime GetRuntime() = 0;
+  // Limits the unsent data of each later socket to a few milliseconds of such a link. What sockets hold escapes the
+  // caller's pacing and priorities.
+  virtual void SetLinkRate(double link_mbit) = 0;
   // Creates `directory` if needed and locks it against other processes.
   virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
   // Runs `handler` on the loop each time the process receives `signal_number`. No other runtime may handle that signal.

@@ -23,7 +23,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 struct Network {
   SystemLoop& loop;
   TlsContext tls;
-  bool shares_ports = false;
+  const SocketOptions& options;
 };
 
 struct HostAndPort {
@@ -66,12 +66,13 @@ Result<std::vector<tcp::endpoint>> ResolveAddress(const HostAndPort& address) {
 }
 
 Result<std::unique_ptr<Socket>> OpenListeningSocket(const Network& network, const tcp::endpoint& endpoint) {
-  auto socket = OpenTcpSocket(network.loop, endpoint.protocol().family());
+  auto socket = OpenTcpSocket(network.loop, endpoint.protocol().family(), network.options.max_unsent_bytes);
   if (!socket) return socket;
   const int descriptor = (*socket)->descriptor();
   const int is_enabled = 1;
   if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
-      (network.shares_ports && setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof is_enabled) != 0) ||
+      (network.options.shares_ports &&
+       setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof is_enabled) != 0) ||
       bind(descriptor, endpoint.data(), endpoint.size()) != 0 || listen(descriptor, kListenBacklog) != 0) {
     return MakeSocketError();
   }
@@ -107,7 +108,7 @@ class OutgoingConnection final : public PendingConnection {
   void Connect(std::vector<tcp::endpoint> endpoints) {
     endpoints_ = std::move(endpoints);
     const tcp::endpoint& endpoint = endpoints_.front();
-    auto socket = OpenTcpSocket(network_.loop, endpoint.protocol().family());
+    auto socket = OpenTcpSocket(network_.loop, endpoint.protocol().family(), network_.options.max_unsent_bytes);
     if (!socket) return HandleFailure(ForwardError(socket));
     socket_ = std::move(*socket);
     if (connect(socket_->descriptor(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
@@ -240,8 +241,8 @@ class SystemTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls, bool shares_ports) {
-  return std::make_unique<SystemTransport>(Network{loop, std::move(tls), shares_ports});
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls, const SocketOptions& options) {
+  return std::make_unique<SystemTransport>(Network{loop, std::move(tls), options});
 }
 
 }  // namespace stripecast

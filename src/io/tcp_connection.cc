@@ -10,7 +10,6 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxUnsentBytes = 512 << 10;
 constexpr int kRemoteReceiveWindow = 1 << 20;
 constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a saturated link.
 // A connection to a host that has disappeared is closed after about two minutes.
@@ -76,13 +75,13 @@ class TcpConnection final : public Connection {
 
 }  // namespace
 
-void SetTcpOptions(int descriptor) {
+void SetTcpOptions(int descriptor, int max_unsent_bytes) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof value);
   };
   SetCongestionControl(descriptor, "cubic");
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_bytes);
   // The last packets of a unit and short messages are retransmitted without exponential backoff.
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -90,10 +89,10 @@ void SetTcpOptions(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
 }
 
-Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family) {
+Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family, int max_unsent_bytes) {
   const int descriptor = socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return MakeSocketError();
-  SetTcpOptions(descriptor);
+  SetTcpOptions(descriptor, max_unsent_bytes);
   return std::make_unique<Socket>(loop, descriptor);
 }
 

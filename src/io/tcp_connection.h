@@ -5,12 +5,15 @@
 
 namespace stripecast {
 
+// What a socket accepts beyond the data in flight, unless its link is slow. More saves no CPU time.
+constexpr int kMaxUnsentBytes = 512 << 10;
+
 // Sets the options that every connection has; call before it is established. Accepted sockets inherit them from the
 // listening socket.
-void SetTcpOptions(int descriptor);
+void SetTcpOptions(int descriptor, int max_unsent_bytes);
 
 // Opens a socket with those options.
-Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family);
+Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family, int max_unsent_bytes);
 
 // Wraps a connected socket.
 std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket);

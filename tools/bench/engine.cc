@@ -18,7 +18,7 @@ std::vector<int> OpenSockets(const ProbeOptions& options) {
     return sockets;
   }
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
-  SetTcpOptions(listener);
+  SetTcpOptions(listener, kMaxUnsentBytes);
   CheckSystemCall(bind(listener, address, sizeof ipv4_address), "bind");
   CheckSystemCall(listen(listener, SOMAXCONN), "listen");
   for (int& descriptor : sockets) descriptor = CheckSystemCall(accept(listener, nullptr, nullptr), "accept");
