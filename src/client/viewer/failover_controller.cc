@@ -106,7 +106,7 @@ void FailoverController::HandleUnexpectedSlice(SlotIndex slot, UnitIndex unit) {
 }
 
 void FailoverController::HandleLateUnit() {
-  const UnitIndex unit = session_.assembler.next_unit();
+  const UnitIndex unit = FindMissingUnit();
   const UnitPlan plan = session_.state.planner().PlanUnit(unit);
   session_.arrival_monitor.RecordLateSender();
   // Any hop of a reconstruction may be the slow one, so the slot in hold-down sends the unit itself.
@@ -141,8 +141,14 @@ std::vector<SlotActivity> FailoverController::GetSlotActivities() const {
   return activities;
 }
 
+UnitIndex FailoverController::FindMissingUnit() const {
+  UnitIndex unit = session_.assembler.next_unit();
+  while (session_.assembler.HasArrived(unit)) ++unit;
+  return unit;
+}
+
 TimePoint FailoverController::GetLateTime(std::span<const SlotActivity> activities) const {
-  const UnitIndex unit = session_.assembler.next_unit();
+  const UnitIndex unit = FindMissingUnit();
   if (hedge_ || session_.links.GetFaultySlots() != 0 || unit >= session_.state.timeline().unit_count())
     return TimePoint::max();
   const UnitPlan plan = session_.state.planner().PlanUnit(unit);

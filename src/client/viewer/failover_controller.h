@@ -58,6 +58,8 @@ class FailoverController {
   // Disconnects a slot that is alive but of no use, if the stream can do without it.
   void AvoidSlot(SlotIndex slot, const std::string& reason) const;
   [[nodiscard]] std::vector<SlotActivity> GetSlotActivities() const;
+  // With look-ahead, this may be the unit after the next one, whose payload then waits for it.
+  [[nodiscard]] UnitIndex FindMissingUnit() const;
   [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> activities) const;
   void OnTimerExpired();
   void RequestResends();

@@ -65,7 +65,8 @@ std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
     const Transfer& following = transfers_.find(next_unit_ + 1)->second;
     // After a change of the excluded slot, each of the two payloads may need the other unit.
     if (following.xor_units != UnitRange{next_unit_ + 1, next_unit_ + 2}) {
-      Discard(next_unit_);
+      const bool is_planned = planner_.PlanUnit(next_unit_).xor_units == transfer.xor_units;
+      Discard(is_planned ? next_unit_ + 1 : next_unit_);
       return std::nullopt;
     }
     XorBytes(transfer.data.span(), following.data.span(), transfer.data.mutable_span());
@@ -95,8 +96,8 @@ void UnitAssembler::Discard(UnitIndex unit, bool is_corrupt) {
 
 void UnitAssembler::DiscardAbandonedTransfers(SlotMask failed_slots) {
   DiscardIf([&](UnitIndex unit, const Transfer& transfer) {
-    return !transfer.IsComplete() &&
-           (HasSlot(failed_slots, transfer.sender) || !IsExpectedSender(unit, transfer.sender));
+    if (transfer.IsComplete()) return ConflictsWithPlan(unit, transfer.xor_units);
+    return HasSlot(failed_slots, transfer.sender) || !IsExpectedSender(unit, transfer.sender);
   });
 }
 
@@ -113,6 +114,11 @@ bool UnitAssembler::HasArrived(UnitIndex unit) const {
 
 bool UnitAssembler::IsExpectedSender(UnitIndex unit, SlotIndex sender) const {
   return sender == planner_.GetStoringSlot(unit) || sender == planner_.PlanUnit(unit).sender;
+}
+
+bool UnitAssembler::ConflictsWithPlan(UnitIndex unit, UnitRange xor_units) const {
+  if (xor_units.end > unit + 1 && !HasArrived(unit + 1) && planner_.PlanUnit(unit).xor_units != xor_units) return true;
+  return xor_units.begin < unit && !HasArrived(unit - 1) && planner_.PlanUnit(unit - 1).xor_units.end > unit;
 }
 
 void UnitAssembler::DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt) {

@@ -50,7 +50,8 @@ class UnitAssembler {
   std::optional<ReceivedUnit> PopUnit();
 
   void Discard(UnitIndex unit, bool is_corrupt = false);
-  // Discards the incomplete transfers whose sender is in `failed_slots` or may no longer send the unit.
+  // Discards the incomplete transfers whose sender is in `failed_slots` or may no longer send the unit, and the
+  // complete ones that depend on a unit whose plan has changed.
   void DiscardAbandonedTransfers(SlotMask failed_slots);
 
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
@@ -60,6 +61,7 @@ class UnitAssembler {
 
  private:
   [[nodiscard]] bool IsExpectedSender(UnitIndex unit, SlotIndex sender) const;
+  [[nodiscard]] bool ConflictsWithPlan(UnitIndex unit, UnitRange xor_units) const;
   void DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt = false);
   void AddToPrefix(UnitIndex unit, const Buffer& data);
 

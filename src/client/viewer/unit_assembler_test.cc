@@ -118,6 +118,29 @@ TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextIsReconstructedToo) 
   }
 }
 
+TEST(UnitAssemblerTest, RequestsAReconstructedUnitAgainIfTheUnitBeforeItNowLooksAhead) {
+  for (const bool is_noticed_at_exclusion : {false, true}) {
+    proto::Ticket ticket;
+    ticket.set_has_prefix_xor(true);
+    ticket.set_has_look_ahead(true);
+    StreamFixture stream(ticket, 8, 0);
+    stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(3));
+    for (const UnitIndex unit : {0, 1, 3}) {
+      stream.SendUnit(unit);
+      stream.assembler.PopUnit();
+    }
+    stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(2));
+    if (is_noticed_at_exclusion) stream.assembler.DiscardAbandonedTransfers(0);
+    EXPECT_EQ(stream.assembler.HasArrived(3), !is_noticed_at_exclusion);
+    stream.SendUnit(2);
+    EXPECT_FALSE(stream.assembler.PopUnit());
+    ASSERT_FALSE(stream.assembler.HasArrived(3));
+    stream.SendUnit(3);
+    EXPECT_TRUE(stream.assembler.PopUnit());
+    EXPECT_TRUE(stream.assembler.PopUnit());
+  }
+}
+
 TEST(UnitAssemblerTest, DiscardsACorruptUnitAndAcceptsItsRetransmission) {
   StreamFixture stream({}, 8, 0);
   stream.SendUnit(0, /*is_corrupt=*/true);
