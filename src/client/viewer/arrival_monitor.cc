@@ -20,6 +20,8 @@ constexpr int kRetransmissionHandshakeCount = 6;
 constexpr Duration kMinRetransmissionSlack = 1700ms;
 // A longer transfer is limited by the downlink, whose rate one sample does not predict. See journal/last-resort.md.
 constexpr Duration kMaxFastTransferTime = 100ms;
+// A longer wait shows a burst of starts, whose second units may all be on one node.
+constexpr Duration kMaxFastStartupWait = 200ms;
 // Enough to require a second unit before the first frame, which gives the next one the slack of steady playback.
 constexpr Duration kSlowFailoverTransferTime = 1500ms;
 // The nodes' slack guard covers a transfer of this duration.
@@ -107,10 +109,10 @@ Duration ArrivalMonitor::GetTransferMargin() const {
 
 Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
   const Duration transfer_time = EstimateTransferTime(0);
+  const bool is_slow = transfer_time > kMaxFastTransferTime || startup_wait_ > kMaxFastStartupWait;
   // However short it is, another slot's transfer restarts the silence timeout.
   const Duration total_transfer_time =
-      std::max<Duration>({silence_timeout_, 2 * hop_count * transfer_time,
-                          transfer_time > kMaxFastTransferTime ? kSlowFailoverTransferTime : 0s});
+      std::max<Duration>({silence_timeout_, 2 * hop_count * transfer_time, is_slow ? kSlowFailoverTransferTime : 0s});
   return GetSilenceTimeout() + kChainTime + total_transfer_time + (kBacklogFactor * sender_backlog_);
 }
 

@@ -36,6 +36,8 @@ class ArrivalMonitor {
   // `handshake_time` is that of the fastest subscription: two or three round trips.
   void set_handshake_time(Duration handshake_time) { handshake_time_ = handshake_time; }
   void set_sender_backlog(Duration backlog) { sender_backlog_ = backlog; }
+  // `wait` is the time from a seek to the arrival of its latest unit.
+  void set_startup_wait(Duration wait) { startup_wait_ = wait; }
   void set_following_unit_length(size_t length) { following_unit_length_ = length; }
   void RecordTransfer(size_t length, Duration duration);
   // Call for each complete slice, whether or not it is of use.
@@ -80,6 +82,7 @@ class ArrivalMonitor {
   Duration silence_timeout_;
   Duration handshake_time_{};
   Duration sender_backlog_{};
+  Duration startup_wait_{};
   size_t following_unit_length_ = 0;
   TimePoint progress_time_;
   size_t received_length_ = 0;  // Since progress_time_.

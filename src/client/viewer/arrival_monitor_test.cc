@@ -93,6 +93,11 @@ TEST_F(ArrivalMonitorTest, TheFailoverBudgetCoversALongerFollowingUnit) {
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
 }
 
+TEST_F(ArrivalMonitorTest, AViewerThatQueuedForItsFirstUnitBuffersASecond) {
+  monitor_.set_startup_wait(300ms);
+  EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
+}
+
 TEST_F(ArrivalMonitorTest, AViewerThatItsDownlinkLimitsBuffersASecondUnit) {
   monitor_.RecordTransfer(1000, 150ms);
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);

@@ -43,7 +43,8 @@ Duration StreamSessionImpl::GetFailoverBudget() const {
 
 void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   failover_.BeginScheduleChange();
-  state_.Seek(unit, needs_pre_roll, loop_.Now());
+  seek_time_ = loop_.Now();
+  state_.Seek(unit, needs_pre_roll, seek_time_);
   assembler_.Restart(state_.schedule().first_unit());
   seek_target_ = state_.schedule().startup_end_unit() - 1;
   failover_.HandleSeek();
@@ -195,7 +196,9 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
   const Duration playhead =
       std::min(state_.GetPlayhead(now), GetTimeline().GetStartTime(std::max(seek_target_, assembler_.next_unit())));
-  if (state_.schedule().state() != proto::Schedule::STARTING) {
+  if (state_.schedule().state() == proto::Schedule::STARTING) {
+    arrival_monitor_.set_startup_wait(now - seek_time_);
+  } else {
     arrival_monitor_.RecordSlack(GetTimeline().GetStartTime(slice.unit()) - playhead);
   }
   if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance) {

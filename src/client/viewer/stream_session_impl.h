@@ -49,6 +49,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   std::string media_description_;
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;
+  TimePoint seek_time_;
   UnitIndex seek_target_ = 0;
   Lifetime lifetime_;
 };

@@ -19,6 +19,8 @@ constexpr double kMinReadFailuresPerSecond = 7.5;
 constexpr double kMinReadFailureShare = 0.5;
 // An excluded node has no scheduled reads that could fail. This exceeds the default spare_delay_s.
 constexpr Duration kDiskFaultDuration = 20s;
+// Makes a viewer fill its buffer before the first frame, so that its next units too wait for their nodes' slack.
+constexpr Duration kOverloadBacklog = 1s;
 
 }  // namespace
 
@@ -46,6 +48,10 @@ void LoadMonitor::RecordOutcome(bool is_late) {
 void LoadMonitor::RecordSlack(Duration slack) {
   current_.min_slack = std::min(current_.min_slack, slack);
   if (slack < Duration::zero()) missed_deadlines_.Increment();
+}
+
+Duration LoadMonitor::EstimateStartupBacklog() const {
+  return is_peer_behind_schedule_ ? kOverloadBacklog : data_path_.disk_scheduler().EstimateStartupBacklog();
 }
 
 void LoadMonitor::TakeSample() {
@@ -118,9 +124,12 @@ void LoadMonitor::PublishHealth() {
   if (membership_.GetSlot()) has_disk_fault_ = current_.time < disk_fault_end_time_;
   NodeLoad load = detector_.load();
   load.egress_bytes_per_second = GetRate(&Sample::egress_bytes);
-  load.is_behind_schedule = data_path_.disk_scheduler().IsBehindSchedule();
+  const bool is_behind_schedule = data_path_.disk_scheduler().IsBehindSchedule();
+  load.behind_schedule_share = is_behind_schedule ? 1 : 0;
   membership_.SetLoad(load);
-  is_group_overloaded_ = load.is_behind_schedule && membership_.GetPeerLoad().value_or(NodeLoad{}).is_behind_schedule;
+  const double behind_schedule_share = membership_.GetPeerLoad().value_or(NodeLoad{}).behind_schedule_share;
+  is_peer_behind_schedule_ = behind_schedule_share > 0;
+  is_group_overloaded_ = is_behind_schedule && behind_schedule_share > 0.5;
 
   const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
   if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;

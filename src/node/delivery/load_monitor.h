@@ -31,6 +31,8 @@ class LoadMonitor {
 
   // Returns whether this node and most of its peers are behind schedule, so that reconstructions would only add delay.
   [[nodiscard]] bool is_group_overloaded() const { return is_group_overloaded_; }
+  // See proto::UnitSlice::backlog_ms.
+  [[nodiscard]] Duration EstimateStartupBacklog() const;
   // Everything but the subscription count.
   [[nodiscard]] const proto::DeliveryStatus& status() const { return status_; }
 
@@ -65,6 +67,7 @@ class LoadMonitor {
   TimePoint disk_fault_end_time_;
   bool has_disk_fault_ = false;
   bool is_group_overloaded_ = false;
+  bool is_peer_behind_schedule_ = false;
   bool is_lagging_ = false;
   proto::DeliveryStatus status_;
   prometheus::Counter& late_units_;

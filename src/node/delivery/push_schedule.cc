@@ -37,6 +37,7 @@ Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
   if (schedule.clock_epoch() == schedule_.clock_epoch() && schedule_.state() == proto::Schedule::PLAYING) {
     playhead = std::max(playhead, GetPlayhead(now) - ((now - update_time_) / kDriftDivisor));
   }
+  if (schedule.generation() != schedule_.generation()) generation_time_ = now;
   schedule_ = schedule;
   playhead_ = playhead;
   update_time_ = now;
@@ -53,14 +54,15 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
     Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
+    push.media_deadline = planner_.GetDeadline(unit);
     if (schedule_.state() == proto::Schedule::STARTING) {
-      push.priority = {WorkClass::kStartup, schedule_.generation() > 1 ? now : now + kStartDelay};
+      push.priority = {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay)};
     } else if (IsOverdue(unit)) {
       // After an outage, the units of all stalled viewers together would stall those that still play.
       push.priority = {WorkClass::kStartup, now + kStallDelay};
     } else {
       const Duration margin = std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
-      push.priority = {WorkClass::kScheduled, now + planner_.GetDeadline(unit) - playhead - margin};
+      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - margin};
     }
     return push;
   }

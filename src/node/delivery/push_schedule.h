@@ -14,6 +14,7 @@ struct Push {
   UnitPlan plan;
   TimePoint release_time;
   Priority priority;
+  Duration media_deadline{};  // See UnitPlanner::GetDeadline.
 };
 
 // Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.
@@ -48,6 +49,7 @@ class PushSchedule {
   SlotIndex own_slot_;
   proto::Schedule schedule_;
   UnitPlanner planner_;
+  TimePoint generation_time_;  // Orders all units of a start or seek, so that it queues only once.
   TimePoint update_time_;
   Duration playhead_{};  // At update_time_.
 };

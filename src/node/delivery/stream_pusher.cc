@@ -47,8 +47,7 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
     return updated;
   for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
   std::erase_if(deliveries_, [this](const auto& entry) {
-    // An overdue unit starts again with its lower priority.
-    return !schedule_.IsExpected(entry.second.push()) || (entry.second.IsQueued() && schedule_.IsOverdue(entry.first));
+    return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
   });
   StartPushes();
   return {};

@@ -33,6 +33,12 @@ void UnitDelivery::CheckLateness() {
   }
 }
 
+bool UnitDelivery::HasOutdatedPriority() const {
+  if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled || push_.plan.is_reconstructed) return false;
+  const bool completes_previous_unit = stream_.schedule.planner().GetDeadline(push_.unit) < push_.media_deadline;
+  return completes_previous_unit || (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
+}
+
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
   stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
@@ -68,7 +74,7 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
   if (push_.priority.work_class == WorkClass::kStartup) {
-    slice.set_backlog_ms(stream_.context.data_path.disk_scheduler().EstimateStartupBacklog() / 1ms);
+    slice.set_backlog_ms(stream_.context.load_monitor.EstimateStartupBacklog() / 1ms);
     slice.set_mean_bytes_per_second(static_cast<float>(stream_.replica->bytes_per_second));
     for (const uint32_t length :
          stream_.replica->manifest.unit_lengths | std::views::drop(push_.unit + 1) | std::views::take(2)) {

@@ -26,13 +26,10 @@ class UnitDelivery {
   // Reports the unit to the load monitor if it has become late.
   void CheckLateness();
 
+  // Returns whether the schedule now gives the unit another priority, for which it must start again.
+  [[nodiscard]] bool HasOutdatedPriority() const;
+
   [[nodiscard]] const Push& push() const { return push_; }
-  // Returns whether this is a scheduled unit that still waits for its own disk read, so that cancellation wastes
-  // nothing.
-  [[nodiscard]] bool IsQueued() const {
-    return push_.priority.work_class == WorkClass::kScheduled && !push_.plan.is_reconstructed && !transfer_ &&
-           !is_finished_;
-  }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:

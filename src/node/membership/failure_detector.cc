@@ -88,8 +88,11 @@ SlotMask FailureDetector::GetConnectedSlots() const {
 
 std::optional<NodeLoad> FailureDetector::GetMedianLoad() const {
   std::vector<NodeLoad> loads;
+  double behind_schedule_count = 0;
   for (const Peer& peer : peers_) {
-    if (peer.health) loads.push_back(peer.health->load);
+    if (!peer.health) continue;
+    loads.push_back(peer.health->load);
+    if (!peer.suspicion_start_time) behind_schedule_count += loads.back().behind_schedule_share;
   }
   if (loads.empty()) return std::nullopt;
   const auto get_median = [&loads](auto field) {
@@ -97,7 +100,8 @@ std::optional<NodeLoad> FailureDetector::GetMedianLoad() const {
     return loads[loads.size() / 2].*field;
   };
   return NodeLoad{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
-                  get_median(&NodeLoad::egress_bytes_per_second), get_median(&NodeLoad::is_behind_schedule)};
+                  get_median(&NodeLoad::egress_bytes_per_second),
+                  behind_schedule_count / static_cast<double>(loads.size())};
 }
 
 }  // namespace stripecast

@@ -15,7 +15,7 @@ struct NodeLoad {
   double late_read_share = 0;
   double late_transfer_share = 0;
   double egress_bytes_per_second = 0;
-  bool is_behind_schedule = false;  // See DiskScheduler::IsBehindSchedule.
+  double behind_schedule_share = 0;  // Of the nodes; see DiskScheduler::IsBehindSchedule.
 };
 
 // What one heartbeat says about its sender.
@@ -53,7 +53,8 @@ class FailureDetector {
   [[nodiscard]] SlotMask GetSilentSlots() const;
   // Unlike the complement of GetSilentSlots, this omits peers that have not been heard yet.
   [[nodiscard]] SlotMask GetConnectedSlots() const;
-  // Returns each field's median over the peers that are heard, if there are any.
+  // Returns each field's median over the peers that are heard, if there are any. `behind_schedule_share` is the mean,
+  // and counts no suspected peer.
   [[nodiscard]] std::optional<NodeLoad> GetMedianLoad() const;
 
  private:

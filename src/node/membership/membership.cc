@@ -143,7 +143,7 @@ class MembershipImpl final : public Membership {
     heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
     heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
     heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
-    heartbeat.set_is_behind_schedule(load_.is_behind_schedule);
+    heartbeat.set_is_behind_schedule(load_.behind_schedule_share > 0);
     heartbeat.set_instance_id(instance_id_);
     heartbeat.set_sequence(++heartbeat_sequence_);
     return heartbeat;
@@ -174,7 +174,7 @@ class MembershipImpl final : public Membership {
     PeerHealth health{heartbeat.silent_slots(),
                       heartbeat.is_lagging(),
                       {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
-                       heartbeat.egress_bytes_per_second(), heartbeat.is_behind_schedule()}};
+                       heartbeat.egress_bytes_per_second(), heartbeat.is_behind_schedule() ? 1.0 : 0.0}};
     for (int slot = 0; slot < config_.slots_size(); ++slot) {
       const bool is_about_former_holder = config_.slots(slot).epoch() > heartbeat.config_version();
       if (is_about_former_holder) health.silent_slots &= ~GetSlotBit(slot);
