@@ -193,3 +193,7 @@ keepalive. The loss ended within the same 2 s in all six groups, while the load 
 A test of the first guess on two machines told nothing about it: 800 Mbit/s in each direction on 100 connections already caused 200 to
 600 retransmissions a second before the drop. That favours the second. The run was not repeated. Not tried: a limit on mirror traffic for
 each pair of nodes, and a longer keepalive timeout on connections between nodes.
+
+The viewer's part of that stall has since been [changed](last-resort.md): it no longer closes the connection of a late sender, which
+would have had until the deadline. Against the second guess, mirror traffic was higher after the loss had ended than during it. No run on real machines has
+tested that change or any later one.

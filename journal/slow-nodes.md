@@ -95,7 +95,8 @@ passed with 1.09 s of slack. Descriptors showed no trend, and a head-end stayed 
 | One group at 400 Mbit/s, 4 Mbit/s titles of 60 to 240 s, 50 Mbit/s downlinks | 3 | 0.61 s | 75 to 81 from 600 s on | +56 to +61 |
 | One group at 50 Mbit/s, titles of 900 to 1,200 s | 3 | 1.02 s | 26 or 27 throughout | +12 |
 
-Growth follows the number of streams that have ended: their positions stay in memory for up to two hours, and on disk for 30 days.
+Growth followed the number of streams that had ended, whose positions stayed in memory for up to two hours.
+[flatness.md](flatness.md) has the fix, and [last-resort.md](last-resort.md) the later changes to failover and recovery.
 
 ## Open
 
