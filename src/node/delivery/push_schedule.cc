@@ -13,6 +13,8 @@ constexpr int kDriftDivisor = 100;
 constexpr Duration kStartDelay = 100ms;
 // Starts and seeks likewise overtake the units that stalled viewers wait for.
 constexpr Duration kStallDelay = 5s;
+// After this wait, the units that a start buffers beyond its first get the priority that they would have in playback.
+constexpr Duration kLongStartupWait = 1s;
 constexpr Duration kMaxTransferMargin = 1s;
 // A unit is large if it has more bytes than this time at the mean bitrate.
 constexpr double kLargeUnitSeconds = 2.4;
@@ -55,7 +57,8 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
     Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
     push.media_deadline = planner_.GetDeadline(unit);
-    if (schedule_.state() == proto::Schedule::STARTING) {
+    if (schedule_.state() == proto::Schedule::STARTING &&
+        (push.media_deadline <= playhead || now - generation_time_ < kLongStartupWait)) {
       push.priority = {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay)};
     } else if (IsOverdue(unit)) {
       // After an outage, the units of all stalled viewers together would stall those that still play.
