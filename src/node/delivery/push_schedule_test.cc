@@ -60,6 +60,16 @@ TEST_F(PushScheduleTest, AnExcludedSlotOnlyFinishesTheUnitThatIsStillMissing) {
   EXPECT_FALSE(schedule_.IsExpected(push));
 }
 
+TEST_F(PushScheduleTest, TheSecondUnitOfAStartIsScheduledAfterALongWait) {
+  message_.set_state(proto::Schedule::STARTING);
+  message_.set_playhead_us(Duration(8s).count());
+  message_.set_startup_end_unit(kOwnUnit + 1);
+  ASSERT_TRUE(schedule_.Update(message_, kStart));
+  EXPECT_EQ(schedule_.FindPush(0, kStart + 500ms).value_or(Push{}).priority.work_class, WorkClass::kStartup);
+  EXPECT_EQ(schedule_.FindPush(0, kStart + 3s).value_or(Push{}).priority,
+            (Priority{WorkClass::kScheduled, kStart + 5s}));
+}
+
 TEST_F(PushScheduleTest, OnlyTheUnitOfAStallIsOverdue) {
   message_.set_state(proto::Schedule::STALLED);
   message_.set_playhead_us(Duration(10s).count());
