@@ -53,6 +53,10 @@ full rate, and their second units converge on a few other nodes.
 Heartbeats are too slow for a burst, and that rule showed no gain by itself. It is kept for a node that falls behind while the
 senders of first units have no queue, which the viewer's own wait cannot show.
 
+Waiting for more units had a cost when every viewer of a full, degraded group sought within 1 s: in one of three runs, 29 waited over 10 s for the
+two busiest nodes. After a wait of 1 s, a start's later units therefore get the deadline that they would have in playback. The
+seek wait at p99 was then 5.2 to 6.5 s in three runs, and one run of the crowd had no stall and a start wait of 5.2 s.
+
 ## Damping
 
 `group_wide_throttle.json` halves all eight 10 Mbit/s links of a full group for 8 s. Stalls are certain; the question is when they end.
@@ -77,18 +81,22 @@ and are an estimated 3% of such a link.
 
 ## Unsent data in sockets
 
-After `throttled_and_dead_node.json`'s throttle, that node sent 98 Mbit/s for 10 s, more than its pacer allows, and its units kept arriving
-at their deadlines. During the throttle, each socket had accepted a whole unit (`TCP_NOTSENT_LOWAT` was 512 KiB). That backlog drained in
-no order, and overflowed the shaper's queue.
-
-| Unsent limit | Runs that passed | Stalls that began 5 s or more after the throttle |
-|---|---|---|
-| 512 KiB, `da4d913` | 11 of 11 here, 2 of 4 on a slower machine | Not counted |
-| 512 KiB, with the changes above | 8 of 11 | 33, 8 and 0 in three runs |
-| 32 KiB | 13 of 13 | None in ten runs |
-
+In `throttled_and_dead_node.json`, viewers need a throttled node because another has died. After the throttle, its units kept arriving at their
+deadlines for up to 9 s. Each socket had accepted a whole unit (`TCP_NOTSENT_LOWAT` was 512 KiB), and that backlog drains in no order.
 The limit is now 2.6 ms of the link, from 8 to 512 KiB, so links of 1.6 Gbit/s and more keep the value that
 [saves CPU time](cpu-per-viewer.md).
+
+| Build | Runs with no stall later than 5 s after the double fault |
+|---|---|
+| 512 KiB, `da4d913` | 11 of 11 here, 2 of 4 on a slower machine |
+| 512 KiB, with the changes above | 8 of 11 |
+| 32 KiB | 13 of 13, and then 6 of 9 in the independent check |
+| Also: a lagging node charges startup work three times while its units are late (not kept) | 11 of 14; the longest stall grew from 12 to 21 s |
+
+The first 13 runs suggested a fix, but **this finding is not fixed**, and the table does not show that the limit helps it. With 32 KiB, up to 170
+connections were still blocked at the end of the throttle, and the shaper dropped thousands of packets in the following seconds. The
+scheduler's own queues were short, so it gave up to half of the link to stalled viewers. A pacer that follows the bytes that the kernel has
+really sent would see this; it was not built. The limit is kept for its gain in the previous section.
 
 ## Separate connections for background chains
 
