@@ -53,8 +53,8 @@ full rate, and their second units converge on a few other nodes.
 Heartbeats are too slow for a burst, and that rule showed no gain by itself. It is kept for a node that falls behind while the
 senders of first units have no queue, which the viewer's own wait cannot show.
 
-Waiting for more units had a cost when every viewer of a full, degraded group sought within 1 s: in one of three runs, 29 waited over 10 s for the
-two busiest nodes. After a wait of 1 s, a start's later units therefore get the deadline that they would have in playback. The
+Waiting for more units may have a cost when every viewer of a full, degraded group seeks within 1 s: in one of nine runs, 29 waited over 10 s for the
+two busiest nodes (before, one viewer did in one of eight). After a wait of 1 s, a start's later units therefore get the deadline that they would have in playback. The
 seek wait at p99 was then 5.2 to 6.5 s in three runs, and one run of the crowd had no stall and a start wait of 5.2 s.
 
 ## Damping
