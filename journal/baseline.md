@@ -10,6 +10,21 @@ comparisons up to that commit use `ec41bbf` or `8f9edf7` as the old version.
 | 5 invalid sample files | All refused, with the cause |
 | `node_loss.json`, three runs | All pass: 11,994 viewers, least slack 3.48 s, 3.39, 3.47 and 3.18 Gbit for each host CPU-second |
 
+## Runs after the baseline
+
+`33d2827` has the changes of [last-resort.md](last-resort.md) and [flatness.md](flatness.md). `e02428a` lacks only the rule for starts that have
+waited 1 s. It ran alternately with the baseline on a separate host; "withheld" is the CPU time that the hypervisor withheld during both scenarios.
+
+| Commit | `evening_peak.json`: start wait p99, s | CPU | `node_loss.json`: CPU | Withheld, s |
+|---|---|---|---|---|
+| `ff46ab2` | 0.17, **0.27**, 0.18 | 3.33, 3.21, 3.17 | 4.20, 4.14, 3.88 | 25, 456, 179 |
+| `e02428a` | **0.32**, 0.20, 0.24 | 2.77, 3.04, 2.96 | 3.75, 4.21, 4.44 | 1,311, 153, 280 |
+
+The bold runs failed; none stalled. The later commit was lower in CPU efficiency in all three `evening_peak.json` runs, by 8% at the median, and that is
+unexplained. On `33d2827`, each of the seven full-size scenarios passed once, and `pause_and_rebuild.json` three times. Those three and `cold_disks.json`
+shared the host. Its `evening_peak.json` had a CPU figure of 3.61, and simulator seeds 1 to 10,000 passed. Its soak ended after 231 s, because the data
+directory was on tmpfs, where a disk cannot be slowed; the last whole soak was on `e02428a`.
+
 ## The other full-size runs
 
 "CPU" is Gbit for each host CPU-second. Rows of one scenario with two commits ran alternately on one machine.
