@@ -71,7 +71,7 @@ seek wait at p99 was then 5.2 to 6.5 s in three runs, and one run of the crowd h
 | The third row removed again | 0, 3, 0, 0, 0, 2 | 8 to 11 |
 | Work without a deadline is charged twice while transfers are late (not kept) | 1 in two of 8 runs | 9 to 12 |
 | 0.3 Mbit/s of the link is set aside for heartbeats | 0 in 8 runs | 8 to 12 |
-| Sockets hold less (below) | 0 in 3 runs | 5 to 10 |
+| Sockets hold less (below), together with the rules for bursts of resumes | 0 in 3 runs | 5 to 10 |
 
 A viewer's own history is weak evidence, because the units behind a stall arrive with seconds of slack. The nodes know better. Requiring that
 *neither* of the last two units was late was rejected: a false alarm followed by a really slow node would then stall with one fault.
@@ -96,7 +96,7 @@ The limit is now 2.6 ms of the link, from 8 to 512 KiB, so links of 1.6 Gbit/s a
 The first 13 runs suggested a fix, but **this finding is not fixed**, and the table does not show that the limit helps it. With 32 KiB, up to 170
 connections were still blocked at the end of the throttle, and the shaper dropped thousands of packets in the following seconds. The
 scheduler's own queues were short, so it gave up to half of the link to stalled viewers. A pacer that follows the bytes that the kernel has
-really sent would see this; it was not built. The limit is kept for its gain in the previous section.
+really sent would see this; it was not built. The limit is kept because the previous section's last row improved, but it was not measured alone there.
 
 ## Separate connections for background chains
 
