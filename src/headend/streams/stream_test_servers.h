@@ -36,8 +36,8 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return {}; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   void AddObserver(Callback<>) override {}
-  void SetLoad(NodeLoad) override {}
-  [[nodiscard]] std::optional<NodeLoad> GetPeerLoad() const override { return std::nullopt; }
+  void SetLoad(NodeLoad, bool) override {}
+  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const override { return std::nullopt; }
   void SetLagging(bool) override {}
 
   const proto::GroupConfig& config;

@@ -67,7 +67,9 @@ void LoadMonitor::TakeSample() {
   samples_.push_back(current_);
   current_.min_slack = Duration::max();
   UpdateStatus();
-  UpdateDetector();
+  const std::optional<PeerLoad> peer_load = membership_.GetPeerLoad();
+  UpdateDetector(peer_load);
+  PublishLoad(peer_load.value_or(PeerLoad{}));
   PublishHealth();
 }
 
@@ -92,11 +94,10 @@ void LoadMonitor::UpdateStatus() {
   if (min_slack != Duration::max()) status_.set_min_slack_s(ToSeconds(min_slack));
 }
 
-void LoadMonitor::UpdateDetector() {
+void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
   const double full_link_rate = kFullSpeedShare * data_path_.egress().bytes_per_second();
   const double full_disk_rate = kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
   const SlotMask own_slot = membership_.GetSlot().transform(GetSlotBit).value_or(0);
-  const std::optional<NodeLoad> peer_load = membership_.GetPeerLoad();
   const LagDetector::Conditions conditions{
       .is_disk_busy = data_path_.disk_scheduler().GetBusyTime(current_.time) > kMinDiskBusyTime,
       .is_at_full_speed =
@@ -104,15 +105,25 @@ void LoadMonitor::UpdateDetector() {
       .is_cpu_overloaded = IsCpuOverloaded(),
       .is_suspected = membership_.GetLastSuspicionTime() >= samples_[samples_.size() - 2].time,
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
-      .peer_load = peer_load.value_or(NodeLoad{})};
+      .peer_load = peer_load.value_or(PeerLoad{}).median};
   detector_.Update(conditions, current_.time);
 
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
-  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->egress_bytes_per_second}), [this](bool has_passed) {
-    if (has_passed || !IsCpuOverloaded()) detector_.RecordProbe(has_passed);
-  });
+  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->median.egress_bytes_per_second}),
+               [this](bool has_passed) {
+                 if (has_passed || !IsCpuOverloaded()) detector_.RecordProbe(has_passed);
+               });
+}
+
+void LoadMonitor::PublishLoad(const PeerLoad& peer_load) {
+  NodeLoad load = detector_.load();
+  load.egress_bytes_per_second = GetRate(&Sample::egress_bytes);
+  const bool is_behind_schedule = data_path_.disk_scheduler().IsBehindSchedule();
+  membership_.SetLoad(load, is_behind_schedule);
+  is_peer_behind_schedule_ = peer_load.behind_schedule_share > 0;
+  is_group_overloaded_ = is_behind_schedule && peer_load.behind_schedule_share > 0.5;
 }
 
 void LoadMonitor::PublishHealth() {
@@ -122,19 +133,12 @@ void LoadMonitor::PublishHealth() {
   }
   // A node that was replaced for its disk must not be reinstated merely because time has passed.
   if (membership_.GetSlot()) has_disk_fault_ = current_.time < disk_fault_end_time_;
-  NodeLoad load = detector_.load();
-  load.egress_bytes_per_second = GetRate(&Sample::egress_bytes);
-  const bool is_behind_schedule = data_path_.disk_scheduler().IsBehindSchedule();
-  load.behind_schedule_share = is_behind_schedule ? 1 : 0;
-  membership_.SetLoad(load);
-  const double behind_schedule_share = membership_.GetPeerLoad().value_or(NodeLoad{}).behind_schedule_share;
-  is_peer_behind_schedule_ = behind_schedule_share > 0;
-  is_group_overloaded_ = is_behind_schedule && behind_schedule_share > 0.5;
 
   const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
   if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
   membership_.SetLagging(is_lagging);
   if (!is_lagging) return spdlog::info("this node no longer lags");
+  const NodeLoad& load = detector_.load();
   spdlog::warn(
       "this node lags: {:.0f}% of its reads and {:.0f}% of its transfers are late, and {:.0f} reads a second fail",
       100 * load.late_read_share, 100 * load.late_transfer_share, GetRate(&Sample::read_failure_count));

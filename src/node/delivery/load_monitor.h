@@ -53,7 +53,8 @@ class LoadMonitor {
   [[nodiscard]] double GetRate(double Sample::* total) const;
   [[nodiscard]] bool IsCpuOverloaded() const;
   void UpdateStatus();
-  void UpdateDetector();
+  void UpdateDetector(const std::optional<PeerLoad>& peer_load);
+  void PublishLoad(const PeerLoad& peer_load);
   void PublishHealth();
 
   EventLoop& loop_;

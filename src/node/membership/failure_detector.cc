@@ -62,10 +62,16 @@ bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging) {
       SelectSlots([&](SlotIndex slot) { return slot == own_slot_ ? is_own_slot_lagging : peers_[slot].is_lagging; });
   const SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
   for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
+    if (HasSlot(unreachable_slots, slot)) peers_[slot].last_unreachable_time = now;
     auto& start_time = peers_[slot].suspicion_start_time;
     start_time = HasSlot(suspected_slots, slot) ? std::optional(start_time.value_or(now)) : std::nullopt;
   }
   return std::exchange(suspected_slots_, suspected_slots) != suspected_slots;
+}
+
+SlotMask FailureDetector::GetRecentlyUnreachableSlots(TimePoint now) const {
+  return SelectSlots(
+      [&](SlotIndex slot) { return peers_[slot].last_unreachable_time > now - (2 * kHeartbeatInterval); });
 }
 
 std::vector<Duration> FailureDetector::GetSuspicionDurations(TimePoint now) const {
@@ -86,21 +92,21 @@ SlotMask FailureDetector::GetConnectedSlots() const {
   return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); }) & ~GetSilentSlots();
 }
 
-std::optional<NodeLoad> FailureDetector::GetMedianLoad() const {
+std::optional<PeerLoad> FailureDetector::GetPeerLoad() const {
   std::vector<NodeLoad> loads;
   double behind_schedule_count = 0;
   for (const Peer& peer : peers_) {
     if (!peer.health) continue;
     loads.push_back(peer.health->load);
-    if (!peer.suspicion_start_time) behind_schedule_count += loads.back().behind_schedule_share;
+    if (peer.health->is_behind_schedule && !peer.suspicion_start_time) ++behind_schedule_count;
   }
   if (loads.empty()) return std::nullopt;
-  const auto get_median = [&loads](auto field) {
+  const auto get_median = [&loads](double NodeLoad::* field) {
     std::ranges::sort(loads, {}, field);
     return loads[loads.size() / 2].*field;
   };
-  return NodeLoad{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
-                  get_median(&NodeLoad::egress_bytes_per_second),
+  return PeerLoad{{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
+                   get_median(&NodeLoad::egress_bytes_per_second)},
                   behind_schedule_count / static_cast<double>(loads.size())};
 }
 

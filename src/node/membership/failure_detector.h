@@ -15,13 +15,19 @@ struct NodeLoad {
   double late_read_share = 0;
   double late_transfer_share = 0;
   double egress_bytes_per_second = 0;
-  double behind_schedule_share = 0;  // Of the nodes; see DiskScheduler::IsBehindSchedule.
+};
+
+// A summary of the peers that are heard.
+struct PeerLoad {
+  NodeLoad median;
+  double behind_schedule_share = 0;  // A suspected peer does not count as behind schedule.
 };
 
 // What one heartbeat says about its sender.
 struct PeerHealth {
   SlotMask silent_slots = 0;
   bool is_lagging = false;
+  bool is_behind_schedule = false;  // See DiskScheduler::IsBehindSchedule.
   NodeLoad load;
 };
 
@@ -47,15 +53,16 @@ class FailureDetector {
   // Applies the events so far, and returns whether the suspected slots have changed.
   bool UpdateSuspicion(TimePoint now, bool is_own_slot_lagging);
   [[nodiscard]] SlotMask GetSuspectedSlots() const { return suspected_slots_; }
+  // Returns the slots that were unreachable, however briefly, in the last two intervals.
+  [[nodiscard]] SlotMask GetRecentlyUnreachableSlots(TimePoint now) const;
   // Returns, for each slot, zero or how long it has been suspected, which is at least 1 ms.
   [[nodiscard]] std::vector<Duration> GetSuspicionDurations(TimePoint now) const;
 
   [[nodiscard]] SlotMask GetSilentSlots() const;
   // Unlike the complement of GetSilentSlots, this omits peers that have not been heard yet.
   [[nodiscard]] SlotMask GetConnectedSlots() const;
-  // Returns each field's median over the peers that are heard, if there are any. `behind_schedule_share` is the mean,
-  // and counts no suspected peer.
-  [[nodiscard]] std::optional<NodeLoad> GetMedianLoad() const;
+  // Returns nullopt if no peer is heard.
+  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const;
 
  private:
   struct Peer {
@@ -63,6 +70,7 @@ class FailureDetector {
     std::optional<PeerHealth> health;  // Absent before the first heartbeat and after a long silence.
     bool is_lagging = false;           // Outlasts `health`, because a slow link also delays heartbeats.
     std::optional<TimePoint> suspicion_start_time;
+    TimePoint last_unreachable_time = TimePoint::min();
   };
 
   [[nodiscard]] int CountFailedLinks(SlotIndex slot, SlotMask own_silent_slots) const;

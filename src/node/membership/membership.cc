@@ -73,8 +73,11 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return last_suspicion_time_; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return slot_ ? config_.owner().rpc_address() : ""; }
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
-  void SetLoad(NodeLoad load) override { load_ = load; }
-  [[nodiscard]] std::optional<NodeLoad> GetPeerLoad() const override { return detector_.GetMedianLoad(); }
+  void SetLoad(NodeLoad load, bool is_behind_schedule) override {
+    load_ = load;
+    is_behind_schedule_ = is_behind_schedule;
+  }
+  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const override { return detector_.GetPeerLoad(); }
 
   void SetLagging(bool is_lagging) override {
     if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
@@ -138,12 +141,12 @@ class MembershipImpl final : public Membership {
     heartbeat.set_internal_address(properties_.internal_address());
     heartbeat.set_viewer_address(properties_.viewer_address());
     heartbeat.set_silent_slots(detector_.GetSilentSlots());
-    heartbeat.set_suspected_slots(detector_.GetSuspectedSlots());
+    heartbeat.set_unreachable_slots(detector_.GetRecentlyUnreachableSlots(loop_.Now()));
     heartbeat.set_is_lagging(is_lagging_);
     heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
     heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
     heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
-    heartbeat.set_is_behind_schedule(load_.behind_schedule_share > 0);
+    heartbeat.set_is_behind_schedule(is_behind_schedule_);
     heartbeat.set_instance_id(instance_id_);
     heartbeat.set_sequence(++heartbeat_sequence_);
     return heartbeat;
@@ -171,16 +174,17 @@ class MembershipImpl final : public Membership {
     }
     if (!sender_slot || !AdvanceSequence(*sender_slot, heartbeat)) return;
 
-    PeerHealth health{heartbeat.silent_slots(),
-                      heartbeat.is_lagging(),
-                      {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
-                       heartbeat.egress_bytes_per_second(), heartbeat.is_behind_schedule() ? 1.0 : 0.0}};
+    // What the sender says about the other slots concerns their former holders.
+    SlotMask current_slots = 0;
     for (int slot = 0; slot < config_.slots_size(); ++slot) {
-      const bool is_about_former_holder = config_.slots(slot).epoch() > heartbeat.config_version();
-      if (is_about_former_holder) health.silent_slots &= ~GetSlotBit(slot);
+      if (config_.slots(slot).epoch() <= heartbeat.config_version()) current_slots |= GetSlotBit(slot);
     }
-    if (slot_ && HasSlot(heartbeat.suspected_slots() & health.silent_slots, *slot_)) last_suspicion_time_ = loop_.Now();
-    detector_.RecordHeartbeat(*sender_slot, health);
+    if (slot_ && HasSlot(heartbeat.unreachable_slots() & current_slots, *slot_)) last_suspicion_time_ = loop_.Now();
+    detector_.RecordHeartbeat(*sender_slot, {.silent_slots = heartbeat.silent_slots() & current_slots,
+                                             .is_lagging = heartbeat.is_lagging(),
+                                             .is_behind_schedule = heartbeat.is_behind_schedule(),
+                                             .load = {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
+                                                      heartbeat.egress_bytes_per_second()}});
     PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
   }
 
@@ -227,6 +231,7 @@ class MembershipImpl final : public Membership {
   FailureDetector detector_;
   TimePoint last_suspicion_time_ = TimePoint::min();
   NodeLoad load_;
+  bool is_behind_schedule_ = false;
   bool is_lagging_ = false;
   uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());
   uint64_t heartbeat_sequence_ = 0;

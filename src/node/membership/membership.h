@@ -33,7 +33,7 @@ class Membership {
   [[nodiscard]] virtual const proto::GroupConfig& GetGroupConfig() const = 0;
   // Returns the slots that a majority of the group cannot hear, or that lag far behind their peers.
   [[nodiscard]] virtual SlotMask GetSuspectedSlots() const = 0;
-  // Returns when a peer last reported that the group suspects this node, which the node may never see by itself.
+  // Returns when a peer last reported that the group could not reach this node, which the node may never see by itself.
   [[nodiscard]] virtual TimePoint GetLastSuspicionTime() const = 0;
   // The RPC address of the head-end that owns the group; empty while unknown.
   [[nodiscard]] virtual std::string GetOwnerAddress() const = 0;
@@ -41,10 +41,10 @@ class Membership {
   // `observer` runs after the slot, the group configuration or the suspected slots have changed.
   virtual void AddObserver(Callback<> observer) = 0;
 
-  // Heartbeats carry `load`.
-  virtual void SetLoad(NodeLoad load) = 0;
-  // See FailureDetector::GetMedianLoad.
-  [[nodiscard]] virtual std::optional<NodeLoad> GetPeerLoad() const = 0;
+  // Heartbeats carry both values.
+  virtual void SetLoad(NodeLoad load, bool is_behind_schedule) = 0;
+  // Returns nullopt if no peer is heard.
+  [[nodiscard]] virtual std::optional<PeerLoad> GetPeerLoad() const = 0;
   // While set, this node and every peer that hears it count its slot as suspected, unless another is unreachable.
   virtual void SetLagging(bool is_lagging) = 0;
 };
