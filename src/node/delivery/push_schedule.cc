@@ -64,8 +64,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
       // After an outage, the units of all stalled viewers together would stall those that still play.
       push.priority = {WorkClass::kStartup, now + kStallDelay};
     } else {
-      const Duration margin = std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
-      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - margin};
+      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - GetTransferMargin()};
     }
     return push;
   }
@@ -81,8 +80,12 @@ bool PushSchedule::IsOverdue(UnitIndex unit) const {
   return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
 }
 
+Duration PushSchedule::GetTransferMargin() const {
+  return std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
+}
+
 bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const {
-  return schedule_.transfer_margin_ms() * 1ms >= kMaxTransferMargin ||
+  return GetTransferMargin() == kMaxTransferMargin ||
          replica_.manifest.unit_lengths[unit] > replica_.bytes_per_second * kLargeUnitSeconds;
 }
 

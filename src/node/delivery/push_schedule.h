@@ -34,6 +34,8 @@ class PushSchedule {
   [[nodiscard]] bool IsExpected(const Push& push) const;
   // Returns whether the viewer has stalled at `unit`.
   [[nodiscard]] bool IsOverdue(UnitIndex unit) const;
+  // Returns the time that the viewer allows for the transfer of a unit, which is limited to 1 s.
+  [[nodiscard]] Duration GetTransferMargin() const;
   // Returns whether the viewer's downlink may explain a slow transfer of `unit`, which is then no sign of a slow node.
   [[nodiscard]] bool IsLimitedByDownlink(UnitIndex unit) const;
 

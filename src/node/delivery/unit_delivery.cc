@@ -5,6 +5,12 @@
 #include "protocol/error_info.h"
 
 namespace stripecast {
+namespace {
+
+// Beyond the viewer's usual transfer time; see EgressScheduler::TransferOptions::max_blocked_time.
+constexpr Duration kMaxBlockedTime = 100ms;
+
+}  // namespace
 
 UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished)
     : stream_(stream),
@@ -37,6 +43,10 @@ bool UnitDelivery::HasOutdatedPriority() const {
   if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled || push_.plan.is_reconstructed) return false;
   const bool completes_previous_unit = stream_.schedule.planner().GetDeadline(push_.unit) < push_.media_deadline;
   return completes_previous_unit || (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
+}
+
+bool UnitDelivery::MeasuresOwnLink() const {
+  return push_.priority.work_class == WorkClass::kScheduled && !stream_.schedule.IsLimitedByDownlink(push_.unit);
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
@@ -84,19 +94,21 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 
   EgressScheduler& egress = stream_.context.data_path.egress();
   const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
-  transfer_.emplace(egress, EgressScheduler::TransferOptions{
-                                .priority = push_.priority,
-                                .channel = &stream_.channel,
-                                .slice_length = slice_length,
-                                .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
-                            });
+  transfer_.emplace(
+      egress, EgressScheduler::TransferOptions{
+                  .priority = push_.priority,
+                  .channel = &stream_.channel,
+                  .slice_length = slice_length,
+                  .max_blocked_time =
+                      MeasuresOwnLink() ? kMaxBlockedTime + stream_.schedule.GetTransferMargin() : Duration::max(),
+                  .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
+              });
   transfer_->AddBytes(data_.size());
 }
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
   slice_message_.mutable_slice()->set_offset(offset);
-  if (offset == 0 && push_.priority.work_class == WorkClass::kScheduled &&
-      !stream_.schedule.IsLimitedByDownlink(push_.unit)) {
+  if (offset == 0 && MeasuresOwnLink()) {
     slice_message_.mutable_slice()->set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
   }
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));

@@ -33,6 +33,8 @@ class UnitDelivery {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
+  // Returns whether a delay of this transfer is evidence about the node's link.
+  [[nodiscard]] bool MeasuresOwnLink() const;
   void Reconstruct(uint32_t mirror_level);
   void StartTransfer(Buffer data, UnitRange xor_units);
   void SendSlice(size_t offset, size_t length);

@@ -1,1 +1,1 @@
-stripecast_add_library(node_scheduling DEPENDS stripecast_protocol)
+stripecast_add_library(node_scheduling DEPENDS stripecast_protocol TEST_DEPENDS stripecast_simulation)

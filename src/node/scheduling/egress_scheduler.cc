@@ -113,7 +113,11 @@ void EgressScheduler::WaitForChannel(Transfer& transfer) {
   Channel* const channel = transfer.options_.channel;
   queue_.Remove(transfer);
   blocked_transfers_.emplace(channel, &transfer);
-  channel->WaitUnblocked([this, channel] {
+  channel->WaitUnblocked([this, channel, start_time = loop_.Now(), max_time = transfer.options_.max_blocked_time,
+                          slice_length = transfer.options_.slice_length] {
+    // This slice used the link long after it was charged. Unless it is charged again, new slices replace it as fast
+    // as it leaves, and the backlog in the sockets never drains. See journal/socket-backlog.md.
+    if (loop_.Now() - start_time > max_time) link_bytes_.Consume(static_cast<double>(slice_length), loop_.Now());
     while (const auto entry = blocked_transfers_.extract(channel)) Enqueue(*entry.mapped());
   });
 }

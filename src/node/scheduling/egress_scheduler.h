@@ -21,6 +21,8 @@ class EgressScheduler {
     Priority priority;
     Channel* channel = nullptr;  // If set, it must outlive the transfer.
     size_t slice_length = 0;
+    // A channel that stays blocked for longer shows a backlog on this node's link, not on the receiver's.
+    Duration max_blocked_time = Duration::max();
     // Sends the given range. It may destroy the transfer.
     std::function<void(size_t offset, size_t length)> send_slice;
   };
