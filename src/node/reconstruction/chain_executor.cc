@@ -154,9 +154,6 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
     if (!part && !hop.task.batch_parts().empty()) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the batch has no part for piece {}", code)});
     }
-    if (const auto location = store_.LocatePiece(*replica, piece); !location) {
-      return FailHop(hop, {ErrorCode::kDataLoss, location.error().message});
-    }
     const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity && piece.index >= first_unplayed_unit;
     piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime,
                        [this, &hop, part](Result<ChecksummedBuffer> data) {

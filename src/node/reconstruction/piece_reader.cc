@@ -18,7 +18,8 @@ void PieceReader::Read(const Request& request, const Lifetime& owner, Completion
   const ReplicaLayout& replica = *request.replica;
   done = owner.Bind(std::move(done));
   auto location = store_.LocatePiece(replica, request.piece);
-  if (!location) return PostResult(loop_, std::move(done), ForwardError(location));
+  if (!location)
+    return PostResult(loop_, std::move(done), MakeError(ErrorCode::kDataLoss, "{}", location.error().message));
 
   // Scrub must see the disk, so idle work bypasses the cache.
   const auto cached = cache_index_.find({replica.id, request.piece});

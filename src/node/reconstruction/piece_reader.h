@@ -24,7 +24,8 @@ class PieceReader {
 
   PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler);
 
-  // The read and `done` are dropped if `owner` ends first.
+  // The read and `done` are dropped if `owner` ends first. Fails with kDataLoss if the piece is absent or damaged;
+  // any other error may be transient.
   void Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done);
 
  private:

@@ -9,6 +9,7 @@ class SimulatedDisk final : public Disk {
 
   void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) override {
     Submit(length, std::move(done), [=, this]() -> Result<DiskRead> {
+      if (loop_.host().has_transient_read_errors) return MakeError(ErrorCode::kUnavailable, "cannot open \"{}\"", path);
       const auto data = files_.ReadFile(path);
       if (!data) return ForwardError(data);
       if (data->size() < offset + length) {
