@@ -51,7 +51,7 @@ ReplicaPredicate CatalogContext::GetIntactPredicate() const { return std::bind_f
 
 proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& title,
                                                    const proto::TitleInfo& version) const {
-  std::multimap<std::tuple<bool, bool, int>, proto::ReplicaLocation> ranked_replicas;
+  std::multimap<std::tuple<bool, bool, int, double>, proto::ReplicaLocation> ranked_replicas;
   for (const auto& replica : title.replicas()) {
     const GroupView* group = cluster.FindGroup(replica.info().group());
     const bool is_retiring = replica.state() == proto::REPLICA_STATE_RETIRING;
@@ -60,7 +60,8 @@ proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& tit
     *location.mutable_replica() = replica.info();
     *location.mutable_group() = group->config;
     location.set_is_damaged(!IsIntact(replica));
-    const std::tuple rank(location.is_damaged(), is_retiring, std::popcount(group->GetFaultySlots()));
+    const std::tuple rank(location.is_damaged(), is_retiring, std::popcount(group->GetFaultySlots()),
+                          group->admission.utilization());
     ranked_replicas.emplace(rank, std::move(location));
   }
   proto::TitleLocation location;

@@ -27,7 +27,8 @@ struct CatalogContext {
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] ReplicaPredicate GetIntactPredicate() const;
-  // Returns `version` and its published replicas: intact before damaged, and serving before retiring.
+  // Returns `version` and its published replicas: intact before damaged, serving before retiring, and then those of
+  // the healthiest and idlest groups first.
   [[nodiscard]] proto::TitleLocation LocateVersion(const proto::TitleRecord& title,
                                                    const proto::TitleInfo& version) const;
 

@@ -54,9 +54,8 @@ void ReplicaReconciler::StartSteps() {
 bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                   const GroupView& group, Duration phase_age, Completion<> done) {
   const bool is_healthy = group.GetFaultySlots() == 0;
-  if (IsCopying(replica)) {
-    CopyReplica(title, replica, group, std::move(done));
-  } else if (IsWriting(replica)) {
+  if (IsCopying(replica)) return CopyReplica(title, replica, group, std::move(done));
+  if (IsWriting(replica)) {
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
   } else if (replica.target_mirror_level() != 0 && is_healthy) {
@@ -102,36 +101,47 @@ void ReplicaReconciler::ExpireIngest(const proto::ReplicaRecord& replica, const 
                            }));
 }
 
-void ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                     const GroupView& group, Completion<> done) {
+  const proto::TitleLocation location = context_.LocateVersion(title, *FindVersion(title, replica.version()));
+  std::vector<const proto::ReplicaLocation*> sources;
+  for (const proto::ReplicaLocation& candidate : location.replicas()) {
+    if (!candidate.is_damaged() && candidate.replica().rendition() == replica.info().rendition() &&
+        candidate.replica().group_size() == replica.info().group_size()) {
+      sources.push_back(&candidate);
+    }
+  }
   auto on_copied = lifetime_.Bind([this, id = GetReplicaId(replica), assignment_hash = HashAssignments(group.config),
                                    done = std::move(done)](const Result<>& result) mutable {
-    if (!result && result.error().code == ErrorCode::kTimeout) return done({});
-    if (!result) spdlog::warn("cannot copy replica {}: {}", FormatId(id), result.error().message);
-    const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
-      if (!IsCopying(copy)) return;
-      if (!result) return copy.set_state(proto::REPLICA_STATE_DELETED);
-      if (!RequireAssignments(context_.cluster.FindGroup(copy.info().group()), assignment_hash, draft)) return;
-      copy.set_state(proto::REPLICA_STATE_SERVING);
-      auto* replaced = FindMutableReplica(draft.title, ReplicaId{copy.write().replaced_replica_id()});
-      if (replaced != nullptr && IsServing(*replaced)) replaced->set_state(proto::REPLICA_STATE_RETIRING);
-    };
-    context_.UpdateReplica(id, finish, std::move(done));
+    FinishCopy(id, assignment_hash, result, std::move(done));
   });
-
-  const proto::TitleLocation location = context_.LocateVersion(title, *FindVersion(title, replica.version()));
-  const auto source = std::ranges::find_if(location.replicas(), [&](const proto::ReplicaLocation& candidate) {
-    return !candidate.is_damaged() && candidate.replica().rendition() == replica.info().rendition() &&
-           candidate.replica().group_size() == replica.info().group_size();
-  });
-  if (source == location.replicas().end() || group.GetFaultySlots() != 0) {
-    return on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
+  if (sources.empty() || group.GetFaultySlots() != 0) {
+    on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
+    return true;
   }
+  const std::optional<size_t> source_index = ChooseCopySource(title, replica, sources.size());
+  if (!source_index) return false;
+
   proto::CopyReplicaRequest request;
   *request.mutable_replica() = replica.info();
   request.set_manifest_sha256(FindRendition(title, replica)->manifest_sha256());
-  *request.mutable_source() = *source;
+  *request.mutable_source() = *sources[*source_index];
   context_.CallAllSlots(group.config, std::move(request), kJobTimeout, std::move(on_copied));
+  return true;
+}
+
+void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done) {
+  if (!result && result.error().code == ErrorCode::kTimeout) return done({});
+  if (!result) spdlog::warn("cannot copy replica {}: {}", FormatId(id), result.error().message);
+  const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
+    if (!IsCopying(copy)) return;
+    if (!result) return copy.set_state(proto::REPLICA_STATE_DELETED);
+    if (!RequireAssignments(context_.cluster.FindGroup(copy.info().group()), assignment_hash, draft)) return;
+    copy.set_state(proto::REPLICA_STATE_SERVING);
+    auto* replaced = FindMutableReplica(draft.title, ReplicaId{copy.write().replaced_replica_id()});
+    if (replaced != nullptr && IsServing(*replaced)) replaced->set_state(proto::REPLICA_STATE_RETIRING);
+  };
+  context_.UpdateReplica(id, finish, std::move(done));
 }
 
 void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,

@@ -29,12 +29,13 @@ class ReplicaReconciler {
   // Each returns false, and drops `done`, if there is nothing to do yet.
   bool StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                  Duration phase_age, Completion<> done);
+  bool CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
+                   Completion<> done);
   bool ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                        Completion<> done);
 
+  void FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done);
   void ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done);
-  void CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
-                   Completion<> done);
   void BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                    Completion<> done);
 

@@ -68,4 +68,16 @@ std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleR
   return replicas;
 }
 
+std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
+                                       size_t source_count) {
+  size_t index = 0;
+  for (const auto& other : title.replicas()) {
+    if (GetReplicaId(other) == GetReplicaId(copy)) break;
+    if (IsCopying(other) && other.version() == copy.version() && other.info().rendition() == copy.info().rendition())
+      ++index;
+  }
+  // The busiest source is read only while it is the only one.
+  return index == 0 || index + 1 < source_count ? std::optional(index) : std::nullopt;
+}
+
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -37,5 +38,11 @@ proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::Re
 // Returns the replicas of a rendition of the current version that may take new streams, each in a different group.
 // Damaged replicas are included only if no other exists.
 std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t rendition);
+
+// Returns which of `source_count` sources, ordered from the idlest, `copy` reads, or nullopt if it waits for the
+// earlier copies of its rendition. Copies that shared a busy source would all finish late; see
+// journal/demand-policy.md.
+std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
+                                       size_t source_count);
 
 }  // namespace stripecast
