@@ -83,7 +83,8 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
-  if (push_.priority.work_class == WorkClass::kStartup) {
+  if (push_.priority.work_class == WorkClass::kStartup ||
+      stream_.schedule.schedule().state() == proto::Schedule::STARTING) {
     slice.set_backlog_ms(stream_.context.load_monitor.EstimateStartupBacklog() / 1ms);
     slice.set_mean_bytes_per_second(static_cast<float>(stream_.replica->bytes_per_second));
     for (const uint32_t length :

@@ -59,8 +59,9 @@ void DiskScheduler::RecordTimerDelay(Duration delay) {
 bool DiskScheduler::IsBehindSchedule() const { return !queue_.HasSlack(loop_.Now() - kSlackGuardTolerance); }
 
 Duration DiskScheduler::EstimateStartupBacklog() const {
-  return std::max(queue_.GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),
-                  GetScheduledBacklog() - kMaxOvertakenBacklog);
+  return std::max({queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}),
+                   queue_.GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),
+                   GetScheduledBacklog() - kMaxOvertakenBacklog});
 }
 
 void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
