@@ -3,11 +3,6 @@
 #include "layout/reconstruction_plan.h"
 
 namespace stripecast {
-namespace {
-
-bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }
-
-}  // namespace
 
 SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index,
                                  CostModel cost_model)

@@ -22,6 +22,7 @@ inline ReplicaId GetReplicaId(const proto::ReplicaRecord& replica) { return Repl
 inline bool IsServing(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_SERVING; }
 inline bool IsWriting(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_WRITING; }
 inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0; }
+inline bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }
 
 // Returns the mirror level that `replica` will have when its layers are built and reclaimed.
 inline uint32_t GetPlannedMirrorLevel(const proto::ReplicaRecord& replica) {
