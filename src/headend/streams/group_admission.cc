@@ -46,10 +46,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
-  GroupResources resources = GetResources();
-  // A copy gets only idle capacity, and the viewers that it will serve must not take all of that.
-  resources.reserves_rebuild |=
-      std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy); });
+  const GroupResources resources = GetResources();
   if (resources.link_mbit == 0) {
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }
@@ -59,13 +56,12 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s,
                           group_));
   }
-  const GroupView& view = *context_.cluster.FindGroup(group_);
-  if (!overload_limit_.AllowsStream(view.slots, table_.size(), context_.loop.Now())) {
+  if (!overload_limit_.AllowsStream(context_.cluster.FindGroup(group_)->slots, table_.size(), context_.loop.Now())) {
     return done(
         MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
   }
   const Reservation reservation = MakeReservation(record, *rendition);
-  if (HasStartupBacklog(view) || !table_.HasCapacity(reservation, resources)) {
+  if (!table_.HasCapacity(reservation, resources)) {
     ExpireRefusals();
     if (is_last_replica) refusals_.push_back({context_.loop.Now(), replica_id, reservation.profile.bits_per_second});
     return done(MakeError(ErrorCode::kResourceExhausted, "no capacity for another stream of \"{}\"; retry later",

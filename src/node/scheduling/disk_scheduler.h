@@ -38,13 +38,9 @@ class DiskScheduler {
   [[nodiscard]] Duration GetScheduledBacklog() const {
     return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
   }
-  [[nodiscard]] bool HasQueuedStartup() const {
-    return queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}) > 0s;
-  }
   // Returns whether a scheduled unit will have clearly less slack than the guard, which bursts of seeks do not cause.
   [[nodiscard]] bool IsBehindSchedule() const;
-  // Returns how long the next unit of a stream that starts now may have to wait here, behind other starts or behind
-  // playing streams.
+  // Returns how long the second unit of a stream that starts now may have to wait here.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // Returns for how long some read has been in progress without a gap.
   [[nodiscard]] Duration GetBusyTime(TimePoint now) const {

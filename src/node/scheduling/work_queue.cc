@@ -11,8 +11,6 @@ namespace {
 constexpr double kRebuildBurstSeconds = 0.5;
 // A deferred unit keeps this much slack beyond the guard.
 constexpr Duration kDeferralMargin = 1200ms;
-constexpr Duration kLongStartupWait = 4s;
-constexpr Duration kGuardReduction = 300ms;
 
 }  // namespace
 
@@ -34,10 +32,9 @@ WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   Job* const scheduled = GetFirstJob(WorkClass::kScheduled);
   Job* const rebuild = GetFirstJob(WorkClass::kRebuild);
   Job* preferred = GetFirstJob(WorkClass::kStartup);
-  const bool has_waited_long = preferred != nullptr && now - preferred->priority.deadline > kLongStartupWait;
   if (preferred == nullptr && rebuild_bytes_.GetBalance(now) > 0) preferred = rebuild;
 
-  if (preferred != nullptr && HasSlack(has_waited_long ? now - kGuardReduction : now)) return preferred;
+  if (preferred != nullptr && HasSlack(now)) return preferred;
   if (scheduled != nullptr) return scheduled;
   return rebuild != nullptr ? rebuild : GetFirstJob(WorkClass::kIdle);
 }
