@@ -46,7 +46,10 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
-  const GroupResources resources = GetResources();
+  GroupResources resources = GetResources();
+  // A copy gets only idle capacity, and the viewers that it will serve must not take all of that.
+  resources.reserves_rebuild |=
+      std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy); });
   if (resources.link_mbit == 0) {
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }

@@ -136,6 +136,18 @@ class StreamServiceTest : public testing::Test {
   uint64_t last_sequence = 0;
 };
 
+TEST_F(StreamServiceTest, ViewersOfATitleLeaveCapacityForItsCopyButNotForAMove) {
+  // With many streams of a low bitrate, the sustained load is the limit.
+  proto::RenditionInfo& rendition = *catalog.title.mutable_versions(0)->mutable_renditions(0);
+  rendition.set_duration_us(20 * rendition.duration_us());
+  rendition.set_unit_count(20 * rendition.unit_count());
+  proto::ReplicaRecord& copy = *catalog.title.mutable_replicas(1);
+  copy.set_state(proto::REPLICA_STATE_WRITING);
+  const size_t stream_count = FillGroup();
+  copy.mutable_write()->set_replaced_replica_id(1);
+  EXPECT_GT(FillGroup(), stream_count / 20);
+}
+
 TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
   const Admission admission = AdmitStream().value();
   RestartNodes(kAllSlots);

@@ -40,7 +40,7 @@ class DiskScheduler {
   }
   // Returns whether a scheduled unit will have clearly less slack than the guard, which bursts of seeks do not cause.
   [[nodiscard]] bool IsBehindSchedule() const;
-  // Returns how long the second unit of a stream that starts now may have to wait here.
+  // Returns how long the next unit of a stream that starts now may wait here, behind other starts or playing streams.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // Returns for how long some read has been in progress without a gap.
   [[nodiscard]] Duration GetBusyTime(TimePoint now) const {
