@@ -11,11 +11,11 @@ constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 constexpr size_t kMaxBatchPieceCount = 64;
 
 // The window holds what the link carries in kWindowDuration, but between these numbers of batches and at most these
-// bytes.
+// bytes. A survivor that falls behind holds up to two windows, which should fit in its reserved memory.
 constexpr Duration kWindowDuration = 400ms;
 constexpr size_t kMinWindowBatchCount = 4;
 constexpr size_t kMaxWindowPieceCount = 2048;
-constexpr size_t kMaxWindowBytes = size_t{64} << 20;
+constexpr size_t kMaxWindowBytes = size_t{32} << 20;
 
 size_t ComputeWindowBytes(const NodeOptions& options) {
   const double link_bytes_per_second = options.link_mbit * 1e6 / 8;
