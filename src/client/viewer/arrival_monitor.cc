@@ -32,6 +32,8 @@ constexpr Duration kMaxTransferGap = 200ms;
 constexpr Duration kAnnouncementMargin = 300ms;
 // Other nodes may have a longer queue than the one that sent the last unit.
 constexpr int kBacklogFactor = 3;
+// A backlog adds no further unit to a start that has waited this long.
+constexpr Duration kMaxBacklogWait = 5s;
 
 // Returns since when `slot` owes a unit while no other slot uses the downlink.
 TimePoint GetExclusiveWaitStart(std::span<const SlotActivity> slots, SlotIndex slot) {
@@ -113,7 +115,8 @@ Duration ArrivalMonitor::GetFailoverBudget(uint32_t hop_count) const {
   // However short it is, another slot's transfer restarts the silence timeout.
   const Duration total_transfer_time =
       std::max<Duration>({silence_timeout_, 2 * hop_count * transfer_time, is_slow ? kSlowFailoverTransferTime : 0s});
-  return GetSilenceTimeout() + kChainTime + total_transfer_time + (kBacklogFactor * sender_backlog_);
+  const Duration backlog = startup_wait_ < kMaxBacklogWait ? sender_backlog_ : 0s;
+  return GetSilenceTimeout() + kChainTime + total_transfer_time + (kBacklogFactor * backlog);
 }
 
 Duration ArrivalMonitor::GetSilenceTimeout() const {

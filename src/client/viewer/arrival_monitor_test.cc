@@ -98,6 +98,14 @@ TEST_F(ArrivalMonitorTest, AViewerThatQueuedForItsFirstUnitBuffersASecond) {
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
 }
 
+TEST_F(ArrivalMonitorTest, ABacklogFillsTheBufferUnlessTheViewerHasWaitedLong) {
+  monitor_.set_sender_backlog(1s);
+  monitor_.set_startup_wait(2s);
+  EXPECT_GT(monitor_.GetFailoverBudget(1), 4s);
+  monitor_.set_startup_wait(6s);
+  EXPECT_LT(monitor_.GetFailoverBudget(1), 4s);
+}
+
 TEST_F(ArrivalMonitorTest, AViewerThatItsDownlinkLimitsBuffersASecondUnit) {
   monitor_.RecordTransfer(1000, 150ms);
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);

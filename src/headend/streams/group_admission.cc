@@ -59,12 +59,13 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s,
                           group_));
   }
-  if (!overload_limit_.AllowsStream(context_.cluster.FindGroup(group_)->slots, table_.size(), context_.loop.Now())) {
+  const GroupView& view = *context_.cluster.FindGroup(group_);
+  if (!overload_limit_.AllowsStream(view.slots, table_.size(), context_.loop.Now())) {
     return done(
         MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
   }
   const Reservation reservation = MakeReservation(record, *rendition);
-  if (!table_.HasCapacity(reservation, resources)) {
+  if (HasStartupBacklog(view) || !table_.HasCapacity(reservation, resources)) {
     ExpireRefusals();
     if (is_last_replica) refusals_.push_back({context_.loop.Now(), replica_id, reservation.profile.bits_per_second});
     return done(MakeError(ErrorCode::kResourceExhausted, "no capacity for another stream of \"{}\"; retry later",

@@ -25,4 +25,12 @@ bool OverloadLimit::AllowsStream(std::span<const SlotView> slots, size_t stream_
   return static_cast<double>(stream_count) <= limit_share * static_cast<double>(overload_stream_count_);
 }
 
+bool HasStartupBacklog(const GroupView& group) {
+  for (SlotIndex slot = 0; slot < group.slots.size(); ++slot) {
+    if (group.slots[slot].status.delivery().has_startup_backlog() && !HasSlot(group.GetFaultySlots(), slot))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace stripecast

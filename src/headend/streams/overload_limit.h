@@ -21,4 +21,8 @@ class OverloadLimit {
   size_t overload_stream_count_ = 0;
 };
 
+// Returns whether admitted viewers have long been waiting for a first frame from a healthy node of `group`. In a full
+// group, they get only the capacity that ending streams release, so new viewers must not take it.
+bool HasStartupBacklog(const GroupView& group);
+
 }  // namespace stripecast

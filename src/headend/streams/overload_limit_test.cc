@@ -28,5 +28,14 @@ TEST(OverloadLimitTest, RefusesDuringAnOverloadAndThenRisesGradually) {
   EXPECT_TRUE(limit.AllowsStream(MakeSlots(0), 100'000, kStart + 61s));
 }
 
+TEST(StartupBacklogTest, IgnoresTheLastStatusOfAFaultyNode) {
+  GroupView group{.slots = MakeSlots(0)};
+  EXPECT_FALSE(HasStartupBacklog(group));
+  group.slots[3].status.mutable_delivery()->set_has_startup_backlog(true);
+  EXPECT_TRUE(HasStartupBacklog(group));
+  group.unreachable_slots = GetSlotBit(3);
+  EXPECT_FALSE(HasStartupBacklog(group));
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -21,6 +21,7 @@ constexpr double kMinReadFailureShare = 0.5;
 constexpr Duration kDiskFaultDuration = 20s;
 // Makes a viewer fill its buffer before the first frame, so that its next units too wait for their nodes' slack.
 constexpr Duration kOverloadBacklog = 1s;
+constexpr Duration kMinStartupBacklogDuration = 2s;
 
 }  // namespace
 
@@ -83,7 +84,15 @@ bool LoadMonitor::IsCpuOverloaded() const {
          status_.cpu_overload_share() > kMinSmoothedCpuOverloadShare;
 }
 
+bool LoadMonitor::IsAtFullSpeed() const {
+  return GetRate(&Sample::egress_bytes) > kFullSpeedShare * data_path_.egress().bytes_per_second() ||
+         GetRate(&Sample::device_read_bytes) > kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
+}
+
 void LoadMonitor::UpdateStatus() {
+  if (!data_path_.disk_scheduler().HasQueuedStartup()) empty_startup_queue_time_ = current_.time;
+  status_.set_has_startup_backlog(current_.time - empty_startup_queue_time_ >= kMinStartupBacklogDuration &&
+                                  IsAtFullSpeed());
   status_.set_cpu_overload_share(
       std::lerp(status_.cpu_overload_share(), GetRate(&Sample::cpu_overload_seconds), kCpuOverloadSampleWeight));
   status_.set_egress_mbit(GetRate(&Sample::egress_bytes) * 8 / 1e6);
@@ -95,13 +104,10 @@ void LoadMonitor::UpdateStatus() {
 }
 
 void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
-  const double full_link_rate = kFullSpeedShare * data_path_.egress().bytes_per_second();
-  const double full_disk_rate = kFullSpeedShare * data_path_.disk_scheduler().bytes_per_second();
   const SlotMask own_slot = membership_.GetSlot().transform(GetSlotBit).value_or(0);
   const LagDetector::Conditions conditions{
       .is_disk_busy = data_path_.disk_scheduler().GetBusyTime(current_.time) > kMinDiskBusyTime,
-      .is_at_full_speed =
-          GetRate(&Sample::egress_bytes) > full_link_rate || GetRate(&Sample::device_read_bytes) > full_disk_rate,
+      .is_at_full_speed = IsAtFullSpeed(),
       .is_cpu_overloaded = IsCpuOverloaded(),
       .is_suspected = membership_.GetLastSuspicionTime() >= samples_[samples_.size() - 2].time,
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
@@ -111,7 +117,7 @@ void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
-  probe_.Start(std::min({full_link_rate, full_disk_rate, peer_load->median.egress_bytes_per_second}),
+  probe_.Start(std::min(kFullSpeedShare * data_path_.GetMaxBytesPerSecond(), peer_load->median.egress_bytes_per_second),
                [this](bool has_passed) {
                  if (has_passed || !IsCpuOverloaded()) detector_.RecordProbe(has_passed);
                });

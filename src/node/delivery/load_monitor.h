@@ -52,6 +52,7 @@ class LoadMonitor {
   void TakeSample();
   [[nodiscard]] double GetRate(double Sample::* total) const;
   [[nodiscard]] bool IsCpuOverloaded() const;
+  [[nodiscard]] bool IsAtFullSpeed() const;
   void UpdateStatus();
   void UpdateDetector(const std::optional<PeerLoad>& peer_load);
   void PublishLoad(const PeerLoad& peer_load);
@@ -65,6 +66,7 @@ class LoadMonitor {
   std::deque<Sample> samples_;
   LagDetector detector_;
   ThroughputProbe probe_;
+  TimePoint empty_startup_queue_time_ = loop_.Now();  // Of the last sample at which no startup work was queued.
   TimePoint disk_fault_end_time_;
   bool has_disk_fault_ = false;
   bool is_group_overloaded_ = false;

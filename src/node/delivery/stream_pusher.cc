@@ -14,9 +14,7 @@ constexpr Duration kCriticalSlack = 2s;
 constexpr Duration kMaxAnnouncedDelay = 600ms;
 
 StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, const Push& push) {
-  DataPath& data_path = stream.context.data_path;
-  const double bytes_per_second =
-      std::min(data_path.egress().bytes_per_second(), data_path.disk_scheduler().bytes_per_second());
+  const double bytes_per_second = stream.context.data_path.GetMaxBytesPerSecond();
   return {.stream = StreamId{stream.ticket.stream_id()},
           .group_size = stream.replica->map.group_size,
           .unit_duration = stream.replica->manifest.timeline.GetDuration(push.unit),

@@ -38,6 +38,9 @@ class DiskScheduler {
   [[nodiscard]] Duration GetScheduledBacklog() const {
     return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
   }
+  [[nodiscard]] bool HasQueuedStartup() const {
+    return queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}) > 0s;
+  }
   // Returns whether a scheduled unit will have clearly less slack than the guard, which bursts of seeks do not cause.
   [[nodiscard]] bool IsBehindSchedule() const;
   // Returns how long the next unit of a stream that starts now may wait here, behind other starts or playing streams.
