@@ -9,6 +9,7 @@ namespace {
 
 // The stream by which the capacity of an idle group is stated.
 constexpr double kTypicalBitsPerSecond = 4e6;
+constexpr Duration kCopyReserveDuration = 2 * kRefusalRetryDelay;
 
 }  // namespace
 
@@ -46,10 +47,13 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
+  // A copy gets only idle capacity, so the group keeps some for as long as viewers ask for a title that is being
+  // copied.
+  if (std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy); })) {
+    copy_reserve_end_time_ = context_.loop.Now() + kCopyReserveDuration;
+  }
   GroupResources resources = GetResources();
-  // A copy gets only idle capacity, and the viewers that it will serve must not take all of that.
-  resources.reserves_rebuild |=
-      std::ranges::any_of(title->replicas(), [](const auto& copy) { return IsCopying(copy) && !IsMove(copy); });
+  resources.reserves_rebuild |= context_.loop.Now() < copy_reserve_end_time_;
   if (resources.link_mbit == 0) {
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }

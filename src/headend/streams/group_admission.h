@@ -57,6 +57,7 @@ class GroupAdmission {
   ReservationTable table_;
   ReservationTracker tracker_;
   OverloadLimit overload_limit_;
+  TimePoint copy_reserve_end_time_;
   std::deque<Refusal> refusals_;
 };
 

@@ -145,6 +145,8 @@ TEST_F(StreamServiceTest, ViewersOfATitleLeaveCapacityForItsCopyButNotForAMove) 
   copy.set_state(proto::REPLICA_STATE_WRITING);
   const size_t stream_count = FillGroup();
   copy.mutable_write()->set_replaced_replica_id(1);
+  EXPECT_FALSE(AdmitStream());
+  world.RunFor(3s);
   EXPECT_GT(FillGroup(), stream_count / 20);
 }
 
