@@ -70,3 +70,22 @@ below 0.9. One run each:
 
 All 1,000 play from 34 s on. In the last 10 s, after the crowd's title has ended, both runs lose viewers, to 826 and 864.
 The cause of that was not investigated.
+
+## Copies from a full, degraded group
+
+Three groups at 40 Mbit/s had one title of 50 MB, and a node of its group was dead. 275 of 420 viewers were refused for all 120 s beside two
+idle groups. Both copies had started within 2 s, but admission filled the source, and a piece of the dead slot needs idle capacity on
+every survivor. These figures are measured:
+
+| Change | Runs | The first and the second copy serve after |
+|---|---|---|
+| None | 3 | Over 120 s |
+| One copy at a time from the only source, and later ones from the idlest groups | 3 | 69 and 84 s in one run; over 120 s in two |
+| Also: admission sets aside a rebuild's share while the title is being copied | 6 | 43 to 68 s, and 56 to 83 s |
+
+The order has a cost with a healthy source: its copies served after 10 and 25 s instead of both by 20 s. The share was at first kept only
+from the viewers of that title, which would have let other titles take it. Giving copies the priority of a rebuild was not tried, because
+[unreserved work at that priority](independent-check.md#findings-of-the-first-check) had stalled viewers.
+
+A group that was full before the copy began frees the share only as its streams end. No copy is written to a degraded group, because
+a replica is published only with all of its pieces.

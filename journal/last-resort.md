@@ -55,7 +55,8 @@ senders of first units have no queue, which the viewer's own wait cannot show.
 
 Waiting for more units may have a cost when every viewer of a full, degraded group seeks within 1 s: in one of nine runs, 29 waited over 10 s for the
 two busiest nodes (before, one viewer did in one of eight). After a wait of 1 s, a start's later units therefore get the deadline that they would have in playback. The
-seek wait at p99 was then 5.2 to 6.5 s in three runs, and one run of the crowd had no stall and a start wait of 5.2 s.
+seek wait at p99 was then 5.2 to 6.5 s in three runs, and one run of the crowd had no stall and a start wait of 5.2 s. More runs showed that this was
+[not enough](startup-backlog.md).
 
 ## Damping
 
@@ -93,10 +94,10 @@ The limit is now 2.6 ms of the link, from 8 to 512 KiB, so links of 1.6 Gbit/s a
 | 32 KiB | 13 of 13, and then 6 of 9 in the independent check |
 | Also: a lagging node charges startup work three times while its units are late (not kept) | 11 of 14; the longest stall grew from 12 to 21 s |
 
-The first 13 runs suggested a fix, but **this finding is not fixed**, and the table does not show that the limit helps it. With 32 KiB, up to 170
+The first 13 runs suggested a fix, but the table does not show that the limit helps. With 32 KiB, up to 170
 connections were still blocked at the end of the throttle, and the shaper dropped thousands of packets in the following seconds. The
-scheduler's own queues were short, so it gave up to half of the link to stalled viewers. A pacer that follows the bytes that the kernel has
-really sent would see this; it was not built. The limit is kept because the previous section's last row improved, but it was not measured alone there.
+scheduler's own queues were short, so it gave up to half of the link to stalled viewers. [socket-backlog.md](socket-backlog.md)
+has the fix. The limit is kept because the previous section's last row improved, but it was not measured alone there.
 
 ## Separate connections for background chains
 

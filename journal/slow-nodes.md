@@ -62,6 +62,9 @@ the next fault begins. None of these was built.
 12. `corrupt_node_at_capacity.json` ended degraded in 2 of 5 runs. Its kill hits the spare, so the corrupt node is reinstated and
     may lag once more. A disk fault now holds for 20 s instead of 30, which still exceeds the spare delay; 8 of 8 runs then passed,
     as did one run of all 46 files in `scenarios/faults`.
+13. `small_slow_node.json` still got its spare too late in 6 of 80 runs. A suspicion can be shorter than a heartbeat interval, and the
+    peer that reports it may hear the node again by then. The viewers left for their 10 s of hold-down, but the node never learned why, and
+    had no symptoms until they were back. Heartbeats now list every slot that was unreachable in the last two intervals; 64 of 64 runs passed.
 
 ## Recovery from a double fault
 
