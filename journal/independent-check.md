@@ -1,9 +1,118 @@
 # Independent checks of the promises
 
-Three checks, the latest first. Each was made by a model that had written none of the system. The third read the changes from
-`da4d913` to `33d2827`, the last commit that changes `src`, and wrote no fix. It did not read the gateway's and the media code's changes.
+Four checks, the latest first. Each was made by a model that had written none of the system. The fourth read the changes from
+`d3165ca` to `f923d8f` and wrote no fix. It is the first to check that no one is refused while there is capacity.
 
 ## Method
+
+It reused the earlier checks' scenarios, real clients and history script, and added:
+
+- **22 designed and 20 random scenarios,** such as a throttle that deepens in steps, sub-second pauses, a restart of a throttled
+  node, a seek of every viewer during a rebuild, and four orders and kinds of double faults.
+- **29 admission scenarios,** mostly with sessions of 25 s, so that a leaked reservation shows quickly. Viewers close or crash during
+  outages of head-ends, nodes and etcd; spares are used or lost; one hot title has idle groups beside it.
+- **A verdict on each refusal,** from the histories alone. A group's *load* is the cost of the streams that clients hold, over its
+  [documented capacity](../docs/admission.md#capacity) without mirrors. A refusal counts as *unexplained* if some group is below 0.8 and
+  no crowd at that playhead accounts for it. The margin is for the variance and busiest-link limits, so this misses small leaks.
+- **Exact counts,** for those leaks. A client fills a group through the HTTP API after each kind of release.
+- **A real pause of 29.5 minutes,** by four players in a full group, while every node restarted and one was then killed.
+
+## Promises and evidence
+
+| Promise | `f923d8f`: 103 designed and 100 random scenarios, and 27 repetitions; all passed |
+|---|---|
+| Continuity | No stall with one fault; least slack 0.38 s, in resumes of a whole premiere, and otherwise 0.59 s; fullest buffer 6.0 s |
+| Integrity | 5,052,446 units correct and in order; after double faults, every viewer continued |
+| Position | 46,025 resumes at `p` or `p - 1` |
+| Durability | No title lost and no ingest failed |
+| Admission | No resume refused; the longest wait for a first frame with one fault was 7.1 s. For refusals, see the next table |
+| Pipelining | Ingress of at most 1.0 for each reconstructed unit |
+| One sender | At most 1.1% duplicate bytes; 7 switches over ten throttles of one node |
+| Rebuild | Completed at full load through a seek of every viewer; 9% of the link or more with a healthy spare |
+
+| Case | Refusals on `f923d8f` |
+|---|---|
+| Steady churn, mass crashes of viewers, a rebuild, the loss of a spare, pauses of all nodes | None unexplained; the median load at a refusal was 1.06 to 1.23 |
+| Revocations, closes, crashes, unused grants, crashes during a head-end outage, expired pauses | 179 of 179 streams fit again each time. Frozen viewers with open sockets took 70 s |
+| Slow viewers or frequent seeks at moderate load | None |
+| Hundreds of viewers arrive as the head-ends return; all viewers seek at half load | Up to 20 unexplained in a run, within 5 s, probably by the rule of finding 9 |
+| Viewers close while every server is down | For about 35 s at a load of 0.64. The servers cannot tell them from viewers that will reconnect |
+| A hot title beside idle groups; a crowd that has sought away | Findings 7 and 8 |
+
+With a dead node, the survivors of a group that refused viewers sent 84 to 94% of their raw link rate (three runs on `33d2827`).
+
+| Promise of the documentation | Real clients on `f923d8f` |
+|---|---|
+| `play` writes exact units, and `--resume` starts at `p` or `p - 1` | 391 starts; no stall |
+| An acknowledged ingest, replacement or deletion survives the loss of etcd and a disk | 89 ingests, 30 killed ones, 14 deletions; 62 exact exports; 9 ingests exited with an error |
+| Any gateway continues a playback | 3,848 segments, 10 takeovers; no late segment |
+| An ended stream keeps its position, and a revoked one stays revoked | 12,104 lookups and 480 resumes |
+| An unpause within 30 minutes is not refused (on `33d2827` only) | All four continued with exact bytes, while new viewers were refused |
+
+The history script flagged four buffers of up to 6.08 s in two TLS runs. It counts from `play` events, and the load process ran 0.7 s late.
+
+Not checked: real power loss, 30-day retention, full-size links, DASH and browsers. The links were too slow to reach the smaller
+rebuild window of `d75ce03`, and no soak was run.
+
+## Findings
+
+Numbers continue from the [third check](#third-check).
+
+| | Finding | State |
+|---|---|---|
+| 4 | Viewers begin to stall after a throttle has ended, while another node is dead | **Shortened, not removed,** by `678fd7c`; see below |
+| 6 | Waits over 10 s when every viewer of a full, degraded group seeks | Fixed: at most 8.2 s in 12 runs on `33d2827`, 7.7 s in 21 on `b93849c`, and 6.6 s in 10 on `f923d8f` |
+| 7 | With one dead node in a hot title's group, 275 of 420 viewers were refused for all 120 s beside two idle groups. Admission left no idle capacity for the copies | Improved by `1573741`, `b93849c` and `f923d8f`: copies serve after about 65 and 75 s. From a healthy group they serve after 10 and 20 s, instead of both after 17 s |
+| 8 | A reservation keeps the playhead of its admission. A crowd that had sought away caused 1,957 unexplained refusals in 20 s; without seeks, 4 | **Open** |
+| 9 | With sessions of 25 s and one fault, a first frame took 11.8 s. Units that are never played are not reserved, so the survivors stayed saturated | Fixed in `a036400`, which refuses new viewers while starts queue: at most 5.5 s in 9 runs |
+
+| Finding 4: failed runs; latest start of a stall after the throttle | `33d2827` | `b93849c` | `f923d8f` |
+|---|---|---|---|
+| Throttled first, then another node dies | 1 of 10; 10.9 s | 0 of 21; 4.2 s | 0 of 10; 3.4 s |
+| Dead first, so that the throttled node cannot be excluded | 6 of 7; 12.2 s | 0 of 7; 4.9 s | 0 of 2; 6.4 s |
+
+A unit is released 4 s before its deadline, so stalls within 4 s concern units released during the double fault. Later ones break
+continuity in its strict reading. A passed run does not exclude them: the runner ends a throttle's fault only when a status requested
+3 s later shows the node healthy, so `unexcused_stalled_viewers` allows about 9 s, not 5 s.
+
+## Every failed run
+
+| Build | Run | Failure |
+|---|---|---|
+| `33d2827`, 90 runs | A throttled and a dead node, 7 of 17 | 1 to 4 viewers: finding 4 |
+| | One random scenario | 95 viewers stalled before the first fault, while other programs kept 31.7 of the host's 32 cores busy |
+| `b93849c`, 165 runs | Short sessions and a node cut off from viewers | Finding 9 |
+| | Three large random scenarios | 26, 35 and 218 viewers stalled, while 21 runs shared 22 cores and load timers ran 0.4 to 1.0 s late |
+
+All four random scenarios passed on `f923d8f` with idle cores left, one run each, so lack of CPU time is the likely cause.
+
+## Open
+
+- **Stalls can begin up to 6.4 s after a double fault with a throttled link has ended** (finding 4). With the dead node first, 23 stalls
+  began later than 4 s in each of two runs on `f923d8f`, against 0 to 8 on `b93849c` and 16 to 41 on `33d2827`. The last commits may
+  have lost part of the gain; two runs cannot tell.
+- **Viewers are refused beside idle groups** until a copy is complete. With a faulty node in every group, no copy is made at all: about
+  two thirds of the viewers were refused for the whole run.
+- Seeks do not update the flash-crowd limit (finding 8).
+- Read, not run: a viewer that reports no transfer margin and reads in bursts can be charged to the link up to twice since `678fd7c`.
+
+## Changed tests, from `d3165ca` to `f923d8f`
+
+No existing scenario has changed, nor has the runner or `tools/checker`.
+
+| Change | Verdict |
+|---|---|
+| `IngestRun` moved to a header; a test double follows a changed signature | As strict: the same code |
+| The new test of a copy's reserve waits 3 s before it fills the group again | As strict: the reserve now outlasts a request, and an added assertion requires that |
+| `everyone_seeks_at_capacity.json`, `short_sessions_at_capacity.json` | Stricter. The first is finding 6 unchanged; the second is finding 9 with shorter sessions, and ends with the partition |
+| New unit and simulator tests | Stricter |
+
+## Third check
+
+It read the changes from `da4d913` to `33d2827` and wrote no fix. It did not read the gateway's and the media code's changes.
+The states of its findings are those at `33d2827`.
+
+### Method
 
 It reused the [second check](#second-check)'s 28 designed and 60 random scenarios, its real clients and its history script, and added:
 
@@ -17,7 +126,7 @@ It reused the [second check](#second-check)'s 28 designed and 60 random scenario
 
 Up to 20 runs shared 22 cores, which were then about 85% busy. Repetitions measured failure rates, and every run is counted.
 
-## Promises and evidence
+### Promises and evidence
 
 | Promise | `33d2827`: 50 designed and 71 random scenarios, all passed | `e02428a`: 50 and 80, one failed |
 |---|---|---|
@@ -49,7 +158,7 @@ just over 6.05 s, because it counts from `play` events, and a load process ran l
 Not checked: real power loss, the 30-minute pause, the move to bucket files and 30-day retention (simulated tests have them), full-size
 links, DASH and browsers, and that no one is refused while capacity remains.
 
-## Findings
+### Findings
 
 | | Finding | State |
 |---|---|---|
@@ -63,7 +172,7 @@ links, DASH and browsers, and that no one is refused while capacity remains.
 Two guesses of this check were wrong. Finding 6 was first blamed on `e02428a`, but `cb90021` has it too. Finding 4 was first blamed
 on peers ignoring a lagging node's backlog.
 
-## Every failed run
+### Every failed run
 
 | Build | Run | Failure |
 |---|---|---|
@@ -76,7 +185,7 @@ on peers ignoring a lagging node's backlog.
 | `e02428a`, `33d2827` | Real clients, 1 of 2 and 1 of 1 | 2 and 3 resumes, and as many exports, exited after 15 s without a head-end. Later resumes had the right positions |
 | `cb90021` | Ended streams, 1 of 2 | An error of the driver: it assumed that units begin at exact multiples of 2 s |
 
-## Open
+### Open
 
 - **Finding 4 breaks continuity in its strict reading,** not only the checker's allowance of 5 s. The link is healthy again, one node is
   dead, and the backlog is the system's own. The affected streams never needed an unrecoverable unit, and some were admitted during the
@@ -88,7 +197,7 @@ on peers ignoring a lagging node's backlog.
 - The last three items of the second check's [list](#left-open) remain. Its first two did not recur: random scenarios 11 and 20 passed
   on all three commits, and no stall began later than 3 s after an overload of every node.
 
-## Changed tests, from `da4d913` to `33d2827`
+### Changed tests, from `da4d913` to `33d2827`
 
 No scenario that existed before has changed, nor has any rule of `tools/checker` for a history.
 
