@@ -39,3 +39,17 @@ leaves units unfinished in the nodes, whose heaps grow too, so the overload sust
 A node reserves what its link sends in 0.5 s, at most 128 MiB. A load process reserves 2.8 s of media for each viewer, as a real
 viewer has its own memory; that took 25 s for 2.8 GB, which the ramp had been paying. `cluster up` reserves nothing, so that
 it starts at once.
+
+## The rebuild window
+
+One `evening_peak.json` run on `b93849c` missed its seek wait, with 1.0 s at p99, while the host used 31 of 32 cores. All slow seeks were in the two
+rebuilding groups, where single nodes fell from 1,800 to between 200 and 800 Mbit/s while the largest node grew from 143 to 250 MiB. A survivor that falls behind
+holds its own pieces and its upstream's partials for the whole window of 64 MiB, which together equal its reserve.
+
+| Window | One group on 4 cores, two runs: peak MiB of any node | Seek wait p99, s | Rebuild on 8 cores, Mbit/s |
+|---|---|---|---|
+| 64 MiB | 180, 172 | 0.17, 0.17 | 828, 787 |
+| 16 MiB | 143, 143 | 0.18, 0.16 | 719, 698 |
+
+The window explains the growth, but the slow seeks were not reproduced, so page faults as their cause are a guess. The window is now 32 MiB;
+[baseline.md](baseline.md) has the full-size runs.

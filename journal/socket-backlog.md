@@ -41,5 +41,11 @@ The variants do not differ, so the narrowest was kept. It exempts the first unit
 and a rebuild, whose bottleneck may be the spare's link. In one run of the last row, a viewer stalled for 0.1 s with only the throttle
 active. 36 runs then shared 24 cores, and that viewer's timers were 0.1 s late.
 
-With the faults in the other order, `33d2827` failed 6 of 7 runs and the chosen variant none of 12. The
-[independent check](independent-check.md) saw stalls begin up to 4.9 s after a throttle: units that were released during it are still due then.
+With the faults in the other order, `33d2827` failed 6 of 7 runs and the chosen variant none of 12.
+
+## What remains
+
+In that order, the [independent check](independent-check.md) still saw stalls begin up to 6.4 s after the throttle, instead of 12.2 s. The link
+is saturated meanwhile, and many units arrive just after their deadlines. The likely cause is that overdue work still goes first: a stalled
+viewer's unit moves behind the playing streams only if it is neither in transfer nor reconstructed. Serving every overdue job after those that can still
+meet their deadlines was not tried.
