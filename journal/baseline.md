@@ -25,6 +25,30 @@ unexplained. On `33d2827`, each of the seven full-size scenarios passed once, an
 shared the host. Its `evening_peak.json` had a CPU figure of 3.61, and simulator seeds 1 to 10,000 passed. Its soak ended after 231 s, because the data
 directory was on tmpfs, where a disk cannot be slowed; the last whole soak was on `e02428a`.
 
+`f923d8f` adds the changes of [socket-backlog.md](socket-backlog.md) and [startup-backlog.md](startup-backlog.md), and a
+[smaller rebuild window](buffer-allocation.md#the-rebuild-window). `b93849c` lacks that window and the refusals during a startup backlog.
+Each pair of rows ran `evening_peak.json` alternately on a separate host:
+
+| Commit | Start wait p99, s | CPU | Largest node, MiB | `idle_rebuild.json`, Mbit/s | Withheld, s |
+|---|---|---|---|---|---|
+| `da4d913` | 0.18, 0.18, 0.18 | 3.05, 3.09, 3.07 | | | 20, 5, 4 |
+| `b93849c` | 0.17, 0.20, 0.17 | 3.19, 2.86, 3.16 | | | 1, 15, 11 |
+| `b93849c` | 0.18, **0.28**, 0.18 | 3.12, 2.76, 3.06 | 166, 192, 177 | 2,350, **2,169**, 2,356 | 19, 208, 11 |
+| `f923d8f` | 0.24, 0.18, 0.18 | 2.72, 3.03, 3.05 | 151, 153, 147 | 2,358, 2,351, 2,349 | 394, 30, 4 |
+
+The first pair shows no loss of CPU efficiency since `da4d913`. On `f923d8f`, `capacity.json` and `cold_disks.json` passed once,
+`pause_and_rebuild.json` three times, and simulator seeds 1 to 10,000. The simulator caught all eight mutations, and the demo passed in a minimal Debian 12
+root. A soak of 1,800 s with seed 11 passed with 0.99 s of slack. No node or head-end grew; etcd's resident memory grew by 15 MiB and its live heap not at all.
+
+These runs of `f923d8f` failed:
+
+| Scenario | Result | Conditions |
+|---|---|---|
+| `cold_disks.json` | The ingest of 3 titles failed, because a node did not answer | Three other runs were loading their libraries |
+| `node_loss.json` | 7,170 viewers, of which 11 stalled or waited over 10 s; the overload limit refused the others | The hypervisor withheld 13 to 20 of 32 cores |
+| `full_catalog.json` | Start wait of 0.85 s; no stall | It withheld 8 to 15 cores |
+| `thousand_nodes.json` | The ingest of 89 titles failed, because etcd did not answer | It overlapped the end of the previous run |
+
 ## The other full-size runs
 
 "CPU" is Gbit for each host CPU-second. Rows of one scenario with two commits ran alternately on one machine.
