@@ -49,6 +49,9 @@ These runs of `f923d8f` failed:
 | `full_catalog.json` | Start wait of 0.85 s; no stall | It withheld 8 to 15 cores |
 | `thousand_nodes.json` | The ingest of 89 titles failed, because etcd did not answer | It overlapped the end of the previous run |
 
+Minutes later, with little time withheld, the last two passed once each. On a separate host, `node_loss.json` passed three times on each of `da4d913` and
+`f923d8f`, alternately, with CPU figures of 3.95, 4.04, 4.00 and of 4.29, 3.74, 4.09.
+
 ## The other full-size runs
 
 "CPU" is Gbit for each host CPU-second. Rows of one scenario with two commits ran alternately on one machine.
