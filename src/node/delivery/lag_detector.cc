@@ -47,7 +47,7 @@ void LagDetector::RecordProbe(bool has_passed) {
 
 void LagDetector::Update(const Conditions& conditions, TimePoint now) {
   CollectSamples(now);
-  if (is_lagging_ && !conditions.is_peer_suspected) transfers_ = {};
+  if (is_lagging_) transfers_ = {};
   if (is_lagging_ || !conditions.is_disk_busy) units_ = {};
   load_.late_read_share = units_.UpdateLateShare(now);
   load_.late_transfer_share = transfers_.UpdateLateShare(now);

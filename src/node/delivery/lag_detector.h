@@ -50,13 +50,11 @@ class LagDetector {
   void RecordUnit(bool is_late, TimePoint now) { units_.RecordOutcome(is_late, now); }
   // Returns whether the transfer that starts now is a sample. If so, `transfer` must expire when the viewer has it.
   bool SampleTransfer(std::weak_ptr<void> transfer, TimePoint now);
-  void DiscardSample(const std::weak_ptr<void>& t) { std::erase_if(unconfirmed_samples_, [&](auto& s){return s.transfer.lock()==t.lock();}); }
   void RecordProbe(bool has_passed);
   // Call about four times a second.
   void Update(const Conditions& conditions, TimePoint now);
 
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
-  [[nodiscard]] bool has_late_transfers() const { return had_late_transfers_; }
   [[nodiscard]] bool NeedsProbe(TimePoint now) const { return now >= probe_time_; }
   // The late shares, for the peers' Conditions.
   [[nodiscard]] const NodeLoad& load() const { return load_; }

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
-#include <sstream>
 
 namespace stripecast {
 namespace {
@@ -116,10 +114,6 @@ void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
       .peer_load = peer_load.value_or(PeerLoad{}).median};
   detector_.Update(conditions, current_.time);
 
-  is_shedding = detector_.has_late_transfers() && conditions.is_peer_suspected;
-  { static std::map<std::string,long> last; std::string o; for (const char* fn : {"/proc/net/snmp","/proc/net/netstat"}) { std::ifstream f(fn); std::string a,b; while (std::getline(f,a)&&std::getline(f,b)) { std::istringstream x(a),y(b); std::string k,v; while (x>>k&&y>>v) if (k=="OutSegs"||k=="RetransSegs"||k=="PassiveOpens"||k=="OutOctets"||k=="InOctets"||k=="TCPRetransFail"||k=="TCPTimeouts") { long n=atol(v.c_str()); o+=fmt::format(" {} {}",k,n-last[k]); last[k]=n; } } }
-    spdlog::info("LATE {:.2f} sus {:x} lag {} backlog {:.2f} behind {} {}", detector_.load().late_transfer_share, membership_.GetSuspectedSlots(), is_lagging_, ToSeconds(data_path_.disk_scheduler().GetScheduledBacklog()), is_group_overloaded_, o); }
-  if (XE("X3")) data_path_.egress().SetLinkSlow(detector_.has_late_transfers() && conditions.is_peer_suspected);
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;

@@ -26,8 +26,6 @@ class LoadMonitor {
   void RecordReadFailure() { ++current_.read_failure_count; }
   // Called with the first slice of a scheduled unit; see LagDetector::SampleTransfer.
   bool SampleTransfer(const Lifetime& transfer) { return detector_.SampleTransfer(transfer.GetToken(), loop_.Now()); }
-  void DiscardSample(const Lifetime& t) { detector_.DiscardSample(t.GetToken()); }
-  bool is_shedding = false;
   // Called when a scheduled unit has been sent, with the time to its deadline.
   void RecordSlack(Duration slack);
 

@@ -47,7 +47,6 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   std::erase_if(deliveries_, [this](const auto& entry) {
     return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
   });
-  for (auto& [unit, delivery] : deliveries_) delivery.UpdatePriority();
   StartPushes();
   return {};
 }
@@ -56,9 +55,6 @@ void StreamPusher::OnTimerExpired() {
   const TimePoint now = loop_.Now();
   stream_.context.data_path.disk_scheduler().RecordTimerDelay(now - timer_.expiry_time());
   if (now >= announcement_time_) {
-    std::vector<Push> shed;
-    for (auto& [unit, delivery] : deliveries_) { delivery.UpdatePriority(); if (delivery.IsShed()) shed.push_back(delivery.push()); }
-    for (auto& p : shed) { deliveries_.erase(p.unit); p.priority = {WorkClass::kStartup, now + 6s}; deliveries_.try_emplace(p.unit, stream_, p, [this] { StartPushes(); }); }
     Duration delay = kMaxAnnouncedDelay;
     for (auto& [unit, delivery] : deliveries_) {
       if (delivery.is_finished()) continue;

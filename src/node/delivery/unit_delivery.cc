@@ -39,16 +39,7 @@ void UnitDelivery::CheckLateness() {
   }
 }
 
-UnitDelivery::~UnitDelivery() { if (slice_message_.slice().needs_confirmation() && stream_.schedule.IsExpected(push_)) stream_.context.load_monitor.DiscardSample(lifetime_); if (XE("X2") && chain_id_) stream_.context.data_path.chain_executor().CancelRequest(chain_id_); }
-bool UnitDelivery::IsShed() const { return XE("X4") && !is_finished_ && push_.priority.work_class == WorkClass::kScheduled && stream_.context.load_monitor.is_shedding && push_.priority.deadline < stream_.context.node.runtime.loop.Now() + FromSeconds(XE("X4")); }
-void UnitDelivery::UpdatePriority() {
-  if (XE("X1") && transfer_ && push_.priority.work_class == WorkClass::kScheduled && (stream_.schedule.IsOverdue(push_.unit) || IsShed())) {
-    push_.priority = {WorkClass::kStartup, stream_.context.node.runtime.loop.Now() + FromSeconds(XE("X1"))};
-    transfer_->SetPriority(push_.priority);
-  }
-}
 bool UnitDelivery::HasOutdatedPriority() const {
-  if (XE("X2") && !is_finished_ && push_.priority.work_class == WorkClass::kScheduled && !transfer_ && stream_.schedule.IsOverdue(push_.unit)) return true;
   if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled || push_.plan.is_reconstructed) return false;
   const bool completes_previous_unit = stream_.schedule.planner().GetDeadline(push_.unit) < push_.media_deadline;
   return completes_previous_unit || (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
@@ -59,7 +50,7 @@ bool UnitDelivery::MeasuresOwnLink() const {
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  chain_id_ = stream_.context.data_path.chain_executor().ComputeXor(
+  stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],

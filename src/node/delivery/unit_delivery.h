@@ -23,10 +23,6 @@ class UnitDelivery {
   // `on_finished` runs after the unit or its failure has been sent; it must not destroy the delivery.
   UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished);
 
-  ~UnitDelivery();
-  void UpdatePriority();
-  bool IsShed() const;
-  uint64_t chain_id_ = 0;
   // Reports the unit to the load monitor if it has become late.
   void CheckLateness();
 

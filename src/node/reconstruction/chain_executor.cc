@@ -35,15 +35,15 @@ ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership,
   membership.AddObserver(lifetime_.Bind([this] { links_.DropStaleLinks(); }));
 }
 
-uint64_t ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
+void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
   const std::optional<SlotIndex> own_slot = membership_.GetSlot();
-  if (!own_slot) { PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot")); return 0; }
+  if (!own_slot) return PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
 
   ResultKey key{request.replica->id, request.length, request.pieces};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
     if (hop.priority.work_class == request.priority.work_class && hop.priority <= request.priority) {
-      hop.completions.push_back(std::move(done)); return hop.id;
+      return hop.completions.push_back(std::move(done));
     }
   }
   Hop& hop = GetOrCreateHop(loop_.GenerateRandom());
@@ -72,16 +72,6 @@ uint64_t ChainExecutor::ComputeXor(const Request& request, Completion<Checksumme
   }
   hop.failure_recipients = hop.required_peers;
   StartHop(hop, tasks.at(*own_slot));
-  return message.chain_id();
-}
-
-void ChainExecutor::CancelRequest(uint64_t id) {
-  loop_.Post(lifetime_.Bind([this, id] {
-    const auto hop = hops_.find(id);
-    if (hop == hops_.end() || ++hop->second.cancelled_count < hop->second.completions.size()) return;
-    hop->second.completions.clear();
-    FailHop(hop->second, {ErrorCode::kUnavailable, "the result is no longer needed"});
-  }));
 }
 
 void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer payload) {

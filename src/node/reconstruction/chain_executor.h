@@ -35,8 +35,7 @@ class ChainExecutor : private PeerLinks::Observer {
                 EgressScheduler& egress);
 
   // Requests for the same result share one chain. Fails with kDataLoss if an input is corrupt or missing.
-  uint64_t ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
-  void CancelRequest(uint64_t id);
+  void ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
 
   [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
@@ -63,7 +62,6 @@ class ChainExecutor : private PeerLinks::Observer {
     ResultKey result_key;  // The rest is for the last hop only.
     Checksum output_checksum = 0;
     std::vector<Completion<ChecksummedBuffer>> completions;
-    size_t cancelled_count = 0;
     Lifetime lifetime;
   };
 

@@ -15,7 +15,7 @@ constexpr Duration kSecondUnitLeadTime = 2s;
 constexpr Duration kMaxOvertakenBacklog = 700ms;
 
 }  // namespace
-extern const WorkQueue* g_dq;
+
 DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Duration slack_guard,
                              EgressScheduler& egress)
     : loop_(runtime.loop),
@@ -26,7 +26,6 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
       deferral_timer_(loop_.CreateTimer([this] { StartOperations(); })),
       device_read_bytes_(
           GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {
-  g_dq=&queue_;
   egress.SetProgressHandler(lifetime_.Bind([this] { StartOperations(); }));
 }
 
@@ -57,7 +56,7 @@ void DiskScheduler::RecordTimerDelay(Duration delay) {
   if (delay > kCpuOverloadTimerDelay) cpu_overload_end_time_ = loop_.Now() + kCpuOverloadDuration;
 }
 
-bool DiskScheduler::IsBehindSchedule() const { return egress_.IsCongested(loop_.Now()) || !queue_.HasSlack(loop_.Now() - kSlackGuardTolerance); }
+bool DiskScheduler::IsBehindSchedule() const { return !queue_.HasSlack(loop_.Now() - kSlackGuardTolerance); }
 
 Duration DiskScheduler::EstimateStartupBacklog() const {
   return std::max({queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}),
@@ -76,7 +75,7 @@ void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> sta
 void DiskScheduler::StartOperations() {
   while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount) {
     const TimePoint now = loop_.Now();
-    const WorkQueue::Job* const job = queue_.SelectJob(now, egress_.IsCongested(now));
+    const WorkQueue::Job* const job = queue_.SelectJob(now);
     if (egress_.IsSaturated(job->priority)) {
       if (GetScheduledBacklog() > kCatchUpBacklog) egress_.BeginCatchUp();
       return;

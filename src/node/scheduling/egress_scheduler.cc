@@ -1,9 +1,6 @@
 #include "node/scheduling/egress_scheduler.h"
 
 #include <bit>
-#include <spdlog/spdlog.h>
-#include <chrono>
-namespace stripecast { const WorkQueue* g_dq; }
 
 #include "protocol/capacity.h"
 
@@ -40,12 +37,6 @@ void EgressScheduler::Transfer::AddBytes(size_t byte_count) {
   const bool was_idle = remaining_bytes == 0;
   remaining_bytes += byte_count;
   if (was_idle) scheduler_.Enqueue(*this);
-}
-
-void EgressScheduler::Transfer::SetPriority(Priority new_priority) {
-  const bool is_queued = scheduler_.queue_.Remove(*this);
-  priority = new_priority;
-  if (is_queued) scheduler_.queue_.Insert(*this);
 }
 
 EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard)
@@ -96,8 +87,7 @@ void EgressScheduler::SendBatch() {
 void EgressScheduler::SendSlices() {
   // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
   const TimePoint now = loop_.Now();
-  while (WorkQueue::Job* const job = queue_.SelectJob(now, IsCongested(now))) {
- if (XE("X6") && job->priority.work_class != WorkClass::kScheduled && congestion_end_time_ > now + FromSeconds(XE("X6"))) { is_send_pending_=false; return pacing_timer_->StartAfter(20ms); }
+  while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
     const double min_balance = now < catch_up_end_time_ ? 0 : bytes_per_second_ * kCatchUpBurstSeconds;
     if (link_bytes_.GetBalance(now) <= min_balance) {
       return pacing_timer_->StartAt(now + link_bytes_.GetDelay(min_balance + (bytes_per_second_ * kSliceSeconds), now));
@@ -111,13 +101,6 @@ void EgressScheduler::SendSlices() {
     link_bytes_.Consume(static_cast<double>(length) + kSliceOverheadBytes, now);
     queue_.RecordService(transfer, length, now);
     sent_bytes_.Increment(static_cast<double>(length));
-    { static double c[8]; static TimePoint last; 
-      int k = transfer.priority.work_class==WorkClass::kScheduled ? (transfer.priority.deadline<now?1:0) : 2;
-      c[k+(transfer.options_.max_blocked_time==Duration::max()?3:0)]+=length/bytes_per_second_;
-      if (now-last>500ms) { last=now; double bl=0,blo=0; for (auto& [ch,t]: blocked_transfers_) (t->priority.deadline<now?blo:bl)+=t->remaining_bytes/bytes_per_second_;
-        auto B=[&](const WorkQueue& q, WorkClass w, Duration d){return ToSeconds(q.GetBacklog({w,now+d}));};
-        auto S=WorkClass::kScheduled;
-        spdlog::info("DBG {} sent own {:.2f}/{:.2f} other {:.2f}/{:.2f} st {:.2f} | blocked {} {:.2f}/{:.2f} | eq {:.2f} {:.2f} {:.2f} st {:.2f} | dq {:.2f} {:.2f} {:.2f} st {:.2f}",queue_.is_suspended_,c[0],c[1],c[3],c[4],c[5],blocked_transfers_.size(),bl,blo,B(queue_,S,0s),B(queue_,S,2s),B(queue_,S,9s),B(queue_,WorkClass::kStartup,99s),B(*g_dq,S,0s),B(*g_dq,S,2s),B(*g_dq,S,9s),B(*g_dq,WorkClass::kStartup,99s)); for(auto&x:c)x=0; } }
     transfer.remaining_bytes -= length;
     if (transfer.remaining_bytes == 0) queue_.Remove(transfer);
     const auto send_slice = transfer.options_.send_slice;  // A copy, since the call may destroy the transfer.
@@ -134,8 +117,7 @@ void EgressScheduler::WaitForChannel(Transfer& transfer) {
                           slice_length = transfer.options_.slice_length] {
     // This slice used the link long after it was charged. Unless it is charged again, new slices replace it as fast
     // as it leaves, and the backlog in the sockets never drains. See journal/socket-backlog.md.
-    if (loop_.Now() - start_time > max_time) { link_bytes_.Consume((1+XE("X7"))*static_cast<double>(slice_length), loop_.Now());
-      congestion_end_time_ = std::min(std::max(congestion_end_time_, loop_.Now() - 1s) + FromSeconds(XE("X5") * slice_length / bytes_per_second_), loop_.Now() + 3s); }
+    if (loop_.Now() - start_time > max_time) link_bytes_.Consume(static_cast<double>(slice_length), loop_.Now());
     while (const auto entry = blocked_transfers_.extract(channel)) Enqueue(*entry.mapped());
   });
 }

@@ -38,7 +38,6 @@ class EgressScheduler {
 
     // Makes `byte_count` more bytes available. Nothing is sent inside this call.
     void AddBytes(size_t byte_count);
-    void SetPriority(Priority new_priority);
 
    private:
     friend class EgressScheduler;
@@ -63,9 +62,6 @@ class EgressScheduler {
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;
   // For a short time, runs further ahead of the link, so that a late timer leaves it idle less often.
   void BeginCatchUp();
-  void SetLinkSlow(bool s) { const bool was=queue_.is_suspended_; queue_.SuspendUnscheduledJobs(s); if (was && !s) SendBatch(); }
-  TimePoint congestion_end_time_;
-  bool IsCongested(TimePoint now) const { return queue_.is_suspended_ || now < congestion_end_time_; }
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
 

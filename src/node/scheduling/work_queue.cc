@@ -24,13 +24,12 @@ void WorkQueue::Insert(Job& job) {
   jobs_[std::to_underlying(job.priority.work_class)].emplace(std::pair(job.priority.deadline, job.sequence), &job);
 }
 
-bool WorkQueue::Remove(const Job& job) {
-  return 0 < jobs_[std::to_underlying(job.priority.work_class)].erase({job.priority.deadline, job.sequence});
+void WorkQueue::Remove(const Job& job) {
+  jobs_[std::to_underlying(job.priority.work_class)].erase({job.priority.deadline, job.sequence});
 }
 
-WorkQueue::Job* WorkQueue::SelectJob(TimePoint now, bool is_congested) const {
+WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   Job* const scheduled = GetFirstJob(WorkClass::kScheduled);
-  if (is_suspended_ || (is_congested && scheduled)) return scheduled;
   Job* const rebuild = GetFirstJob(WorkClass::kRebuild);
   Job* preferred = GetFirstJob(WorkClass::kStartup);
   if (preferred == nullptr && rebuild_bytes_.GetBalance(now) > 0) preferred = rebuild;

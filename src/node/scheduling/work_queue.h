@@ -7,8 +7,6 @@
 #include "base/time.h"
 #include "base/token_bucket.h"
 
-
-#define XE(n) ([]{static const double v=getenv(n)?atof(getenv(n)):0; return v;}())
 namespace stripecast {
 
 // The numeric values cross the network.
@@ -42,18 +40,16 @@ class WorkQueue {
 
   // Both are idempotent.
   void Insert(Job& job);
-  bool Remove(const Job& job);
+  void Remove(const Job& job);
 
   // Returns the job to serve next, or nullptr if there is none.
-  [[nodiscard]] Job* SelectJob(TimePoint now, bool is_congested = false) const;
+  [[nodiscard]] Job* SelectJob(TimePoint now) const;
   // Returns the time that the jobs with the class of `priority` and no later deadline need.
   [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
   // Returns whether the scheduled jobs, served from `start_time` on, keep the slack guard.
   [[nodiscard]] bool HasSlack(TimePoint start_time) const;
   // Returns whether `job` can wait without cost to a viewer or to the reserved share of a rebuild.
   [[nodiscard]] bool IsDeferrable(const Job& job, TimePoint now) const;
-  void SuspendUnscheduledJobs(bool is_suspended) { is_suspended_ = is_suspended; }
-  bool is_suspended_ = false;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
  private:
