@@ -56,6 +56,13 @@ void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
   AccountEntry(entry, 1);
 }
 
+void ReservationTable::SetPhase(StreamId id, WallTime phase) {
+  Entry& entry = entries_.at(id);
+  PhaseHistogram& phases = replicas_.at(entry.reservation.replica).phases;
+  phases.AddRate(std::exchange(entry.reservation.phase, phase), -entry.load.link_rate);
+  phases.AddRate(phase, entry.load.link_rate);
+}
+
 const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_paused) {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return nullptr;

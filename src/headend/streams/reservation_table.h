@@ -51,6 +51,7 @@ class ReservationTable {
   void PutReservation(StreamId id, const Reservation& reservation);
   void EraseReservation(StreamId id);
   void SetMirrorLevel(StreamId id, uint32_t mirror_level);
+  void SetPhase(StreamId id, WallTime phase);
 
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
   const Reservation* RecordConnection(StreamId id, bool is_paused);

@@ -124,8 +124,11 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
     const Reservation* reservation = table_.RecordConnection(id, /*is_paused=*/state % 2 == 1);
     if (reservation == nullptr) {
       unknown_ids_.insert(id);
-    } else if (state / 2 > reservation->profile.mirror_level) {
-      RaiseMirrorLevel(id, *reservation, state / 2);
+      continue;
+    }
+    if (state / 2 > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state / 2);
+    if (index < viewers.playheads_ms_size() && viewers.playheads_ms(index) > 0) {
+      table_.SetPhase(id, context_.loop.GetWallTime() - std::chrono::milliseconds(viewers.playheads_ms(index)));
     }
   }
   for (int index = 0; index < viewers.closed_stream_ids_size(); ++index) {

@@ -165,13 +165,20 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
       std::max(ticket_.mirror_level(), context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()}));
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
+  std::optional<TimePoint> new_phase;
+  if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
+      schedule.state() == proto::Schedule::PLAYING) {
+    new_phase = channel_.last_receive_time() -
+                std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
+  }
   context_.positions.RecordPosition(*attachment_id_, ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
                                      .media_time = pusher_->timeline().GetStartTime(position.unit()),
                                      .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
-                                     .mirror_level = std::min(used_level, stored_level)},
+                                     .mirror_level = std::min(used_level, stored_level),
+                                     .new_phase = new_phase},
                                     std::move(on_durable));
 }
 

@@ -53,6 +53,7 @@ class Subscription final : private Channel::Handler {
   TokenBucket message_budget_;
   std::unique_ptr<Timer> idle_timer_;
 
+  uint64_t clock_epoch_ = 0;  // Of the last position report.
   bool is_authenticated_ = false;
   proto::Subscribe request_;
   proto::Ticket ticket_;

@@ -90,6 +90,7 @@ class PositionServiceImpl final : public PositionService {
     }
     if (checked) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record);
+    if (report.new_phase && checked) attachment.unreported_phase = report.new_phase;
     if (report.is_closed && checked) RecordClose(attachment);
 
     if (!on_durable) return;
@@ -111,6 +112,7 @@ class PositionServiceImpl final : public PositionService {
     uint64_t resume_epoch = 0;
     PositionLog::EntryHandle entry;  // It may be null before the first report.
     char state = 0;                  // As of the last report, so that a poll reads no record.
+    std::optional<TimePoint> unreported_phase;
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
@@ -150,10 +152,12 @@ class PositionServiceImpl final : public PositionService {
     const Result<> checked = replica_.CheckOwner(request.fence());
     if (!checked) return responder.Fail(ForwardError(checked));
     proto::ViewerList viewers;
-    for (const Attachment& attachment : attachments_) {
+    const TimePoint now = loop_.Now();
+    for (Attachment& attachment : attachments_) {
       if (attachment.stream_id == StreamId{}) continue;
       viewers.add_stream_ids(std::to_underlying(attachment.stream_id));
       viewers.mutable_states()->push_back(attachment.state);
+      viewers.add_playheads_ms((now - std::exchange(attachment.unreported_phase, {}).value_or(now)) / 1ms);
     }
     ExpireCloses();
     for (const Close& close : closes_) {

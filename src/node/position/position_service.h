@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/ids.h"
 #include "node/membership/membership.h"
@@ -18,6 +19,9 @@ struct PositionReport {
   bool is_closed = false;  // The viewer has left, so its reservation ends.
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
+  // When the playhead was, or would have been, at media time 0. Set by the report with which playback begins or
+  // continues.
+  std::optional<TimePoint> new_phase;
 };
 
 // Identifies one attached viewer connection.
