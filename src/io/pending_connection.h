@@ -15,6 +15,7 @@ class PendingConnection : public Connection {
   Result<size_t> Write(std::span<const ByteSpan> sources) final;
   void WaitReadable(Callback<> on_ready) final;
   void WaitWritable(Callback<> on_ready) final;
+  [[nodiscard]] bool IsCongested() const final { return connection_ && *connection_ && (*connection_)->IsCongested(); }
 
  protected:
   void Complete(Result<std::unique_ptr<Connection>> connection);

@@ -1,7 +1,7 @@
 #include "io/tcp_connection.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -28,12 +28,17 @@ void EnlargeReceiveBuffer(int descriptor) {
   }
 }
 
+tcp_info GetTcpInfo(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 // BBR keeps its rate on a long, lossy path, but arms a timer for each packet, which a local path does not need. Sockets
 // start with cubic, because one that has used BBR keeps those timers. See journal/cpu-per-viewer.md.
 void TuneRemotePath(int descriptor) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_rtt > kMaxLocalRoundTripUs) {
+  if (GetTcpInfo(descriptor).tcpi_rtt > kMaxLocalRoundTripUs) {
     SetCongestionControl(descriptor, "bbr");
     EnlargeReceiveBuffer(descriptor);
   }
@@ -68,6 +73,11 @@ class TcpConnection final : public Connection {
 
   void WaitReadable(Callback<> on_ready) override { socket_->WaitReadable(std::move(on_ready)); }
   void WaitWritable(Callback<> on_ready) override { socket_->WaitWritable(std::move(on_ready)); }
+
+  [[nodiscard]] bool IsCongested() const override {
+    const tcp_info info = GetTcpInfo(socket_->descriptor());
+    return info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss;
+  }
 
  private:
   std::unique_ptr<Socket> socket_;

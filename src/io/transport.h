@@ -28,6 +28,9 @@ class Connection {
   // includes a condition that already holds. One wait for each direction at a time. Spurious wakeups are possible.
   virtual void WaitReadable(Callback<> on_ready) = 0;
   virtual void WaitWritable(Callback<> on_ready) = 0;
+
+  // Returns whether written bytes are still unsent although the peer has room for them, so that the path is the limit.
+  [[nodiscard]] virtual bool IsCongested() const = 0;
 };
 
 // Accepts connections until it is destroyed.

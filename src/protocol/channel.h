@@ -54,6 +54,8 @@ class Channel {
   void SendCoalesced(const google::protobuf::MessageLite& message, Buffer payload = {});
   [[nodiscard]] bool IsBlocked() const { return !output_queue_.empty(); }
   [[nodiscard]] size_t queued_byte_count() const { return queued_byte_count_; }
+  // See Connection::IsCongested.
+  [[nodiscard]] bool IsCongested() const { return connection_ && connection_->IsCongested(); }
   // Runs `on_unblocked` once, when the queue is next empty. It replaces an earlier callback.
   void WaitUnblocked(Callback<> on_unblocked) { on_unblocked_ = std::move(on_unblocked); }
 
@@ -61,6 +63,7 @@ class Channel {
   [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
   // The payload bytes of the incomplete frame that have arrived.
   [[nodiscard]] size_t partial_payload_length() const { return payload_offset_; }
+  [[nodiscard]] const Lifetime& lifetime() const { return lifetime_; }
 
  private:
   void ReadFrames();

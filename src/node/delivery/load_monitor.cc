@@ -90,7 +90,7 @@ bool LoadMonitor::IsAtFullSpeed() const {
 }
 
 void LoadMonitor::UpdateStatus() {
-  if (!data_path_.disk_scheduler().HasQueuedStartup()) empty_startup_queue_time_ = current_.time;
+  if (data_path_.disk_scheduler().GetBacklog(WorkClass::kStartup) == 0s) empty_startup_queue_time_ = current_.time;
   status_.set_has_startup_backlog(current_.time - empty_startup_queue_time_ >= kMinStartupBacklogDuration &&
                                   IsAtFullSpeed());
   status_.set_cpu_overload_share(
@@ -117,7 +117,8 @@ void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;
   if (!detector_.NeedsProbe(current_.time) || !peer_load || is_needed) return;
-  probe_.Start(std::min(kFullSpeedShare * data_path_.GetMaxBytesPerSecond(), peer_load->median.egress_bytes_per_second),
+  probe_.Start(std::min(kFullSpeedShare * data_path_.disk_scheduler().GetMaxBytesPerSecond(),
+                        peer_load->median.egress_bytes_per_second),
                [this](bool has_passed) {
                  if (has_passed || !IsCpuOverloaded()) detector_.RecordProbe(has_passed);
                });

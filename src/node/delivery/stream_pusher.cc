@@ -14,7 +14,7 @@ constexpr Duration kCriticalSlack = 2s;
 constexpr Duration kMaxAnnouncedDelay = 600ms;
 
 StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, const Push& push) {
-  const double bytes_per_second = stream.context.data_path.GetMaxBytesPerSecond();
+  const double bytes_per_second = stream.context.data_path.disk_scheduler().GetMaxBytesPerSecond();
   return {.stream = StreamId{stream.ticket.stream_id()},
           .group_size = stream.replica->map.group_size,
           .unit_duration = stream.replica->manifest.timeline.GetDuration(push.unit),
@@ -47,6 +47,7 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   std::erase_if(deliveries_, [this](const auto& entry) {
     return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
   });
+  for (auto& [unit, delivery] : deliveries_) delivery.DeferOverdueTransfer();
   StartPushes();
   return {};
 }

@@ -7,8 +7,8 @@
 namespace stripecast {
 namespace {
 
-// Beyond the viewer's usual transfer time; see EgressScheduler::TransferOptions::max_blocked_time.
-constexpr Duration kMaxBlockedTime = 100ms;
+// Beyond twice the viewer's usual transfer time; see EgressScheduler::TransferOptions::max_socket_delay.
+constexpr Duration kMaxSocketDelay = 100ms;
 
 }  // namespace
 
@@ -32,6 +32,10 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
                                                });
 }
 
+UnitDelivery::~UnitDelivery() {
+  if (chain_id_) stream_.context.data_path.chain_executor().CancelRequest(*chain_id_);
+}
+
 void UnitDelivery::CheckLateness() {
   const bool is_late = stream_.context.node.runtime.loop.Now() - start_time_ >= LoadMonitor::kLateThreshold;
   if ((is_late || is_finished_) && std::exchange(is_outcome_pending_, false)) {
@@ -40,9 +44,15 @@ void UnitDelivery::CheckLateness() {
 }
 
 bool UnitDelivery::HasOutdatedPriority() const {
-  if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled || push_.plan.is_reconstructed) return false;
+  if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled) return false;
   const bool completes_previous_unit = stream_.schedule.planner().GetDeadline(push_.unit) < push_.media_deadline;
-  return completes_previous_unit || (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
+  return (completes_previous_unit && !push_.plan.is_reconstructed) ||
+         (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
+}
+
+void UnitDelivery::DeferOverdueTransfer() {
+  // Its past deadline keeps it ahead of the units of other stalled viewers.
+  if (transfer_ && stream_.schedule.IsOverdue(push_.unit)) transfer_->SetWorkClass(WorkClass::kStartup);
 }
 
 bool UnitDelivery::MeasuresOwnLink() const {
@@ -50,7 +60,7 @@ bool UnitDelivery::MeasuresOwnLink() const {
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  stream_.context.data_path.chain_executor().ComputeXor(
+  chain_id_ = stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
@@ -58,6 +68,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
       lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
+        chain_id_.reset();
         if (data) return StartTransfer(std::move(data->buffer), push_.plan.xor_units);
         // Mirror layers only save traffic: the stripe itself may still be whole.
         if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
@@ -95,15 +106,15 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 
   EgressScheduler& egress = stream_.context.data_path.egress();
   const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
-  transfer_.emplace(
-      egress, EgressScheduler::TransferOptions{
-                  .priority = push_.priority,
-                  .channel = &stream_.channel,
-                  .slice_length = slice_length,
-                  .max_blocked_time =
-                      MeasuresOwnLink() ? kMaxBlockedTime + stream_.schedule.GetTransferMargin() : Duration::max(),
-                  .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
-              });
+  std::optional<Duration> max_socket_delay;
+  if (MeasuresOwnLink()) max_socket_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin());
+  transfer_.emplace(egress, EgressScheduler::TransferOptions{
+                                .priority = push_.priority,
+                                .channel = &stream_.channel,
+                                .slice_length = slice_length,
+                                .max_socket_delay = max_socket_delay,
+                                .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
+                            });
   transfer_->AddBytes(data_.size());
 }
 

@@ -22,12 +22,17 @@ class UnitDelivery {
 
   // `on_finished` runs after the unit or its failure has been sent; it must not destroy the delivery.
   UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished);
+  UnitDelivery(const UnitDelivery&) = delete;
+  UnitDelivery& operator=(const UnitDelivery&) = delete;
+  ~UnitDelivery();
 
   // Reports the unit to the load monitor if it has become late.
   void CheckLateness();
 
   // Returns whether the schedule now gives the unit another priority, for which it must start again.
   [[nodiscard]] bool HasOutdatedPriority() const;
+  // If the viewer has stalled at the unit, the rest of its transfer yields to the streams that still play.
+  void DeferOverdueTransfer();
 
   [[nodiscard]] const Push& push() const { return push_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -46,6 +51,7 @@ class UnitDelivery {
   TimePoint start_time_;
   bool is_outcome_pending_;
   bool is_finished_ = false;
+  std::optional<ChainExecutor::ChainId> chain_id_;  // While the reconstruction is in progress.
   Buffer data_;
   proto::NodeMessage slice_message_;
   std::optional<EgressScheduler::Transfer> transfer_;

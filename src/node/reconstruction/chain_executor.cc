@@ -35,15 +35,19 @@ ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership,
   membership.AddObserver(lifetime_.Bind([this] { links_.DropStaleLinks(); }));
 }
 
-void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
+ChainExecutor::ChainId ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
   const std::optional<SlotIndex> own_slot = membership_.GetSlot();
-  if (!own_slot) return PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
+  if (!own_slot) {
+    PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
+    return 0;
+  }
 
   ResultKey key{request.replica->id, request.length, request.pieces};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
     if (hop.priority.work_class == request.priority.work_class && hop.priority <= request.priority) {
-      return hop.completions.push_back(std::move(done));
+      hop.completions.push_back(std::move(done));
+      return hop.id;
     }
   }
   Hop& hop = GetOrCreateHop(loop_.GenerateRandom());
@@ -72,6 +76,17 @@ void ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuf
   }
   hop.failure_recipients = hop.required_peers;
   StartHop(hop, tasks.at(*own_slot));
+  return message.chain_id();
+}
+
+void ChainExecutor::CancelRequest(ChainId id) {
+  // Posted, so that a request that replaces this one can still join the chain.
+  loop_.Post(lifetime_.Bind([this, id] {
+    const auto hop = hops_.find(id);
+    if (hop == hops_.end() || ++hop->second.cancelled_request_count < hop->second.completions.size()) return;
+    hop->second.completions.clear();
+    FailHop(hop->second, {ErrorCode::kUnavailable, "cancelled"});
+  }));
 }
 
 void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer payload) {

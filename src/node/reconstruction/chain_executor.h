@@ -20,6 +20,8 @@ namespace stripecast {
 // their verified inputs. Not thread-safe.
 class ChainExecutor : private PeerLinks::Observer {
  public:
+  using ChainId = uint64_t;
+
   struct Request {
     ReplicaHandle replica;  // Need not be stored on this node.
     std::vector<PieceId> pieces;
@@ -34,14 +36,16 @@ class ChainExecutor : private PeerLinks::Observer {
   ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,
                 EgressScheduler& egress);
 
-  // Requests for the same result share one chain. Fails with kDataLoss if an input is corrupt or missing.
-  void ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
+  // Requests for the same result share one chain, whose id is returned. Fails with kDataLoss if an input is corrupt or
+  // missing.
+  ChainId ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
+  // Withdraws one request, whose completion may or may not run. All hops stop once the chain has no request left.
+  void CancelRequest(ChainId id);
 
   [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
 
  private:
-  using ChainId = uint64_t;
   using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<PieceId>>;
 
   // This node's part in one chain.
@@ -62,6 +66,7 @@ class ChainExecutor : private PeerLinks::Observer {
     ResultKey result_key;  // The rest is for the last hop only.
     Checksum output_checksum = 0;
     std::vector<Completion<ChecksummedBuffer>> completions;
+    size_t cancelled_request_count = 0;
     Lifetime lifetime;
   };
 

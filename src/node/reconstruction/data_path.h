@@ -20,10 +20,6 @@ class DataPath final : public BackgroundIo {
                          Completion<Buffer> done) override;
   void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
-  // Returns the configured rate of the link or the disk, whichever is less.
-  [[nodiscard]] double GetMaxBytesPerSecond() const {
-    return std::min(egress_.bytes_per_second(), disk_scheduler_.bytes_per_second());
-  }
 
  private:
   [[nodiscard]] Priority GetPriority(BackgroundClass background_class) const;

@@ -22,7 +22,7 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
       disk_(disk),
       egress_(egress),
       bytes_per_second_(disk_mib_s * (1 << 20)),
-      queue_(std::min(bytes_per_second_, egress.bytes_per_second()), slack_guard, loop_.Now()),
+      queue_(GetMaxBytesPerSecond(), slack_guard, loop_.Now()),
       deferral_timer_(loop_.CreateTimer([this] { StartOperations(); })),
       device_read_bytes_(
           GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {
@@ -59,9 +59,9 @@ void DiskScheduler::RecordTimerDelay(Duration delay) {
 bool DiskScheduler::IsBehindSchedule() const { return !queue_.HasSlack(loop_.Now() - kSlackGuardTolerance); }
 
 Duration DiskScheduler::EstimateStartupBacklog() const {
-  return std::max({queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}),
+  return std::max({GetBacklog(WorkClass::kStartup),
                    queue_.GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),
-                   GetScheduledBacklog() - kMaxOvertakenBacklog});
+                   GetBacklog(WorkClass::kScheduled) - kMaxOvertakenBacklog});
 }
 
 void DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
@@ -77,7 +77,7 @@ void DiskScheduler::StartOperations() {
     const TimePoint now = loop_.Now();
     const WorkQueue::Job* const job = queue_.SelectJob(now);
     if (egress_.IsSaturated(job->priority)) {
-      if (GetScheduledBacklog() > kCatchUpBacklog) egress_.BeginCatchUp();
+      if (GetBacklog(WorkClass::kScheduled) > kCatchUpBacklog) egress_.BeginCatchUp();
       return;
     }
     if (now < cpu_overload_end_time_ && queue_.IsDeferrable(*job, now)) {

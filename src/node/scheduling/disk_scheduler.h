@@ -35,11 +35,8 @@ class DiskScheduler {
   void RecordTimerDelay(Duration delay);
   [[nodiscard]] TimePoint cpu_overload_end_time() const { return cpu_overload_end_time_; }
 
-  [[nodiscard]] Duration GetScheduledBacklog() const {
-    return queue_.GetBacklog({WorkClass::kScheduled, TimePoint::max()});
-  }
-  [[nodiscard]] bool HasQueuedStartup() const {
-    return queue_.GetBacklog({WorkClass::kStartup, TimePoint::max()}) > 0s;
+  [[nodiscard]] Duration GetBacklog(WorkClass work_class) const {
+    return queue_.GetBacklog({work_class, TimePoint::max()});
   }
   // Returns whether a scheduled unit will have clearly less slack than the guard, which bursts of seeks do not cause.
   [[nodiscard]] bool IsBehindSchedule() const;
@@ -50,6 +47,8 @@ class DiskScheduler {
     return active_read_count_ > 0 ? now - busy_start_time_ : 0s;
   }
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  // Returns the configured rate of the link or the disk, whichever is less.
+  [[nodiscard]] double GetMaxBytesPerSecond() const { return std::min(bytes_per_second_, egress_.bytes_per_second()); }
   [[nodiscard]] double GetDeviceReadByteCount() const { return device_read_bytes_.Value(); }
 
  private:

@@ -44,6 +44,7 @@ EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration sla
       bytes_per_second_(GetLinkGoodput(link_mbit) / 8),
       link_bytes_(bytes_per_second_, bytes_per_second_ * kBurstSeconds, loop_.Now()),
       queue_(bytes_per_second_, slack_guard, loop_.Now()),
+      socket_backlog_(bytes_per_second_, loop_.Now()),
       pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
       sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
 
@@ -87,6 +88,7 @@ void EgressScheduler::SendBatch() {
 void EgressScheduler::SendSlices() {
   // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
   const TimePoint now = loop_.Now();
+  socket_backlog_.PollSamples(now);
   while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
     const double min_balance = now < catch_up_end_time_ ? 0 : bytes_per_second_ * kCatchUpBurstSeconds;
     if (link_bytes_.GetBalance(now) <= min_balance) {
@@ -95,29 +97,31 @@ void EgressScheduler::SendSlices() {
     auto& transfer = static_cast<Transfer&>(*job);
     if (transfer.options_.channel != nullptr && transfer.options_.channel->IsBlocked()) {
       WaitForChannel(transfer);
-      continue;
+    } else {
+      SendSlice(transfer, now);
     }
-    const size_t length = std::min(transfer.remaining_bytes, transfer.options_.slice_length);
-    link_bytes_.Consume(static_cast<double>(length) + kSliceOverheadBytes, now);
-    queue_.RecordService(transfer, length, now);
-    sent_bytes_.Increment(static_cast<double>(length));
-    transfer.remaining_bytes -= length;
-    if (transfer.remaining_bytes == 0) queue_.Remove(transfer);
-    const auto send_slice = transfer.options_.send_slice;  // A copy, since the call may destroy the transfer.
-    send_slice(std::exchange(transfer.offset_, transfer.offset_ + length), length);
   }
   is_send_pending_ = false;
+}
+
+void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
+  const TransferOptions& options = transfer.options_;
+  const size_t length = std::min(transfer.remaining_bytes, options.slice_length);
+  link_bytes_.Consume((static_cast<double>(length) + kSliceOverheadBytes) / socket_backlog_.GetRateShare(now), now);
+  if (options.max_socket_delay) socket_backlog_.RecordSlice(*options.channel, length, *options.max_socket_delay, now);
+  queue_.RecordService(transfer, length, now);
+  sent_bytes_.Increment(static_cast<double>(length));
+  transfer.remaining_bytes -= length;
+  if (transfer.remaining_bytes == 0) queue_.Remove(transfer);
+  const auto send_slice = options.send_slice;  // A copy, since the call may destroy the transfer.
+  send_slice(std::exchange(transfer.offset_, transfer.offset_ + length), length);
 }
 
 void EgressScheduler::WaitForChannel(Transfer& transfer) {
   Channel* const channel = transfer.options_.channel;
   queue_.Remove(transfer);
   blocked_transfers_.emplace(channel, &transfer);
-  channel->WaitUnblocked([this, channel, start_time = loop_.Now(), max_time = transfer.options_.max_blocked_time,
-                          slice_length = transfer.options_.slice_length] {
-    // This slice used the link long after it was charged. Unless it is charged again, new slices replace it as fast
-    // as it leaves, and the backlog in the sockets never drains. See journal/socket-backlog.md.
-    if (loop_.Now() - start_time > max_time) link_bytes_.Consume(static_cast<double>(slice_length), loop_.Now());
+  channel->WaitUnblocked([this, channel] {
     while (const auto entry = blocked_transfers_.extract(channel)) Enqueue(*entry.mapped());
   });
 }

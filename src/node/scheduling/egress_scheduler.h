@@ -3,8 +3,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "io/runtime.h"
+#include "node/scheduling/socket_backlog.h"
 #include "node/scheduling/work_queue.h"
 #include "protocol/channel.h"
 
@@ -21,8 +23,8 @@ class EgressScheduler {
     Priority priority;
     Channel* channel = nullptr;  // If set, it must outlive the transfer.
     size_t slice_length = 0;
-    // A channel that stays blocked for longer shows a backlog on this node's link, not on the receiver's.
-    Duration max_blocked_time = Duration::max();
+    // If set, a channel that stays congested for longer shows a backlog on this node's link, not on the receiver's.
+    std::optional<Duration> max_socket_delay;
     // Sends the given range. It may destroy the transfer.
     std::function<void(size_t offset, size_t length)> send_slice;
   };
@@ -38,6 +40,7 @@ class EgressScheduler {
 
     // Makes `byte_count` more bytes available. Nothing is sent inside this call.
     void AddBytes(size_t byte_count);
+    void SetWorkClass(WorkClass work_class) { scheduler_.queue_.SetWorkClass(*this, work_class); }
 
    private:
     friend class EgressScheduler;
@@ -72,6 +75,7 @@ class EgressScheduler {
   void Enqueue(Transfer& transfer);
   void SendBatch();
   void SendSlices();
+  void SendSlice(Transfer& transfer, TimePoint now);
   void WaitForChannel(Transfer& transfer);
 
   EventLoop& loop_;
@@ -79,6 +83,7 @@ class EgressScheduler {
   TokenBucket link_bytes_;
   TimePoint catch_up_end_time_;
   WorkQueue queue_;
+  SocketBacklog socket_backlog_;
   std::multimap<const Channel*, Transfer*> blocked_transfers_;
   std::unique_ptr<Timer> pacing_timer_;
   Callback<> on_progress_ = [] {};

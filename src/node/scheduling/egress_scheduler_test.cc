@@ -8,53 +8,61 @@
 namespace stripecast {
 namespace {
 
-constexpr size_t kSliceLength = 1'000'000;
+constexpr size_t kSliceLength = 100'000;
+constexpr int kChannelCount = 100;
 
-// Accepts no byte until `delay` has passed.
-class DelayedConnection final : public Connection {
+// Accepts every byte, and is congested for the first 2 s if `is_slow`.
+class BufferingConnection final : public Connection {
  public:
-  DelayedConnection(EventLoop& loop, Duration delay) : timer_(loop.CreateTimer([this] { on_writable_(); })) {
-    timer_->StartAfter(delay);
-  }
+  BufferingConnection(EventLoop& loop, bool is_slow) : loop_(loop), drain_time_(loop.Now() + (is_slow ? 2s : 0s)) {}
 
   Result<size_t> Read(std::span<const MutableByteSpan> /*destinations*/) override { return 0; }
   Result<size_t> Write(std::span<const ByteSpan> sources) override {
     size_t byte_count = 0;
     for (const ByteSpan source : sources) byte_count += source.size();
-    return timer_->IsRunning() ? 0 : byte_count;
+    return byte_count;
   }
   void WaitReadable(Callback<> /*on_ready*/) override {}
-  void WaitWritable(Callback<> on_ready) override { on_writable_ = std::move(on_ready); }
+  void WaitWritable(Callback<> /*on_ready*/) override {}
+  [[nodiscard]] bool IsCongested() const override { return loop_.Now() < drain_time_; }
 
  private:
-  std::unique_ptr<Timer> timer_;
-  Callback<> on_writable_;
+  EventLoop& loop_;
+  TimePoint drain_time_;
 };
 
-// Returns the bytes that a saturated link sends in 5 s, if one channel is blocked for the first 2 s.
-double MeasureSentBytes(Duration max_blocked_time) {
+// Returns the seconds for which a saturated link stays idle, if one channel in `slow_channel_period` is slow.
+double MeasureIdleSeconds(int slow_channel_period, std::optional<Duration> max_socket_delay) {
   SimulatedWorld world;
   SimulatedProcess process{world, "node"};
   EgressScheduler scheduler(process.runtime(), 100, 1s);
-  Channel channel(process.loop(), std::make_unique<DelayedConnection>(process.loop(), 2s));
-  const auto send_slice = [&](size_t /*offset*/, size_t length) {
-    channel.Send(proto::RpcRequest(), Buffer::AllocateZeroed(length));
-  };
-  EgressScheduler::Transfer transfer(scheduler, {.priority = {WorkClass::kScheduled},
-                                                 .channel = &channel,
-                                                 .slice_length = kSliceLength,
-                                                 .max_blocked_time = max_blocked_time,
-                                                 .send_slice = send_slice});
-  transfer.AddBytes(2 * kSliceLength);
+  std::list<Channel> channels;
+  std::list<EgressScheduler::Transfer> transfers;
+  for (int index = 0; index < kChannelCount; ++index) {
+    Channel& channel = channels.emplace_back(
+        process.loop(), std::make_unique<BufferingConnection>(process.loop(), index % slow_channel_period == 0));
+    const EgressScheduler::TransferOptions options{
+        .priority = {WorkClass::kScheduled},
+        .channel = &channel,
+        .slice_length = kSliceLength,
+        .max_socket_delay = max_socket_delay,
+        .send_slice = [&channel](size_t /*offset*/, size_t /*length*/) { channel.Send(proto::RpcRequest()); }};
+    transfers.emplace_back(scheduler, options).AddBytes(kSliceLength);
+  }
   scheduler.Acquire(1000 * kSliceLength, {WorkClass::kIdle}, [] {});
   world.RunFor(5s);
-  return scheduler.GetSentByteCount();
+  return 5 - (scheduler.GetSentByteCount() / scheduler.bytes_per_second());
 }
 
-TEST(EgressSchedulerTest, ASliceIsChargedAgainOnlyIfItsChannelWasBlockedTooLong) {
-  const double full_byte_count = MeasureSentBytes(Duration::max());
-  EXPECT_EQ(MeasureSentBytes(3s), full_byte_count);
-  EXPECT_NEAR(MeasureSentBytes(1s), full_byte_count - kSliceLength, 0.1 * kSliceLength);
+TEST(EgressSchedulerTest, LeavesBoundedRoomForABacklogInMostSockets) {
+  EXPECT_NEAR(MeasureIdleSeconds(1, 500ms), 0.55, 0.1);
+}
+
+TEST(EgressSchedulerTest, IgnoresAMinorityOfCongestedSockets) { EXPECT_NEAR(MeasureIdleSeconds(10, 500ms), 0, 0.03); }
+
+TEST(EgressSchedulerTest, IgnoresDelaysThatTheReceiverExplains) {
+  EXPECT_NEAR(MeasureIdleSeconds(1, 3s), 0, 0.03);
+  EXPECT_NEAR(MeasureIdleSeconds(1, std::nullopt), 0, 0.03);
 }
 
 }  // namespace

@@ -28,6 +28,11 @@ void WorkQueue::Remove(const Job& job) {
   jobs_[std::to_underlying(job.priority.work_class)].erase({job.priority.deadline, job.sequence});
 }
 
+void WorkQueue::SetWorkClass(Job& job, WorkClass work_class) {
+  JobMap& previous_jobs = jobs_[std::to_underlying(std::exchange(job.priority.work_class, work_class))];
+  jobs_[std::to_underlying(work_class)].insert(previous_jobs.extract({job.priority.deadline, job.sequence}));
+}
+
 WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   Job* const scheduled = GetFirstJob(WorkClass::kScheduled);
   Job* const rebuild = GetFirstJob(WorkClass::kRebuild);

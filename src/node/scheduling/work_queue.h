@@ -41,6 +41,8 @@ class WorkQueue {
   // Both are idempotent.
   void Insert(Job& job);
   void Remove(const Job& job);
+  // `job` need not be queued.
+  void SetWorkClass(Job& job, WorkClass work_class);
 
   // Returns the job to serve next, or nullptr if there is none.
   [[nodiscard]] Job* SelectJob(TimePoint now) const;

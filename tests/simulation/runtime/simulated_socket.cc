@@ -88,6 +88,11 @@ void SimulatedSocket::WaitWritable(Callback<> on_ready) {
   NotifyWaiters();
 }
 
+bool SimulatedSocket::IsCongested() const {
+  const auto peer = peer_.lock();
+  return !output_.empty() && peer && peer->input_.size() < kReceiveWindowLength;
+}
+
 Duration SimulatedSocket::DrawDelay() const {
   return host_.network_delay + peer_host_.network_delay +
          simulator_.random().DrawDuration({}, host_.network_jitter + peer_host_.network_jitter);

@@ -29,6 +29,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void WaitReadable(Callback<> on_ready);
   void WaitWritable(Callback<> on_ready);
 
+  [[nodiscard]] bool IsCongested() const;
+
  private:
   [[nodiscard]] Duration DrawDelay() const;
   // Keeps the socket alive until `function` has run.

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "base/token_bucket.h"
+#include "protocol/channel.h"
+
+namespace stripecast {
+
+// Decides when a pacer must leave room on its link for data that is still in sockets.
+//
+// A link that is slower than configured leaves a backlog there. At the full rate, new slices would replace it as fast
+// as it drains, and the link would keep dropping packets. Sampled slices that leave their sockets late therefore incur
+// a debt of idle time, but only if most slices were late recently: a few viewers cannot slow a node. See
+// journal/socket-backlog.md. Not thread-safe.
+class SocketBacklog {
+ public:
+  SocketBacklog(double bytes_per_second, TimePoint now);
+
+  // Records a slice that is late if `channel` stays congested for `max_delay`. The channel may be destroyed at any
+  // time.
+  void RecordSlice(const Channel& channel, size_t length, Duration max_delay, TimePoint now);
+  // Call before each batch of slices.
+  void PollSamples(TimePoint now);
+  // Returns the share of the link's configured rate that the pacer may use.
+  [[nodiscard]] double GetRateShare(TimePoint now) const;
+
+ private:
+  struct Sample {
+    const Channel* channel = nullptr;
+    std::weak_ptr<void> channel_token;
+    size_t byte_count = 0;  // Of all slices since the previous sample.
+    TimePoint late_time;
+    TimePoint poll_time;
+    bool is_late = false;
+  };
+
+  // Returns whether the slice is still in its socket.
+  bool PollSample(Sample& sample, TimePoint now);
+  void RecordOutcome(bool is_late, TimePoint now);
+  void AddDebt(size_t late_byte_count, TimePoint now);
+
+  double bytes_per_second_;
+  std::deque<Sample> samples_;  // By poll_time.
+  size_t unsampled_byte_count_ = 0;
+  TimePoint next_sample_time_;
+  double late_share_ = 0;
+  TimePoint recovery_end_time_;
+  TokenBucket link_seconds_;  // Negative while the pacer owes idle time.
+};
+
+}  // namespace stripecast
