@@ -175,6 +175,12 @@ def test_stall_that_lasts_until_the_end_is_counted() -> None:
     assert check_events([*make_start(2), (20, "close")])["stalled_viewers_at_end"] == 0
 
 
+def test_last_underrun_is_the_time_of_the_missed_deadline() -> None:
+    assert check_events(make_session())["last_underrun_s"] == 0
+    first_s, second_s = (check_events(make_start(count))["last_underrun_s"] for count in (2, 3))
+    assert second_s - first_s == pytest.approx(2)
+
+
 def test_older_position_is_allowed_only_after_the_own_group_lost_its_quorum() -> None:
     events = make_start(5) + make_reconnect(9, 12)
     assert not list_broken_promises(events, Observations(quorum_losses=[(0, 5, 8)]))

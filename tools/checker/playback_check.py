@@ -64,6 +64,7 @@ class PlaybackCheck:
                 self._is_running = False
                 self._playhead -= excess
                 self._missed_deadline = time - excess
+                self._context.tally.record_maximum("last_underrun_s", self._missed_deadline)
                 self.report_stall(time - excess, f"unit {self._next_received} missed its deadline")
             elif self._playhead > self._next_played * self._unit_s + MAX_PLAY_DELAY_S:
                 self._is_running = False

@@ -45,6 +45,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "refused_admitted_viewers": len(set(list_viewers("refused_admitted_viewers"))),
         "unexcused_stalled_viewers": len(set(list_viewers("unexcused_stalled_viewers"))),
         "stalled_viewers_at_end": len(list_viewers("stalled_viewers_at_end")),
+        "last_underrun_s": tally.maximums.get("last_underrun_s", 0),
         "viewers_mean": compute_ratio(tally.sums["watched_us"] / 1e6, window.end - window.start),
         "refusal_count": tally.sums["refusals"],
         "link_efficiency": compute_ratio(tally.sums["efficiency_bytes"] * 8, raw_bits),

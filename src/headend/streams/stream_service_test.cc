@@ -290,6 +290,24 @@ TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kResourceExhausted);
 }
 
+TEST_F(StreamServiceTest, ACrowdCountsWithItsPlayheadAfterASeek) {
+  const auto admit_at = [&](Duration start_time) {
+    return world.Await<Admission>(
+        [&](auto done) { api.AdmitStream({.title = "film", .start_time = start_time}, done); });
+  };
+  const SimulatedLoop& loop = nodes[0][7]->process.loop();
+  const TimePoint phase = loop.Now();
+  std::vector<Admission> crowd;
+  while (const auto admission = admit_at(loop.Now() - phase)) crowd.push_back(*admission);
+  world.RunFor(2s);
+  ASSERT_FALSE(admit_at(loop.Now() - phase));
+
+  for (const Admission& admission : crowd) AttachAndReport(admission, {.new_phase = phase - 100s});
+  world.RunFor(2s);
+  EXPECT_FALSE(admit_at(loop.Now() - phase + 100s));
+  EXPECT_TRUE(admit_at(loop.Now() - phase));
+}
+
 TEST_F(StreamServiceTest, ReservationLapsesAfterTheGraceAndRenewalIsRepeatable) {
   const Admission admission = AdmitStream().value();
   world.RunFor(30s);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "protocol/rpc.pb.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
@@ -55,7 +57,7 @@ double MeasureIdleSeconds(int slow_channel_period, std::optional<Duration> max_s
 }
 
 TEST(EgressSchedulerTest, LeavesBoundedRoomForABacklogInMostSockets) {
-  EXPECT_NEAR(MeasureIdleSeconds(1, 500ms), 0.55, 0.1);
+  EXPECT_NEAR(MeasureIdleSeconds(1, 500ms), 0.25, 0.15);
 }
 
 TEST(EgressSchedulerTest, IgnoresAMinorityOfCongestedSockets) { EXPECT_NEAR(MeasureIdleSeconds(10, 500ms), 0, 0.03); }

@@ -11,12 +11,12 @@ constexpr Duration kSampleInterval = 5ms;
 constexpr Duration kPollInterval = 50ms;
 // A slice that is this late probably has an unreachable receiver, and does not use the link.
 constexpr Duration kMaxLateness = 2s;
-constexpr double kSampleWeight = 1.0 / 32;
+constexpr double kSampleWeight = 1.0 / 16;
 constexpr double kMinLateShare = 0.5;
 constexpr Duration kRecoveryDuration = 6s;
 // With a factor of 1, the link would stay exactly full, and retransmissions would be dropped again.
-constexpr double kDebtFactor = 6;
-constexpr double kMaxDebtSeconds = 0.5;
+constexpr double kDebtFactor = 4;
+constexpr double kMaxDebtSeconds = 0.15;
 constexpr double kMinIdleShare = 0.5;
 constexpr double kMaxIdleShare = 0.9;
 

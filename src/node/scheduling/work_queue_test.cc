@@ -39,6 +39,20 @@ TEST_F(WorkQueueTest, StartupGoesFirstOnlyWhileTheWholeBacklogKeepsItsSlack) {
   EXPECT_EQ(queue_.SelectJob(kNow), &first);
 }
 
+TEST_F(WorkQueueTest, SetWorkClassReordersAQueuedJobAndQueuesNoOther) {
+  WorkQueue::Job overdue{{WorkClass::kScheduled, kNow - 1s}, 10};
+  WorkQueue::Job urgent{{WorkClass::kScheduled, kNow + 1s}, 10};
+  queue_.Insert(overdue);
+  queue_.Insert(urgent);
+  queue_.SetWorkClass(overdue, WorkClass::kStartup);
+  EXPECT_EQ(queue_.SelectJob(kNow), &urgent);
+  queue_.Remove(urgent);
+  EXPECT_EQ(queue_.SelectJob(kNow), &overdue);
+  queue_.Remove(overdue);
+  queue_.SetWorkClass(urgent, WorkClass::kStartup);
+  EXPECT_EQ(queue_.SelectJob(kNow), nullptr);
+}
+
 TEST_F(WorkQueueTest, OnlyWorkWithAmpleSlackIsDeferrable) {
   WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 500};
   queue_.Insert(scheduled);

@@ -40,6 +40,12 @@ void SimulatedServer::SetPaused(bool is_paused) {
   if (process_) process_->SetPaused(is_paused);
 }
 
+double SimulatedServer::ReadCounter(std::string_view name) {
+  if (!process_) return 0;
+  const auto families = process_->runtime().metrics.Collect();
+  return std::ranges::find(families, name, &prometheus::MetricFamily::name)->metric.front().counter.value;
+}
+
 SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
     : world_(world), random_(world.random()), token_(IssueToken(keys_, Role::kAdmin)) {
   const uint32_t group_size = random_.DrawInteger(3, random_.DrawBoolean() ? 5 : 12);

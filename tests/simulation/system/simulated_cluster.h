@@ -21,6 +21,8 @@ class SimulatedServer {
   void Kill();
   void CutPower();
   void SetPaused(bool is_paused);
+  // Returns 0 if the server is down.
+  [[nodiscard]] double ReadCounter(std::string_view name);
   [[nodiscard]] SimulatedHost& host() const { return host_; }
 
  private:
