@@ -104,3 +104,19 @@ take 7 to 9 cores and the five head-ends 3.4 to 4.0.
 
 With a delay of 30 ms, nodes that were merely busy got twice the writes. Without batched wakeups the median falls, but
 the head-ends come too close to a whole core each.
+
+## The phase after a seek
+
+A reservation kept the phase of its admission. When a premiere's crowd sought away, it still blocked that playhead: the
+[independent check](independent-check.md) counted 1,957 refusals that no load explained. A crowd that sought *to* one playhead was not counted there.
+
+| Option | Verdict |
+|---|---|
+| Every poll carries every playhead | Not built. A reply grows from 9 to 13 bytes for each stream, and a node that a viewer cannot reach would keep reporting the old phase |
+| Viewers tell a head-end | Not built. Seeks must work without one |
+| **Each node reports a playhead once, in the first poll after playback begins or continues** | One more byte for each stream. A lost reply is covered by the other nodes |
+
+`crowd_seeks_away.json`, two runs each: 6,197 refusals and 354 mean viewers before; 4,332 to 4,381 and 383 to 384 after, with 1 unexplained refusal in the run
+that was judged. The least slack fell from 2.3 to 1.5 s, and the start wait at p99 rose from 0.5 to at most 2.3 s, because the group is fuller when every viewer seeks.
+
+A paused stream keeps its old phase. Counting it at its stopped playhead would let viewers who paused at the beginning of a title block that title for 30 minutes.

@@ -11,20 +11,20 @@ shaper kept dropping. The scheduler saw 1.5 s of slack and gave much of the link
 viewers arrived with 0.0 to 0.5 s. [Smaller socket buffers and a lower share for startup work](last-resort.md#unsent-data-in-sockets)
 had not helped.
 
-## Options
+## First design: charge a blocked slice again
 
 | Option | Why not |
 |---|---|
 | Pace by the bytes that the kernel has sent, or limit the number of blocked sockets | Slow downlinks block sockets too. A 2,500 Mbit/s link needs 125 blocked transfers to serve 20 Mbit/s viewers, and a few dead viewers would hold a small limit for 30 s |
 | The same, only while the node lags | A node never declares itself lagging if the other node died first, and cannot pass a probe while viewers need it |
 | Add the time in sockets to the slack guard | The queue and its drops would remain |
-| **Charge the link again for a slice whose channel was blocked too long** | Chosen; the others were not built |
+| **Charge the link again for a slice whose channel was blocked too long** | Chosen, and later replaced; the others were not built |
 
 "Too long" is 0.1 s beyond the transfer time that the viewer reports from its other nodes. The pacer then runs below the link rate for
 exactly as long as old bytes are leaving, so the link stays busy. A dead viewer never unblocks and costs nothing. A viewer that
 understates its transfer time can at most double the cost of its own scheduled units.
 
-## Results
+### Results
 
 The throttle ends at 32 s. 10 to 36 runs shared the host.
 
@@ -43,9 +43,75 @@ active. 36 runs then shared 24 cores, and that viewer's timers were 0.1 s late.
 
 With the faults in the other order, `33d2827` failed 6 of 7 runs and the chosen variant none of 12.
 
-## What remains
+## Why that was not enough
 
-In that order, the [independent check](independent-check.md) still saw stalls begin up to 6.4 s after the throttle, instead of 12.2 s. The link
-is saturated meanwhile, and many units arrive just after their deadlines. The likely cause is that overdue work still goes first: a stalled
-viewer's unit moves behind the playing streams only if it is neither in transfer nor reconstructed. Serving every overdue job after those that can still
-meet their deadlines was not tried.
+In that order (`dead_and_throttled_node.json`), the [independent check](independent-check.md) still saw stalls begin up to 6.4 s after the
+throttle. Units that are released after it are due from 4 s on, so those stalls broke continuity. The guess was that overdue work going
+first explained them. It explained about a third. A trace of the node's queues, twice a second, showed the rest:
+
+- On a link throttled to 12%, the node kept writing 70 to 100% of its configured rate. Viewers closed silent connections and opened new
+  ones, and each new socket accepted more. Most of that data was for stalled viewers and was never delivered.
+- For 4 s after the throttle, 10 to 60 sockets were still blocked. Charging a slice twice makes old and new data add up to exactly the
+  link rate, so the shaper stayed full and kept dropping packets.
+- The load does not fall when a third of the viewers stall. Those that still play are the ones that need this node next.
+
+`group_wide_throttle.json` had the same fault, unnoticed: stalls began up to 7.8 s late. Its units of 15 kB fit in a socket, so no
+channel ever blocked. The same holds for a 1 Mbit/s rendition on a 2,500 Mbit/s link.
+
+Commit `75a5cc9` selects the following by environment variables. The first column counts the runs of `dead_and_throttled_node.json`;
+16 to 36 shared the host.
+
+| Runs | Change | The last stall begins after the throttle, s | Stalls in a run |
+|---|---|---|---|
+| 16 | None | 3.8 to 6.3 | 179 to 240 |
+| 6 | A: the rest of a stalled viewer's transfer yields | 4.1 to 5.4 | 173 to 212 |
+| 6 | B: its chain is cancelled, and starts again behind the playing streams | 3.3 to 3.9 | 166 to 193 |
+| 6 | A and B | 2.8 to 5.2 | 153 to 208 |
+| 10 | B, and scheduled work goes first whatever its slack while slices are charged again | 2.7 to 5.3 | 161 to 215 |
+| 10 | The same, and no other work meanwhile | 2.8 to 4.5 | 153 to 207 |
+| 8 | C: a blocked slice is charged three more times | 2.1 to 4.6 | 156 to 247 |
+| 8 | B and C | 2.1 to 3.7 | 140 to 217 |
+| 8 | A, B and C | 1.7 to 2.7 | 166 to 192 |
+| 8; 7 | The same with six; with ten more times | 1.3 to 2.5; 1.3 to 3.1 | 142 to 183 |
+| 8 | A, B and D: only scheduled work while confirmations are late and a peer is suspected | 2.6 to 5.6 | 139 to 158 |
+| 8 | The same, and units within 1.2 s of their deadlines are given up meanwhile | 3.0 to 4.1 | 139 to 165 |
+| 8 | A, B, C and D | 1.4 to 3.1 | 127 to 171 |
+
+No change of order sufficed, because the last stalls came from dropped packets. D at first never engaged: the lag detector counts a transfer
+whose viewer disconnects as confirmed. With A, B and six charges, `group_wide_throttle.json` still had stalls after 3.2 to 5.3 s.
+
+## Second design: ask the kernel
+
+`SocketBacklog` samples a slice every 5 ms and reads `TCP_INFO` every 50 ms until the socket has sent it. A slice is late if it is still unsent
+after 0.1 s plus twice the viewer's usual transfer time, although the receive window is open. A late slice that leaves its socket, or whose socket
+closes, adds a debt of idle time. A and B are kept.
+
+| Variant | `dead_and_throttled_node.json`: last stall, s | `group_wide_throttle.json`: stalls in a run |
+|---|---|---|
+| Three times the late bytes, repaid at half the rate; closed sockets are ignored | 1.6 to 3.5 | 18 to 43 |
+| Six times | 1.9 to 3.4 | 1 to 4 |
+| Closed sockets count too | 0.9 to 2.9 | 0 to 3 |
+| The same at a tenth of the rate | 1.0 to 2.5 | 125 to 224 |
+| **The rate is the share of timely slices, from a tenth to a half** | 0.8 to 1.7 | 0 or 1 |
+
+Each cell has 5 to 9 runs. That the stalls of the group-wide throttle vanish was a surprise; [they had been taken as certain](last-resort.md#damping).
+The viewers' buffers cover 8 s at half the link rate, provided that no capacity is wasted on drops and false exclusions.
+
+The last row had a cost. With a debt of up to 0.5 s and an average over 32 samples, the node stayed slow for about a second after the throttle, and
+a seek at that moment waited 6.8 to 10.1 s, which failed one of nine runs. Limits of 0.2 and 0.1 s gave at most 9.1 and 8.5 s; 0.2 s gave 8.6 s with 16
+samples, and 7.7 s with a factor of three. The defaults are 0.15 s, 16 samples and a factor of four.
+
+A factor above one would let a few viewers slow a node, so debts count only within 6 s of a time when over half of the slices were late. In a
+steady state that cannot happen, because the threshold is twice each viewer's own median. A slice that is over 2 s late is forgotten, so that the
+end of an outage on the viewers' side causes no long backoff.
+
+`f923d8f` against the defaults, alternately:
+
+| Scenario | Runs, old; new | The last stall begins after the throttle, s | Stalls in a run | Longest wait of a start or seek after it, s |
+|---|---|---|---|---|
+| `dead_and_throttled_node.json` | 24; 24 | 3.1 to 6.0; 0.6 to 3.2 | 175 to 250; 107 to 182 | 8.2; 8.7 |
+| `throttled_and_dead_node.json` | 10; 12 | 2.0 to 4.8; 0.6 to 2.5 | 71 to 132; 56 to 96 | 6.6; 5.2 |
+| `group_wide_throttle.json` | 10; 12 | 4.9 to 7.8; at most 0.3 | 197 to 246; 0 to 3 | 7.5; 5.1 |
+
+The total stalled time did not fall in the first (a median of 1,240 and 1,170 viewer-seconds) and rose in the second (about 270 to 400):
+a stall that was a fraction of a second now waits for slack like any other. The three scenarios bound `last_underrun_s`.
