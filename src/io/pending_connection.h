@@ -15,7 +15,9 @@ class PendingConnection : public Connection {
   Result<size_t> Write(std::span<const ByteSpan> sources) final;
   void WaitReadable(Callback<> on_ready) final;
   void WaitWritable(Callback<> on_ready) final;
-  [[nodiscard]] bool IsCongested() const final { return connection_ && *connection_ && (*connection_)->IsCongested(); }
+  [[nodiscard]] Congestion GetCongestion() const final {
+    return connection_ && *connection_ ? (*connection_)->GetCongestion() : Congestion::kNone;
+  }
 
  protected:
   void Complete(Result<std::unique_ptr<Connection>> connection);

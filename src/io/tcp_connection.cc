@@ -74,9 +74,10 @@ class TcpConnection final : public Connection {
   void WaitReadable(Callback<> on_ready) override { socket_->WaitReadable(std::move(on_ready)); }
   void WaitWritable(Callback<> on_ready) override { socket_->WaitWritable(std::move(on_ready)); }
 
-  [[nodiscard]] bool IsCongested() const override {
+  [[nodiscard]] Congestion GetCongestion() const override {
     const tcp_info info = GetTcpInfo(socket_->descriptor());
-    return info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss;
+    if (info.tcpi_notsent_bytes == 0 || info.tcpi_snd_wnd < info.tcpi_snd_mss) return Congestion::kNone;
+    return info.tcpi_unacked > 0 ? Congestion::kPath : Congestion::kLocal;
   }
 
  private:

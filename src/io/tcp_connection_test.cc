@@ -21,7 +21,7 @@ TEST_F(TcpConnectionTest, APeerThatDoesNotReadIsNoSignOfCongestion) {
     timer->StartAfter(10ms);
   });
   timer->StartAfter(0s);
-  RunUntil([&] { return is_blocked && !sender->IsCongested(); });
+  RunUntil([&] { return is_blocked && sender->GetCongestion() == Congestion::kNone; });
   EXPECT_TRUE(is_blocked);
 }
 

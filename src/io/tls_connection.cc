@@ -72,7 +72,7 @@ class TlsConnection final : public Connection {
   }
 
   void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
-  [[nodiscard]] bool IsCongested() const override { return connection_->IsCongested(); }
+  [[nodiscard]] Congestion GetCongestion() const override { return connection_->GetCongestion(); }
 
  private:
   static BIO_METHOD* CreateBioMethod() {

@@ -10,6 +10,13 @@
 
 namespace stripecast {
 
+// Why written bytes are still unsent although the peer has room for them.
+enum class Congestion : uint8_t {
+  kNone,
+  kPath,   // Earlier bytes are in flight, so any link of the path may be the limit.
+  kLocal,  // Nothing is in flight: this host's own queue has refused the packets.
+};
+
 // A non-blocking byte stream: TCP, with or without TLS. It is usable at once; until it is established, Read and Write
 // return 0. Destruction closes it and drops its pending callbacks, also from inside one of them.
 class Connection {
@@ -29,8 +36,7 @@ class Connection {
   virtual void WaitReadable(Callback<> on_ready) = 0;
   virtual void WaitWritable(Callback<> on_ready) = 0;
 
-  // Returns whether written bytes are still unsent although the peer has room for them, so that the path is the limit.
-  [[nodiscard]] virtual bool IsCongested() const = 0;
+  [[nodiscard]] virtual Congestion GetCongestion() const = 0;
 };
 
 // Accepts connections until it is destroyed.

@@ -54,8 +54,9 @@ class Channel {
   void SendCoalesced(const google::protobuf::MessageLite& message, Buffer payload = {});
   [[nodiscard]] bool IsBlocked() const { return !output_queue_.empty(); }
   [[nodiscard]] size_t queued_byte_count() const { return queued_byte_count_; }
-  // See Connection::IsCongested.
-  [[nodiscard]] bool IsCongested() const { return connection_ && connection_->IsCongested(); }
+  [[nodiscard]] Congestion GetCongestion() const {
+    return connection_ ? connection_->GetCongestion() : Congestion::kNone;
+  }
   // Runs `on_unblocked` once, when the queue is next empty. It replaces an earlier callback.
   void WaitUnblocked(Callback<> on_unblocked) { on_unblocked_ = std::move(on_unblocked); }
 

@@ -92,7 +92,7 @@ class DownlinkConnection final : public Connection {
 
   Result<size_t> Write(std::span<const ByteSpan> sources) override { return connection_->Write(sources); }
   void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
-  [[nodiscard]] bool IsCongested() const override { return connection_->IsCongested(); }
+  [[nodiscard]] Congestion GetCongestion() const override { return connection_->GetCongestion(); }
 
  private:
   std::unique_ptr<Connection> connection_;

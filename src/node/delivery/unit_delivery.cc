@@ -7,7 +7,7 @@
 namespace stripecast {
 namespace {
 
-// Beyond twice the viewer's usual transfer time; see EgressScheduler::TransferOptions::max_socket_delay.
+// Beyond twice the viewer's usual transfer time; see SocketBacklog::Path.
 constexpr Duration kMaxSocketDelay = 100ms;
 
 }  // namespace
@@ -106,13 +106,13 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 
   EgressScheduler& egress = stream_.context.data_path.egress();
   const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
-  std::optional<Duration> max_socket_delay;
-  if (MeasuresOwnLink()) max_socket_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin());
+  std::optional<SocketBacklog::Path> path;
+  if (MeasuresOwnLink()) path = {.max_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin())};
   transfer_.emplace(egress, EgressScheduler::TransferOptions{
                                 .priority = push_.priority,
                                 .channel = &stream_.channel,
                                 .slice_length = slice_length,
-                                .max_socket_delay = max_socket_delay,
+                                .path = path,
                                 .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
                             });
   transfer_->AddBytes(data_.size());

@@ -12,6 +12,7 @@ constexpr Duration kViewerHopTimeout = 6s;
 constexpr Duration kBackgroundHopTimeout = 60s;
 // Partials are due this long before the result, which still has to reach the viewer.
 constexpr Duration kPartialLeadTime = 200ms;
+constexpr SocketBacklog::Path kPeerPath{.max_delay = 200ms, .is_internal = true};
 
 }  // namespace
 
@@ -135,11 +136,15 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
   }
   hop.required_peers = GetSlotBit(message.sender_slot()) | GetSlotBit(task.downstream_slot());
   StartHop(hop, task);
+  // A rebuild saturates the receiver's link, so its delays are no evidence about this one.
+  std::optional<SocketBacklog::Path> path;
+  if (hop.priority.work_class < WorkClass::kRebuild) path = kPeerPath;
   hop.transfer.emplace(egress_,
                        EgressScheduler::TransferOptions{
                            .priority = hop.priority,
                            .channel = &links_.GetChannel(task.downstream_slot()),
                            .slice_length = task.slice_length(),
+                           .path = path,
                            .send_slice = [this, &hop](size_t offset, size_t length) { SendSlice(hop, offset, length); },
                        });
 }

@@ -21,7 +21,7 @@ PeerLinks::Link::Link(PeerLinks& links, std::unique_ptr<Channel> link_channel)
 
 void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   silent_tick_count = 0;
-  if (!address.empty()) return;
+  if (bytes.empty()) return;  // A keepalive.
   proto::ChainMessage message;
   if (!ParseMessage(bytes, message) || !owner.membership_.GetSlot() ||
       std::cmp_greater_equal(message.sender_slot(), owner.membership_.GetGroupConfig().slots_size())) {
@@ -84,12 +84,12 @@ void PeerLinks::CloseLink(Link& link, std::string_view cause) {
 void PeerLinks::CheckLinks() {
   for (auto next = links_.begin(); next != links_.end();) {
     Link& link = *next++;
-    if (link.address.empty()) {
-      if (!link.channel->IsBlocked()) link.channel->Send(proto::ChainMessage());
-    } else if (++link.silent_tick_count > kMaxSilentTickCount) {
+    if (++link.silent_tick_count > kMaxSilentTickCount) {
       CloseLink(link, "no keepalive");
-    } else if (context_.runtime.loop.Now() - link.last_use_time > kIdleTimeout) {
+    } else if (!link.address.empty() && context_.runtime.loop.Now() - link.last_use_time > kIdleTimeout) {
       CloseLink(link, "idle");
+    } else if (!link.channel->IsBlocked()) {
+      link.channel->Send(proto::ChainMessage());
     }
   }
   if (!links_.empty()) keepalive_timer_->StartAfter(kKeepaliveInterval);

@@ -11,8 +11,8 @@
 namespace stripecast {
 
 // The connections that carry partial XORs between the nodes of a group: one in each direction for each pair, opened on
-// demand. The receiving end sends keepalives, so a cut between just two nodes is noticed in under a second.
-// Not thread-safe.
+// demand. Both ends send keepalives, so a cut between just two nodes is noticed in under a second, as is a connection
+// that TCP's retransmission backoff has stopped in one direction. Not thread-safe.
 class PeerLinks {
  public:
   class Observer {

@@ -108,7 +108,7 @@ void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
   const TransferOptions& options = transfer.options_;
   const size_t length = std::min(transfer.remaining_bytes, options.slice_length);
   link_bytes_.Consume((static_cast<double>(length) + kSliceOverheadBytes) / socket_backlog_.GetRateShare(now), now);
-  if (options.max_socket_delay) socket_backlog_.RecordSlice(*options.channel, length, *options.max_socket_delay, now);
+  if (options.path) socket_backlog_.RecordSlice(*options.channel, length, *options.path, now);
   queue_.RecordService(transfer, length, now);
   sent_bytes_.Increment(static_cast<double>(length));
   transfer.remaining_bytes -= length;

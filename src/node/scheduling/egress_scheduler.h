@@ -23,8 +23,7 @@ class EgressScheduler {
     Priority priority;
     Channel* channel = nullptr;  // If set, it must outlive the transfer.
     size_t slice_length = 0;
-    // If set, a channel that stays congested for longer shows a backlog on this node's link, not on the receiver's.
-    std::optional<Duration> max_socket_delay;
+    std::optional<SocketBacklog::Path> path;  // Of `channel`; absent if the receiver may explain any delay.
     // Sends the given range. It may destroy the transfer.
     std::function<void(size_t offset, size_t length)> send_slice;
   };

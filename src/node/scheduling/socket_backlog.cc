@@ -25,15 +25,16 @@ constexpr double kMaxIdleShare = 0.9;
 SocketBacklog::SocketBacklog(double bytes_per_second, TimePoint now)
     : bytes_per_second_(bytes_per_second), link_seconds_(kMinIdleShare, 0, now) {}
 
-void SocketBacklog::RecordSlice(const Channel& channel, size_t length, Duration max_delay, TimePoint now) {
+void SocketBacklog::RecordSlice(const Channel& channel, size_t length, Path path, TimePoint now) {
   unsampled_byte_count_ += length;
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kSampleInterval;
   samples_.push_back({.channel = &channel,
                       .channel_token = channel.lifetime().GetToken(),
                       .byte_count = std::exchange(unsampled_byte_count_, 0),
-                      .late_time = now + max_delay,
-                      .poll_time = now + kPollInterval});
+                      .late_time = now + path.max_delay,
+                      .poll_time = now + kPollInterval,
+                      .measures_own_link = path.is_internal});
 }
 
 void SocketBacklog::PollSamples(TimePoint now) {
@@ -47,12 +48,14 @@ void SocketBacklog::PollSamples(TimePoint now) {
 
 bool SocketBacklog::PollSample(Sample& sample, TimePoint now) {
   const bool is_open = !sample.channel_token.expired();
-  const bool is_congested = is_open && sample.channel->IsCongested();
+  const Congestion congestion = is_open ? sample.channel->GetCongestion() : Congestion::kNone;
+  const bool is_congested = congestion != Congestion::kNone;
+  sample.measures_own_link |= congestion == Congestion::kLocal;
   if (sample.is_late) {
     if (!is_congested) AddDebt(sample.byte_count, now);
   } else if (is_open && (!is_congested || now >= sample.late_time)) {
     sample.is_late = is_congested;
-    RecordOutcome(sample.is_late, now);
+    if (!sample.is_late || sample.measures_own_link) RecordOutcome(sample.is_late, now);
   }
   return is_congested;
 }

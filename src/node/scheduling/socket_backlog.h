@@ -11,15 +11,22 @@ namespace stripecast {
 //
 // A link that is slower than configured leaves a backlog there. At the full rate, new slices would replace it as fast
 // as it drains, and the link would keep dropping packets. Sampled slices that leave their sockets late therefore incur
-// a debt of idle time, but only if most slices were late recently: a few viewers cannot slow a node. See
-// journal/socket-backlog.md. Not thread-safe.
+// a debt of idle time.
+//
+// That requires recent evidence about this node's own link, since viewers' paths must not slow it: the late slices that
+// went to peers or were refused by the local queue must outnumber all timely ones. See journal/socket-backlog.md.
+// Not thread-safe.
 class SocketBacklog {
  public:
+  struct Path {
+    Duration max_delay{};  // A slice is late if its channel stays congested for longer.
+    bool is_internal = false;
+  };
+
   SocketBacklog(double bytes_per_second, TimePoint now);
 
-  // Records a slice that is late if `channel` stays congested for `max_delay`. The channel may be destroyed at any
-  // time.
-  void RecordSlice(const Channel& channel, size_t length, Duration max_delay, TimePoint now);
+  // `channel` may be destroyed at any time.
+  void RecordSlice(const Channel& channel, size_t length, Path path, TimePoint now);
   // Call before each batch of slices.
   void PollSamples(TimePoint now);
   // Returns the share of the link's configured rate that the pacer may use.
@@ -32,6 +39,7 @@ class SocketBacklog {
     size_t byte_count = 0;  // Of all slices since the previous sample.
     TimePoint late_time;
     TimePoint poll_time;
+    bool measures_own_link = false;
     bool is_late = false;
   };
 

@@ -88,9 +88,9 @@ void SimulatedSocket::WaitWritable(Callback<> on_ready) {
   NotifyWaiters();
 }
 
-bool SimulatedSocket::IsCongested() const {
+Congestion SimulatedSocket::GetCongestion() const {
   const auto peer = peer_.lock();
-  return !output_.empty() && peer && peer->input_.size() < kReceiveWindowLength;
+  return !output_.empty() && peer && peer->input_.size() < kReceiveWindowLength ? Congestion::kPath : Congestion::kNone;
 }
 
 Duration SimulatedSocket::DrawDelay() const {

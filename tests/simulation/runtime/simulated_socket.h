@@ -29,7 +29,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void WaitReadable(Callback<> on_ready);
   void WaitWritable(Callback<> on_ready);
 
-  [[nodiscard]] bool IsCongested() const;
+  [[nodiscard]] Congestion GetCongestion() const;
 
  private:
   [[nodiscard]] Duration DrawDelay() const;

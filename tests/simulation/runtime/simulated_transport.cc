@@ -28,7 +28,7 @@ class SimulatedConnection final : public Connection {
   void WaitWritable(Callback<> on_ready) override {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
-  [[nodiscard]] bool IsCongested() const override { return socket_->IsCongested(); }
+  [[nodiscard]] Congestion GetCongestion() const override { return socket_->GetCongestion(); }
 
  private:
   // Returns the callback that posts `on_ready` to the loop.
