@@ -113,6 +113,7 @@ void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
       .peer_load = peer_load.value_or(PeerLoad{}).median};
   detector_.Update(conditions, current_.time);
+  is_second_fault_ = conditions.is_peer_suspected && data_path_.egress().IsLinkSlow();
 
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;

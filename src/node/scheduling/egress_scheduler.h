@@ -67,6 +67,7 @@ class EgressScheduler {
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
 
+  [[nodiscard]] bool IsLinkSlow() const { return socket_backlog_.IsLinkSlow(); }
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
 

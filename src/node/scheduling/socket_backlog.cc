@@ -62,7 +62,7 @@ bool SocketBacklog::PollSample(Sample& sample, TimePoint now) {
 
 void SocketBacklog::RecordOutcome(bool is_late, TimePoint now) {
   late_share_ = std::lerp(late_share_, is_late ? 1 : 0, kSampleWeight);
-  if (late_share_ < kMinLateShare) return;
+  if (!IsLinkSlow()) return;
   if (std::exchange(recovery_end_time_, now + kRecoveryDuration) < now) {
     spdlog::warn(
         "most slices leave their sockets late, so this node sends less; its link may be slower than link_mbit");
@@ -73,6 +73,8 @@ void SocketBacklog::AddDebt(size_t late_byte_count, TimePoint now) {
   if (now >= recovery_end_time_ || link_seconds_.GetBalance(now) < -kMaxDebtSeconds) return;
   link_seconds_.Consume(kDebtFactor * static_cast<double>(late_byte_count) / bytes_per_second_, now);
 }
+
+bool SocketBacklog::IsLinkSlow() const { return late_share_ >= kMinLateShare; }
 
 double SocketBacklog::GetRateShare(TimePoint now) const {
   return link_seconds_.GetBalance(now) < 0 ? 1 - std::clamp(late_share_, kMinIdleShare, kMaxIdleShare) : 1;

@@ -29,6 +29,7 @@ class SocketBacklog {
   void RecordSlice(const Channel& channel, size_t length, Path path, TimePoint now);
   // Call before each batch of slices.
   void PollSamples(TimePoint now);
+  [[nodiscard]] bool IsLinkSlow() const;
   // Returns the share of the link's configured rate that the pacer may use.
   [[nodiscard]] double GetRateShare(TimePoint now) const;
 
