@@ -92,7 +92,7 @@ bool LoadMonitor::IsAtFullSpeed() const {
 void LoadMonitor::UpdateStatus() {
   if (data_path_.disk_scheduler().GetBacklog(WorkClass::kStartup) == 0s) empty_startup_queue_time_ = current_.time;
   status_.set_has_startup_backlog(current_.time - empty_startup_queue_time_ >= kMinStartupBacklogDuration &&
-                                  IsAtFullSpeed());
+                                  (IsAtFullSpeed() || data_path_.egress().IsLinkSlow()));
   status_.set_cpu_overload_share(
       std::lerp(status_.cpu_overload_share(), GetRate(&Sample::cpu_overload_seconds), kCpuOverloadSampleWeight));
   status_.set_egress_mbit(GetRate(&Sample::egress_bytes) * 8 / 1e6);
@@ -113,7 +113,6 @@ void LoadMonitor::UpdateDetector(const std::optional<PeerLoad>& peer_load) {
       .is_peer_suspected = (membership_.GetSuspectedSlots() & ~own_slot) != 0,
       .peer_load = peer_load.value_or(PeerLoad{}).median};
   detector_.Update(conditions, current_.time);
-  is_second_fault_ = conditions.is_peer_suspected && data_path_.egress().IsLinkSlow();
 
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = conditions.is_peer_suspected && (membership_.GetSuspectedSlots() & own_slot) == 0;

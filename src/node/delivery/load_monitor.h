@@ -31,8 +31,6 @@ class LoadMonitor {
 
   // Returns whether this node and most of its peers are behind schedule, so that reconstructions would only add delay.
   [[nodiscard]] bool is_group_overloaded() const { return is_group_overloaded_; }
-  // Returns whether this node's link is slow while another slot is faulty, so that viewers cannot exclude it.
-  [[nodiscard]] bool is_second_fault() const { return is_second_fault_; }
   // See proto::UnitSlice::backlog_ms.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // Everything but the subscription count.
@@ -71,7 +69,6 @@ class LoadMonitor {
   TimePoint empty_startup_queue_time_ = loop_.Now();  // Of the last sample at which no startup work was queued.
   TimePoint disk_fault_end_time_;
   bool has_disk_fault_ = false;
-  bool is_second_fault_ = false;
   bool is_group_overloaded_ = false;
   bool is_peer_behind_schedule_ = false;
   bool is_lagging_ = false;

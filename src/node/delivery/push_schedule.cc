@@ -39,10 +39,7 @@ Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
   if (schedule.clock_epoch() == schedule_.clock_epoch() && schedule_.state() == proto::Schedule::PLAYING) {
     playhead = std::max(playhead, GetPlayhead(now) - ((now - update_time_) / kDriftDivisor));
   }
-  if (schedule.generation() != schedule_.generation()) {
- generation_time_ = now;
- marked_unit_.reset();
-}
+  if (schedule.generation() != schedule_.generation()) generation_time_ = now;
   schedule_ = schedule;
   playhead_ = playhead;
   update_time_ = now;
@@ -80,7 +77,7 @@ bool PushSchedule::IsExpected(const Push& push) const {
 }
 
 bool PushSchedule::IsOverdue(UnitIndex unit) const {
-  return unit == marked_unit_ || (schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_);
+  return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
 }
 
 Duration PushSchedule::GetTransferMargin() const {

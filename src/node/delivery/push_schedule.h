@@ -28,14 +28,11 @@ class PushSchedule {
   // Applies a schedule that arrived at `now`.
   Result<> Update(const proto::Schedule& schedule, TimePoint now);
 
-  // Treats `unit` as if the viewer had stalled at it, until the next seek.
-  void MarkOverdue(UnitIndex unit) { marked_unit_ = unit; }
-
   // Returns the first push of a unit from `first_unit` on, or nullopt if this schedule releases none.
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
-  // Returns whether the viewer has stalled at `unit`, or it was the last to be marked.
+  // Returns whether the viewer has stalled at `unit`.
   [[nodiscard]] bool IsOverdue(UnitIndex unit) const;
   // Returns the time that the viewer allows for the transfer of a unit, which is limited to 1 s.
   [[nodiscard]] Duration GetTransferMargin() const;
@@ -55,7 +52,6 @@ class PushSchedule {
   proto::Schedule schedule_;
   UnitPlanner planner_;
   TimePoint generation_time_;  // Orders all units of a start or seek, so that it queues only once.
-  std::optional<UnitIndex> marked_unit_;
   TimePoint update_time_;
   Duration playhead_{};  // At update_time_.
 };

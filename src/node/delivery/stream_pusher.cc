@@ -12,9 +12,6 @@ constexpr size_t kMaxDeliveryCount = 256;
 // From this long before a deadline, silence is noticed as early as possible.
 constexpr Duration kCriticalSlack = 2s;
 constexpr Duration kMaxAnnouncedDelay = 600ms;
-// When stalls are certain, they fall on the units with less slack than this. The other streams then keep that slack, which
-// would take 10 s to regain at full load. See journal/socket-backlog.md.
-const Duration kShedSlack = FromSeconds(atof(getenv("G")));
 
 StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, const Push& push) {
   const double bytes_per_second = stream.context.data_path.disk_scheduler().GetMaxBytesPerSecond();
@@ -47,30 +44,17 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
   for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
-  UpdateDeliveries();
-  StartPushes();
-  return {};
-}
-
-void StreamPusher::UpdateDeliveries() {
   std::erase_if(deliveries_, [this](const auto& entry) {
     return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
   });
   for (auto& [unit, delivery] : deliveries_) delivery.DeferOverdueTransfer();
-}
-
-void StreamPusher::ShedLateUnit(TimePoint now) {
-  for (const auto& [unit, delivery] : deliveries_) {
-    if (delivery.is_finished() || delivery.push().priority > Priority{WorkClass::kScheduled, now + kShedSlack}) continue;
-    schedule_.MarkOverdue(unit);
-    return UpdateDeliveries();
-  }
+  StartPushes();
+  return {};
 }
 
 void StreamPusher::OnTimerExpired() {
   const TimePoint now = loop_.Now();
   stream_.context.data_path.disk_scheduler().RecordTimerDelay(now - timer_.expiry_time());
-  if (stream_.context.load_monitor.is_second_fault()) ShedLateUnit(now);
   if (now >= announcement_time_) {
     Duration delay = kMaxAnnouncedDelay;
     for (auto& [unit, delivery] : deliveries_) {

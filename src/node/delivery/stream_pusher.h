@@ -26,9 +26,6 @@ class StreamPusher {
 
  private:
   void OnTimerExpired();
-  void ShedLateUnit(TimePoint now);
-  // Cancels or defers the deliveries that no longer match the schedule.
-  void UpdateDeliveries();
   // Starts the pushes that are due, and sets the timer.
   void StartPushes();
 
