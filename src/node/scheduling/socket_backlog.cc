@@ -55,13 +55,16 @@ bool SocketBacklog::PollSample(Sample& sample, TimePoint now) {
     if (!is_congested) AddDebt(sample.byte_count, now);
   } else if (is_open && (!is_congested || now >= sample.late_time)) {
     sample.is_late = is_congested;
-    if (!sample.is_late || sample.measures_own_link) RecordOutcome(sample.is_late, now);
+    RecordOutcome(sample, now);
   }
   return is_congested;
 }
 
-void SocketBacklog::RecordOutcome(bool is_late, TimePoint now) {
-  late_share_ = std::lerp(late_share_, is_late ? 1 : 0, kSampleWeight);
+void SocketBacklog::RecordOutcome(const Sample& sample, TimePoint now) {
+  const double outcome = sample.is_late ? 1 : 0;
+  late_share_ = std::lerp(late_share_, outcome, kSampleWeight);
+  if (sample.is_late && !sample.measures_own_link) return;
+  own_link_late_share_ = std::lerp(own_link_late_share_, outcome, kSampleWeight);
   if (!IsLinkSlow()) return;
   if (std::exchange(recovery_end_time_, now + kRecoveryDuration) < now) {
     spdlog::warn(
@@ -74,7 +77,7 @@ void SocketBacklog::AddDebt(size_t late_byte_count, TimePoint now) {
   link_seconds_.Consume(kDebtFactor * static_cast<double>(late_byte_count) / bytes_per_second_, now);
 }
 
-bool SocketBacklog::IsLinkSlow() const { return late_share_ >= kMinLateShare; }
+bool SocketBacklog::IsLinkSlow() const { return own_link_late_share_ >= kMinLateShare; }
 
 double SocketBacklog::GetRateShare(TimePoint now) const {
   return link_seconds_.GetBalance(now) < 0 ? 1 - std::clamp(late_share_, kMinIdleShare, kMaxIdleShare) : 1;

@@ -46,7 +46,7 @@ class SocketBacklog {
 
   // Returns whether the slice is still in its socket.
   bool PollSample(Sample& sample, TimePoint now);
-  void RecordOutcome(bool is_late, TimePoint now);
+  void RecordOutcome(const Sample& sample, TimePoint now);
   void AddDebt(size_t late_byte_count, TimePoint now);
 
   double bytes_per_second_;
@@ -54,6 +54,7 @@ class SocketBacklog {
   size_t unsampled_byte_count_ = 0;
   TimePoint next_sample_time_;
   double late_share_ = 0;
+  double own_link_late_share_ = 0;  // Ignores the late slices that a viewer's path may explain.
   TimePoint recovery_end_time_;
   TokenBucket link_seconds_;  // Negative while the pacer owes idle time.
 };
