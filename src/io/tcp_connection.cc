@@ -80,6 +80,11 @@ class TcpConnection final : public Connection {
     return info.tcpi_unacked > 0 ? Congestion::kPath : Congestion::kLocal;
   }
 
+  void EnableResetOnClose() override {
+    const linger option{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_->descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+  }
+
  private:
   std::unique_ptr<Socket> socket_;
 };

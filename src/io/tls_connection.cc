@@ -73,6 +73,7 @@ class TlsConnection final : public Connection {
 
   void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
   [[nodiscard]] Congestion GetCongestion() const override { return connection_->GetCongestion(); }
+  void EnableResetOnClose() override { connection_->EnableResetOnClose(); }
 
  private:
   static BIO_METHOD* CreateBioMethod() {

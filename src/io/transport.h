@@ -37,6 +37,8 @@ class Connection {
   virtual void WaitWritable(Callback<> on_ready) = 0;
 
   [[nodiscard]] virtual Congestion GetCongestion() const = 0;
+  // Makes destruction reset the connection, so that bytes that are still unacknowledged cannot arrive seconds later.
+  virtual void EnableResetOnClose() = 0;
 };
 
 // Accepts connections until it is destroyed.

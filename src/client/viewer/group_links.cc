@@ -62,6 +62,12 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   if (!owner.is_closed_) owner.observer_.OnNodeMessage(slot, message, payload);
 }
 
+void GroupLinks::Link::CloseChannel() {
+  // A subscription that arrived late would evict that of the next connection.
+  if (channel && state != LinkState::kSubscribed) channel->EnableResetOnClose();
+  channel.reset();
+}
+
 void GroupLinks::Link::OnClosed(const Error& error) {
   owner.Disconnect(slot, error.message);
   owner.observer_.OnHealthChanged();
@@ -122,7 +128,7 @@ void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
     for (Link& other : links_) other.may_retry_early = true;
   }
   Link& link = links_[slot];
-  link.channel.reset();
+  link.CloseChannel();
   link.state = LinkState::kClosed;
   link.close_time = runtime_.loop.Now();
   link.failure_reason = std::move(reason);
@@ -162,6 +168,7 @@ SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
 }
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
+  link.CloseChannel();
   link.state = LinkState::kConnecting;
   link.connect_time = runtime_.loop.Now();
   link.channel = std::make_unique<Channel>(runtime_.loop, runtime_.transport.Connect(link.address));

@@ -68,6 +68,7 @@ class GroupLinks {
     Buffer AllocatePayload(ByteSpan bytes, size_t length) override;
     void OnFrame(ByteSpan bytes, Buffer payload) override;
     void OnClosed(const Error& error) override;
+    void CloseChannel();
 
     GroupLinks& owner;
     SlotIndex slot;

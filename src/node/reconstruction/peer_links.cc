@@ -78,6 +78,8 @@ void PeerLinks::CloseLink(Link& link, std::string_view cause) {
     observer_.OnPeerFailure(*link.slot, {ErrorCode::kUnavailable,
                                          fmt::format("the connection with slot {} failed: {}", *link.slot, cause)});
   }
+  // Otherwise the peer could see this connection end much later, and fail the hops of its successor.
+  link.channel->EnableResetOnClose();
   links_.remove_if([&link](const Link& candidate) { return &candidate == &link; });
 }
 

@@ -27,6 +27,7 @@ class BufferingConnection final : public Connection {
     return byte_count;
   }
   void WaitReadable(Callback<> /*on_ready*/) override {}
+  void EnableResetOnClose() override {}
   void WaitWritable(Callback<> /*on_ready*/) override {}
   [[nodiscard]] Congestion GetCongestion() const override {
     return loop_.Now() < drain_time_ ? congestion_ : Congestion::kNone;

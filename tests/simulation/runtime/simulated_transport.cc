@@ -29,6 +29,8 @@ class SimulatedConnection final : public Connection {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
   [[nodiscard]] Congestion GetCongestion() const override { return socket_->GetCongestion(); }
+  // A real network may deliver the remaining bytes even so, which is the harder case.
+  void EnableResetOnClose() override {}
 
  private:
   // Returns the callback that posts `on_ready` to the loop.
