@@ -69,7 +69,8 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
   }
   const Reservation reservation = MakeReservation(record, *rendition);
-  if (HasStartupBacklog(view) || !table_.HasCapacity(reservation, resources)) {
+  if (HasStartupBacklog(view) || NeedsRecoveryCapacity(view, ComputeLoadShare(resources, table_.load())) ||
+      !table_.HasCapacity(reservation, resources)) {
     ExpireRefusals();
     if (is_last_replica) refusals_.push_back({context_.loop.Now(), replica_id, reservation.profile.bits_per_second});
     return done(MakeError(ErrorCode::kResourceExhausted, "no capacity for another stream of \"{}\"; retry later",

@@ -1,6 +1,7 @@
 #include "headend/streams/overload_limit.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace stripecast {
@@ -10,6 +11,7 @@ constexpr double kMinOverloadShare = 0.5;
 constexpr double kInitialLimitShare = 0.95;
 constexpr double kDoublingSeconds = 30;
 constexpr Duration kLimitDuration = 60s;
+constexpr double kMaxLoadShareInDoubleFault = 0.5;
 
 }  // namespace
 
@@ -31,6 +33,12 @@ bool HasStartupBacklog(const GroupView& group) {
       return true;
   }
   return false;
+}
+
+bool NeedsRecoveryCapacity(const GroupView& group, double load_share) {
+  // Without a suspicion, only this head-end may be cut off.
+  return group.suspected_slots != 0 && std::popcount(group.suspected_slots | group.unreachable_slots) > 1 &&
+         load_share > kMaxLoadShareInDoubleFault;
 }
 
 }  // namespace stripecast

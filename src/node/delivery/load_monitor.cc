@@ -91,8 +91,9 @@ bool LoadMonitor::IsAtFullSpeed() const {
 
 void LoadMonitor::UpdateStatus() {
   if (data_path_.disk_scheduler().GetBacklog(WorkClass::kStartup) == 0s) empty_startup_queue_time_ = current_.time;
-  status_.set_has_startup_backlog(current_.time - empty_startup_queue_time_ >= kMinStartupBacklogDuration &&
-                                  (IsAtFullSpeed() || data_path_.egress().IsLinkSlow()));
+  status_.set_has_startup_backlog(
+      current_.time - empty_startup_queue_time_ >= kMinStartupBacklogDuration &&
+      (status_.has_startup_backlog() || IsAtFullSpeed() || data_path_.egress().IsLinkSlow()));
   status_.set_cpu_overload_share(
       std::lerp(status_.cpu_overload_share(), GetRate(&Sample::cpu_overload_seconds), kCpuOverloadSampleWeight));
   status_.set_egress_mbit(GetRate(&Sample::egress_bytes) * 8 / 1e6);
