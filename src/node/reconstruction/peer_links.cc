@@ -83,10 +83,19 @@ void PeerLinks::CloseLink(Link& link, std::string_view cause) {
   links_.remove_if([&link](const Link& candidate) { return &candidate == &link; });
 }
 
+void PeerLinks::CloseIncomingLinks(SlotMask slots) {
+  for (auto next = links_.begin(); next != links_.end();) {
+    Link& link = *next++;
+    if (link.address.empty() && link.slot && HasSlot(slots, *link.slot)) CloseLink(link, "the opposite link timed out");
+  }
+}
+
 void PeerLinks::CheckLinks() {
+  SlotMask unreached_slots = 0;
   for (auto next = links_.begin(); next != links_.end();) {
     Link& link = *next++;
     if (++link.silent_tick_count > kMaxSilentTickCount) {
+      if (!link.address.empty()) unreached_slots |= link.slot.transform(GetSlotBit).value_or(0);
       CloseLink(link, "no keepalive");
     } else if (!link.address.empty() && context_.runtime.loop.Now() - link.last_use_time > kIdleTimeout) {
       CloseLink(link, "idle");
@@ -94,6 +103,8 @@ void PeerLinks::CheckLinks() {
       link.channel->Send(proto::ChainMessage());
     }
   }
+  // Those peers may never have accepted the connection, and would wait for hops whose failure it was to report.
+  CloseIncomingLinks(unreached_slots);
   if (!links_.empty()) keepalive_timer_->StartAfter(kKeepaliveInterval);
 }
 

@@ -48,6 +48,7 @@ class PeerLinks {
 
   Link& AddLink(std::unique_ptr<Channel> channel);
   void CloseLink(Link& link, std::string_view cause);
+  void CloseIncomingLinks(SlotMask slots);
   void CheckLinks();
 
   NodeContext context_;

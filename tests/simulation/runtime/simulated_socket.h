@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "base/buffer.h"
+#include "io/transport.h"
 #include "tests/simulation/runtime/simulated_host.h"
 
 namespace stripecast {
