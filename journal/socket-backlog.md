@@ -101,11 +101,11 @@ The last row had a cost. With a debt of up to 0.5 s and an average over 32 sampl
 a seek at that moment waited 6.8 to 10.1 s, which failed one of nine runs. Limits of 0.2 and 0.1 s gave at most 9.1 and 8.5 s; 0.2 s gave 8.6 s with 16
 samples, and 7.7 s with a factor of three. The defaults are 0.15 s, 16 samples and a factor of four.
 
-A factor above one would let a few viewers slow a node, so debts count only within 6 s of a time when over half of the slices were late. In a
-steady state that cannot happen, because the threshold is twice each viewer's own median. A slice that is over 2 s late is forgotten, so that the
+A factor above one would let a few viewers slow a node, so debts count only within 6 s of a time when over half of the slices were late. The
+threshold is twice each viewer's own median, so that seemed safe; [it was not](#whose-link-is-slow). A slice that is over 2 s late is forgotten, so that the
 end of an outage on the viewers' side causes no long backoff.
 
-`f923d8f` against the defaults, alternately:
+`f923d8f` against these defaults (`7263d38`), alternately:
 
 | Scenario | Runs, old; new | The last stall begins after the throttle, s | Stalls in a run | Longest wait of a start or seek after it, s |
 |---|---|---|---|---|
@@ -115,3 +115,52 @@ end of an outage on the viewers' side causes no long backoff.
 
 The total stalled time did not fall in the first (a median of 1,240 and 1,170 viewer-seconds) and rose in the second (about 270 to 400):
 a stall that was a fraction of a second now waits for slack like any other. The three scenarios bound `last_underrun_s`.
+
+## Whose link is slow
+
+The independent check shaped the paths of 80% of the viewers, with no server fault. Every node backed off, and seven of the *other* viewers stalled.
+The scenarios had missed this, because their slow viewers read slowly, which closes the receive window. No threshold separates that case from a
+mild throttle: both make 50 to 80% of the slices late.
+
+A backoff now starts only on evidence that viewers cannot produce:
+
+| Evidence | Covers |
+|---|---|
+| A socket has unsent data, an open window and nothing in flight, so the host's own queue has refused its packets | A shaper on the node |
+| A partial XOR for a peer stays unsent for 0.2 s | Any bottleneck that viewers' and internal traffic share, while something is reconstructed |
+
+Other late slices count neither way. With them also left out of the rate, the pacer was too fast, and 1 of 8 runs of `dead_and_throttled_node.json` had a stall
+after 4.2 s. With a policer on the router instead of the node's shaper, the last stalls began 3 to 6 s after it on `f923d8f` and within 2 s with this
+rule, two runs each. A bottleneck beyond a node's separate viewer-facing interface causes no backoff.
+
+With a round trip of 60 ms and 0.5% loss, a full, degraded group of four did not back off and had no stall, in one run on `7263d38`. One run of `f923d8f` stalled
+two viewers. The delay came from a user-space relay, which had failed to attach to some node in one or both runs; an earlier version of it ran out of CPU time and
+stalled both builds.
+
+## Peer links after a deep throttle
+
+The check also throttled a link to 1% (`dead_and_deeply_throttled_node.json`). Its late stalls were reconstructed units. Each row adds a change:
+
+| Change | Runs with a stall later than 4 s | The latest, s |
+|---|---|---|
+| None. Keepalives went only from receiver to sender, so a link counted as alive while retransmission backoff had stopped its data for 8 to 15 s | 9 of 14 | 12.9 |
+| Keepalives go both ways | 2 of 14 | 5.2 |
+| Admission stops while starts queue on a slow link; the rate follows all late slices | 2 of 16 | 4.9 |
+| Abandoned peer links and viewer handshakes are reset. Their last packets had arrived seconds later and failed the successor's hops | 1 of 28 | 5.3 |
+| A busy group with two nodes down admits no one | 2 of 30 | 5.1 |
+| When an outgoing link times out, that peer's incoming links are closed too | 0 of 34 | 3.6 |
+
+The counts do not show a gain for any of the three middle changes alone. The last remaining stalls were all of units released 0.9 to 1.3 s after the throttle,
+when the last links timed out. The explanation is inferred from that: a hop reported its failure on a connection that the last hop had never accepted, and the chain
+waited for its 6 s timeout.
+
+## Waits after a double fault
+
+Fewer stalled viewers leave less capacity for the recovery. In `partitioned_and_throttled_node.json`, a start or seek at the end of the throttle waited
+5.8 to 8.4 s on `f923d8f` (3 runs), and up to 11.3 s with the backoff, which failed 2 of 6 runs. A node that had backed off no longer counted as saturated, so its group
+kept admitting.
+
+| Option | Longest such wait, s | Notes |
+|---|---|---|
+| Give up units within 1.2 s of their deadlines while the slow link is the second fault (`3462c49`) | 12.2, in 8 runs | Stalls began up to 17 s late in other scenarios; the cause was not found |
+| **A slow link counts as saturated** | 8.9, in 10 runs | |
