@@ -113,8 +113,8 @@ end of an outage on the viewers' side causes no long backoff.
 | `throttled_and_dead_node.json` | 10; 12 | 2.0 to 4.8; 0.6 to 2.5 | 71 to 132; 56 to 96 | 6.6; 5.2 |
 | `group_wide_throttle.json` | 10; 12 | 4.9 to 7.8; at most 0.3 | 197 to 246; 0 to 3 | 7.5; 5.1 |
 
-The total stalled time did not fall in the first (a median of 1,240 and 1,170 viewer-seconds) and rose in the second (about 270 to 400):
-a stall that was a fraction of a second now waits for slack like any other. The three scenarios bound `last_underrun_s`.
+The total stalled time did not fall in the first (a median of 1,250 and 1,180 viewer-seconds) and rose in the second (about 320 to 410),
+probably because a stall that was a fraction of a second now waits for slack like any other. The three scenarios bound `last_underrun_s`.
 
 ## Whose link is slow
 
