@@ -18,7 +18,9 @@ class PendingConnection : public Connection {
   [[nodiscard]] Congestion GetCongestion() const final {
     return connection_ && *connection_ ? (*connection_)->GetCongestion() : Congestion::kNone;
   }
-  void EnableResetOnClose() final { if (connection_ && *connection_) (*connection_)->EnableResetOnClose(); }
+  void EnableResetOnClose() final {
+    if (connection_ && *connection_) (*connection_)->EnableResetOnClose();
+  }
 
  protected:
   void Complete(Result<std::unique_ptr<Connection>> connection);

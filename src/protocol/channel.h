@@ -57,7 +57,9 @@ class Channel {
   [[nodiscard]] Congestion GetCongestion() const {
     return connection_ ? connection_->GetCongestion() : Congestion::kNone;
   }
-  void EnableResetOnClose() { if (connection_) connection_->EnableResetOnClose(); }
+  void EnableResetOnClose() {
+    if (connection_) connection_->EnableResetOnClose();
+  }
   // Runs `on_unblocked` once, when the queue is next empty. It replaces an earlier callback.
   void WaitUnblocked(Callback<> on_unblocked) { on_unblocked_ = std::move(on_unblocked); }
 
