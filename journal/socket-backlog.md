@@ -122,7 +122,7 @@ The independent check shaped the paths of 80% of the viewers, with no server fau
 The scenarios had missed this, because their slow viewers read slowly, which closes the receive window. No threshold separates that case from a
 mild throttle: both make 50 to 80% of the slices late.
 
-A backoff now starts only on evidence that viewers cannot produce:
+A backoff now starts only on evidence about the node's own link:
 
 | Evidence | Covers |
 |---|---|
@@ -132,6 +132,9 @@ A backoff now starts only on evidence that viewers cannot produce:
 Other late slices count neither way. With them also left out of the rate, the pacer was too fast, and 1 of 8 runs of `dead_and_throttled_node.json` had a stall
 after 4.2 s. With a policer on the router instead of the node's shaper, the last stalls began 3 to 6 s after it on `f923d8f` and within 2 s with this
 rule, two runs each. A bottleneck beyond a node's separate viewer-facing interface causes no backoff.
+
+In the check's 12 runs with shaped viewers, no other viewer stalled after this change. Some nodes still backed off in 8 of them, probably because the delayed
+data and the new together overflowed their own queues.
 
 With a round trip of 60 ms and 0.5% loss, a full, degraded group of four did not back off and had no stall, in one run on `7263d38`. One run of `f923d8f` stalled
 two viewers. The delay came from a user-space relay, which had failed to attach to some node in one or both runs; an earlier version of it ran out of CPU time and
