@@ -36,9 +36,7 @@ bool HasStartupBacklog(const GroupView& group) {
 }
 
 bool NeedsRecoveryCapacity(const GroupView& group, double load_share) {
-  // Without a suspicion, only this head-end may be cut off.
-  return group.suspected_slots != 0 && std::popcount(group.suspected_slots | group.unreachable_slots) > 1 &&
-         load_share > kMaxLoadShareInDoubleFault;
+  return std::popcount(group.suspected_slots) > 1 && load_share > kMaxLoadShareInDoubleFault;
 }
 
 }  // namespace stripecast

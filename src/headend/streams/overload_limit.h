@@ -25,8 +25,8 @@ class OverloadLimit {
 // group, they get only the capacity that ending streams release, so new viewers must not take it.
 bool HasStartupBacklog(const GroupView& group);
 
-// Returns whether a second node of a busy group is down, or so slow that its status does not arrive. The capacity that
-// ending streams release is then kept for the recovery of the stalled ones.
+// Returns whether a busy group suspects two of its slots. The capacity that ending streams release is then kept for the
+// recovery of the stalled ones.
 bool NeedsRecoveryCapacity(const GroupView& group, double load_share);
 
 }  // namespace stripecast

@@ -37,15 +37,14 @@ TEST(StartupBacklogTest, IgnoresTheLastStatusOfAFaultyNode) {
   EXPECT_FALSE(HasStartupBacklog(group));
 }
 
-TEST(RecoveryCapacityTest, IsKeptOnlyInABusyGroupWithASuspicionAndASecondFault) {
+TEST(RecoveryCapacityTest, IsKeptOnlyInABusyGroupWithTwoSuspectedSlots) {
   GroupView group{.slots = MakeSlots(0)};
   group.unreachable_slots = GetSlotBit(3) | GetSlotBit(4);
-  EXPECT_FALSE(NeedsRecoveryCapacity(group, 0.9));
   group.suspected_slots = GetSlotBit(3);
+  EXPECT_FALSE(NeedsRecoveryCapacity(group, 0.9));
+  group.suspected_slots = group.unreachable_slots;
   EXPECT_TRUE(NeedsRecoveryCapacity(group, 0.9));
   EXPECT_FALSE(NeedsRecoveryCapacity(group, 0.4));
-  group.unreachable_slots = GetSlotBit(3);
-  EXPECT_FALSE(NeedsRecoveryCapacity(group, 0.9));
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ PeerLinks::Link::Link(PeerLinks& links, std::unique_ptr<Channel> link_channel)
 
 void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   silent_tick_count = 0;
-  if (bytes.empty()) return;  // A keepalive.
+  if (!address.empty() || bytes.empty()) return;  // A keepalive.
   proto::ChainMessage message;
   if (!ParseMessage(bytes, message) || !owner.membership_.GetSlot() ||
       std::cmp_greater_equal(message.sender_slot(), owner.membership_.GetGroupConfig().slots_size())) {

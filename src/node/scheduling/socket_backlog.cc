@@ -34,7 +34,7 @@ void SocketBacklog::RecordSlice(const Channel& channel, size_t length, Path path
                       .byte_count = std::exchange(unsampled_byte_count_, 0),
                       .late_time = now + path.max_delay,
                       .poll_time = now + kPollInterval,
-                      .measures_own_link = path.is_internal});
+                      .is_internal = path.is_internal});
 }
 
 void SocketBacklog::PollSamples(TimePoint now) {
@@ -50,9 +50,9 @@ bool SocketBacklog::PollSample(Sample& sample, TimePoint now) {
   const bool is_open = !sample.channel_token.expired();
   const Congestion congestion = is_open ? sample.channel->GetCongestion() : Congestion::kNone;
   const bool is_congested = congestion != Congestion::kNone;
-  sample.measures_own_link |= congestion == Congestion::kLocal;
+  sample.was_refused_locally |= congestion == Congestion::kLocal;
   if (sample.is_late) {
-    if (!is_congested) AddDebt(sample.byte_count, now);
+    if (!is_congested) AddDebt(sample, now);
   } else if (is_open && (!is_congested || now >= sample.late_time)) {
     sample.is_late = is_congested;
     RecordOutcome(sample, now);
@@ -63,7 +63,7 @@ bool SocketBacklog::PollSample(Sample& sample, TimePoint now) {
 void SocketBacklog::RecordOutcome(const Sample& sample, TimePoint now) {
   const double outcome = sample.is_late ? 1 : 0;
   late_share_ = std::lerp(late_share_, outcome, kSampleWeight);
-  if (sample.is_late && !sample.measures_own_link) return;
+  if (sample.is_late && !sample.is_internal && !sample.was_refused_locally) return;
   own_link_late_share_ = std::lerp(own_link_late_share_, outcome, kSampleWeight);
   if (!IsLinkSlow()) return;
   if (std::exchange(recovery_end_time_, now + kRecoveryDuration) < now) {
@@ -72,9 +72,10 @@ void SocketBacklog::RecordOutcome(const Sample& sample, TimePoint now) {
   }
 }
 
-void SocketBacklog::AddDebt(size_t late_byte_count, TimePoint now) {
-  if (now >= recovery_end_time_ || link_seconds_.GetBalance(now) < -kMaxDebtSeconds) return;
-  link_seconds_.Consume(kDebtFactor * static_cast<double>(late_byte_count) / bytes_per_second_, now);
+void SocketBacklog::AddDebt(const Sample& sample, TimePoint now) {
+  if (!sample.was_refused_locally && now >= recovery_end_time_) return;
+  if (link_seconds_.GetBalance(now) < -kMaxDebtSeconds) return;
+  link_seconds_.Consume(kDebtFactor * static_cast<double>(sample.byte_count) / bytes_per_second_, now);
 }
 
 bool SocketBacklog::IsLinkSlow() const { return own_link_late_share_ >= kMinLateShare; }

@@ -13,8 +13,8 @@ namespace stripecast {
 // as it drains, and the link would keep dropping packets. Sampled slices that leave their sockets late therefore incur
 // a debt of idle time.
 //
-// That requires recent evidence about this node's own link, since viewers' paths must not slow it: the late slices that
-// went to peers or were refused by the local queue must outnumber all timely ones. See journal/socket-backlog.md.
+// Viewers' paths must not slow a node. Unless the local queue refused the slice, its debt therefore requires that the
+// late slices to peers and the refused ones have recently outnumbered all timely ones. See journal/socket-backlog.md.
 // Not thread-safe.
 class SocketBacklog {
  public:
@@ -40,14 +40,15 @@ class SocketBacklog {
     size_t byte_count = 0;  // Of all slices since the previous sample.
     TimePoint late_time;
     TimePoint poll_time;
-    bool measures_own_link = false;
+    bool is_internal = false;
+    bool was_refused_locally = false;
     bool is_late = false;
   };
 
   // Returns whether the slice is still in its socket.
   bool PollSample(Sample& sample, TimePoint now);
   void RecordOutcome(const Sample& sample, TimePoint now);
-  void AddDebt(size_t late_byte_count, TimePoint now);
+  void AddDebt(const Sample& sample, TimePoint now);
 
   double bytes_per_second_;
   std::deque<Sample> samples_;  // By poll_time.
