@@ -157,6 +157,17 @@ The counts do not show a gain for any of the three middle changes alone. The las
 when the last links timed out. The explanation is inferred from that: a hop reported its failure on a connection that the last hop had never accepted, and the chain
 waited for its 6 s timeout.
 
+The admission rule at first also counted a node that only the head-end could not reach. That refused 989 requests while no viewer was affected, so it now needs two
+suspected slots. With that and the next change, the deep throttle gave 0.8 to 3.7 s in 14 runs.
+
+## A backlog in a minority of sockets
+
+In `dead_node_and_viewer_partition.json`, hundreds of viewers reconnect to a node at once. Its link then stayed at its raw rate for 6 s, but under half of the slices were
+late, so no backoff began. A late slice that the local queue has refused now incurs its debt whatever the late share. The last stall began 2.0 to 7.0 s after the partition
+before this change (2 of 9 runs over 4 s), and 2.1 to 3.7 s after it (14 runs).
+
+No rule guarantees 4 s. At full load, the returning node regains only about 0.15 s of slack a second.
+
 ## Waits after a double fault
 
 Fewer stalled viewers leave less capacity for the recovery. In `partitioned_and_throttled_node.json`, a start or seek at the end of the throttle waited

@@ -72,8 +72,12 @@ TEST(EgressSchedulerTest, IgnoresCongestionOnThePathsOfAllViewers) {
   EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kPath, kViewerPath), 0, 0.03);
 }
 
-TEST(EgressSchedulerTest, IgnoresAMinorityOfCongestedSockets) {
-  EXPECT_NEAR(MeasureIdleSeconds(10, Congestion::kLocal, kPeerPath), 0, 0.03);
+TEST(EgressSchedulerTest, LeavesRoomForEvenAFewSlicesThatTheLocalQueueRefused) {
+  EXPECT_NEAR(MeasureIdleSeconds(10, Congestion::kLocal, kViewerPath), 0.25, 0.15);
+}
+
+TEST(EgressSchedulerTest, IgnoresAMinorityOfCongestedPeers) {
+  EXPECT_NEAR(MeasureIdleSeconds(10, Congestion::kPath, kPeerPath), 0, 0.03);
 }
 
 TEST(EgressSchedulerTest, IgnoresDelaysThatTheReceiverExplains) {
