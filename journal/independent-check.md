@@ -1,9 +1,102 @@
 # Independent checks of the promises
 
-Four checks, the latest first. Each was made by a model that had written none of the system. The fourth read the changes from
-`d3165ca` to `f923d8f` and wrote no fix. It is the first to check that no one is refused while there is capacity.
+Five checks, the latest first. Each was made by a model that had written none of the system. The fifth read the changes from
+`8a2979c` to `74befff` and wrote no fix. It ran `7263d38` and `929781d`. **The last change of the code, `dc7f16f`, was read but not run.**
 
 ## Method
+
+It reused the earlier checks' designed scenarios, real clients, history script and verdict on each refusal, and added:
+
+- **52 designed and 20 random scenarios** with new seeds. 27 are double faults, in groups of 4 to 12, with links of 15 to 300 Mbit/s and
+  titles of 0.12 to 6 Mbit/s. Others have one-way partitions, cuts between just two nodes, shared chains that seeks cancel, and crowds that
+  seek, pause or resume.
+- **12 scenarios with congested paths to viewers.** `downlink_mbit` only slows a viewer's reads, so a node sees a closed window and no
+  congestion. Here a `tbf` on the router limits one to four of five load hosts, and only the viewers of the other hosts are judged.
+- **38 files of `scenarios/faults`.** Time ran out before the others, and before the earlier checks' 100 random scenarios.
+
+The history script dated a stall too late if the viewer paused during it. That is corrected, so **the fourth check's times for finding 4 may be
+too high.** The finding was real: the column for `f923d8f` below was measured again.
+
+## Promises and evidence
+
+| Promise | `929781d`: 193 designed and 20 random scenarios, and 2 repetitions; all passed |
+|---|---|
+| Continuity | No stall with one fault; least slack 0.07 s, in a TLS run whose load timers ran 0.36 s late, and otherwise 0.60 s; fullest buffer 6.0 s. **See finding 4** |
+| Integrity | 3,745,178 units correct and in order; after double faults, every viewer continued |
+| Position | 38,234 resumes at `p` or `p - 1` |
+| Durability | No title lost and no ingest failed |
+| Admission | No resume refused; the longest wait for a first frame with one fault was 7.7 s; every kind of release freed its capacity. **See findings 7, 8 and 12** |
+| A slow viewer harms only itself | In the 12 further runs with congested paths, no other viewer stalled. **See findings 10 and 11** |
+| Pipelining | Ingress of at most 1.0 for each reconstructed unit, apart from the two collector baselines |
+| One sender | At most 1.3% duplicate bytes; 5 switches over ten throttles of one node |
+| Rebuild | Completed at full load through a seek of every viewer; 9% of the link or more with a healthy spare |
+
+| Promise of the documentation | `929781d` |
+|---|---|
+| `play` writes exact units, and `--resume` starts at `p` or `p - 1` | 476 starts; no stall |
+| An acknowledged ingest, replacement or deletion survives the loss of etcd and a disk | 181 ingests, 24 killed ones, 46 deletions; 124 exact exports; 4 ingests and one export exited with an error |
+| Any gateway continues a playback | 3,840 segments, 12 takeovers; no late segment |
+| An ended stream keeps its position, and a revoked one stays revoked | 12,512 lookups and 480 resumes |
+| Recovery from a double fault takes up to about 20 s | In the new scenarios, the last stall ended after at most 12.7 s |
+
+Not checked: real power loss, the 30-minute pause, 30-day retention, full-size links, paths with delay or random loss, DASH and browsers, and a soak.
+
+## Findings
+
+Numbers continue from the [fourth check](#fourth-check). Reading found no error in the cancellation of shared chains.
+
+| | Finding | State |
+|---|---|---|
+| 4 | Viewers begin to stall more than 4 s after a double fault has ended | Not seen after a throttle on `929781d`. **Still seen after a partition from the viewers;** `dc7f16f` addresses that, and was not run |
+| 7 | Viewers of a hot title are refused beside idle groups | **Open, and perhaps worse.** With a dead node in the title's group, copies served after 50 and 60 s on `7263d38`. On `929781d` none served in 120 s, and three healthy nodes backed off; one run each. From a healthy group they serve after 10 and 20 s |
+| 8 | A reservation keeps the playhead of its admission | Fixed in `1355ee4`: 1 unexplained refusal, against 1,408 on `f923d8f`. With eight seeks of every viewer in a degraded group, 4,772 remain of 6,892, probably by the rule of finding 9 |
+| 10 | On `7263d38`, congested paths to a fifth of the viewers made healthy nodes back off. With four fifths and no server fault, 7 other viewers stalled for up to 6.9 s | No such stall on `929781d`. Nodes still back off in 8 of those 12 runs, and in 8 of 90 runs without any network fault |
+| 11 | Viewers with congested paths exclude healthy slots, and their reconstructions load the group | **Open.** With four fifths congested, the others fell to 0.42 s of slack and waited up to 7.5 s for a first frame; on `f923d8f`, 0.02 s and 11.2 s. With two fifths they kept 3.1 s |
+| 12 | With one dead node, and another cut off only from the head-ends, `929781d` refused 989 requests at a load of 0.59. Nobody stalled, and `f923d8f` refused none | `dc7f16f` requires two suspected slots; not run |
+
+| Finding 4 | `f923d8f` | `7263d38` | `929781d` |
+|---|---|---|---|
+| Scenarios with a stall that began later than 4 s | 7 of 10 of the harder ones | 1 of 22 | 1 of 27 |
+| The latest stall | 7.4 s | 5.6 s, after a throttle to 1 Mbit/s | 5.7 s, after a partition from the viewers; 3.0 and 5.3 s in two repetitions |
+| The latest in the other scenarios | 3.9 s | 2.2 s | 3.7 s |
+
+Fewer stalls begin late, but each lasts longer, since an overdue unit yields: the late ones lasted up to 8.2 s.
+
+Read, not run:
+
+- Since `dc7f16f`, one late slice that the local queue refused slows the pacer, without a warning. That could renew finding 10, so the
+  scenarios with congested paths need another run.
+- Keepalives in both directions change the peer protocol, but `kProtocolVersion` is the same. Nodes from before and after `dfc671b` should not share a group.
+
+## Every failed run
+
+| Build | Run | Failure |
+|---|---|---|
+| `7263d38`, 94 runs | A partitioned and a throttled node | One viewer waited 10.3 s for a first frame, from 0.6 s before the double fault ended |
+| | Real clients | One `play --resume` exited after 15 s without a head-end, as in the second check |
+| `f923d8f` | A dead and a throttled node, with modest downlinks | One unexcused stalled viewer; stalls began until 9.1 s. The shaping below disturbed its timing; a later run passed with 6.8 s |
+| All three | Congested paths: 40 of 41 completed runs | The runner counts the congested viewers' own stalls. Other viewers stalled in three runs on `7263d38` (1, 1 and 7: finding 10), and in one disturbed run on `f923d8f` (2) |
+
+A first attempt shaped each connection with its own `tbf`. Thousands of them blocked the host's network configuration for nine minutes, so
+20 runs were killed, and the timing of the others of that period is unreliable. The tables of findings use no throttle or partition timing
+from it. 18 runs did not start, for an error in a script. 16 runs on `929781d` were stopped when `dc7f16f` replaced it.
+
+## Changed tests, from `8a2979c` to `74befff`
+
+| Change | Verdict |
+|---|---|
+| `egress_scheduler_test.cc` was replaced with its mechanism | As strict: both old properties remain, and cases were added. Its bound on idle time is wider, 0.25 ± 0.15 s instead of ± 10% of a slice, but fails without a backoff. It no longer covers a channel that blocks and continues |
+| `74befff` replaces `IgnoresAMinorityOfCongestedSockets` | **Less strict, by design.** A minority of locally refused slices must now cause a backoff. The case for a minority of congested peers is as strict, and that for congested viewers is unchanged. Acceptable only if viewers cannot cause local refusals, which no test shows |
+| `dc7f16f` changes `RecoveryCapacityTest` | As strict: it asserts the rule that finding 12 asks for |
+| Two scenarios gained a bound on `last_underrun_s` | Stricter: the same seeds, workloads and other bounds, and exactly 4 s. The key agreed with the history script to 0.25 s |
+| Five new scenarios; new unit, checker and simulator tests | Stricter. The scenarios come from these checks |
+
+## Fourth check
+
+It read the changes from `d3165ca` to `f923d8f` and wrote no fix. It was the first to check that no one is refused while there is capacity.
+The states of its findings are those at `f923d8f`.
+
+### Method
 
 It reused the earlier checks' scenarios, real clients and history script, and added:
 
@@ -17,7 +110,7 @@ It reused the earlier checks' scenarios, real clients and history script, and ad
 - **Exact counts,** for those leaks. A client fills a group through the HTTP API after each kind of release.
 - **A real pause of 29.5 minutes,** by four players in a full group, while every node restarted and one was then killed.
 
-## Promises and evidence
+### Promises and evidence
 
 | Promise | `f923d8f`: 103 designed and 100 random scenarios, and 27 repetitions; all passed |
 |---|---|
@@ -54,7 +147,7 @@ The history script flagged four buffers of up to 6.08 s in two TLS runs. It coun
 Not checked: real power loss, 30-day retention, full-size links, DASH and browsers. The links were too slow to reach the smaller
 rebuild window of `d75ce03`, and no soak was run.
 
-## Findings
+### Findings
 
 Numbers continue from the [third check](#third-check).
 
@@ -75,7 +168,7 @@ A unit is released 4 s before its deadline, so stalls within 4 s concern units r
 continuity in its strict reading. A passed run does not exclude them: the runner ends a throttle's fault only when a status requested
 3 s later shows the node healthy, so `unexcused_stalled_viewers` allows about 9 s, not 5 s.
 
-## Every failed run
+### Every failed run
 
 | Build | Run | Failure |
 |---|---|---|
@@ -86,7 +179,7 @@ continuity in its strict reading. A passed run does not exclude them: the runner
 
 All four random scenarios passed on `f923d8f` with idle cores left, one run each, so lack of CPU time is the likely cause.
 
-## Open
+### Open
 
 - **Stalls can begin up to 6.4 s after a double fault with a throttled link has ended** (finding 4). With the dead node first, 23 stalls
   began later than 4 s in each of two runs on `f923d8f`, against 0 to 8 on `b93849c` and 16 to 41 on `33d2827`. The last commits may
@@ -96,7 +189,7 @@ All four random scenarios passed on `f923d8f` with idle cores left, one run each
 - Seeks do not update the flash-crowd limit (finding 8).
 - Read, not run: a viewer that reports no transfer margin and reads in bursts can be charged to the link up to twice since `678fd7c`.
 
-## Changed tests, from `d3165ca` to `f923d8f`
+### Changed tests, from `d3165ca` to `f923d8f`
 
 No existing scenario has changed, nor has the runner or `tools/checker`.
 
