@@ -52,6 +52,29 @@ These runs of `f923d8f` failed:
 Minutes later, with little time withheld, the last two passed once each. On a separate host, `node_loss.json` passed three times on each of `da4d913` and
 `f923d8f`, alternately, with CPU figures of 3.95, 4.04, 4.00 and of 4.29, 3.74, 4.09.
 
+## After the pacer's backoff
+
+`dc7f16f` has the [second design](socket-backlog.md#second-design-ask-the-kernel). Each row ran `evening_peak.json` alternately with `8a2979c` on a separate host:
+
+| New commit | Passed, old; new | CPU, old | CPU, new |
+|---|---|---|---|
+| `7263d38` | 2; 2 of 3. Both failures missed bounds on viewers and waits, with about 680 s withheld | 2.35, 2.59, 2.80 | 2.26, 2.56, 2.60 |
+| `929781d` | 3; 3 | 2.94, 3.10, 3.09 | 2.53, 2.90, 2.97 |
+| `dc7f16f`, which ran first in each pair | 3; 3 | 3.18, 3.28, 3.15 | 3.27, 3.36, 3.20 |
+
+Whichever commit ran first was ahead in all nine pairs. The other runs of `dc7f16f`, one each:
+
+| Scenario | Result | Conditions |
+|---|---|---|
+| `pause_and_rebuild.json`, `cold_disks.json` | Passed; least slack 1.3 and 3.5 s | 6 cores |
+| `full_catalog.json` | Passed; start wait 0.21 s | |
+| `node_loss.json` | **Failed:** 5,016 viewers stalled, from the ramp on | The hypervisor withheld 5.5 cores on average and 10.4 at most |
+| `capacity.json` | **Failed:** 378 stalled; `link_efficiency` 0.60 | It withheld 7.1 cores on average and 14.0 at most |
+| `thousand_nodes.json` | **Failed:** 17,656 stalled | It withheld 2.2 cores on average and 7.2 at most |
+| Soak, seed 12 | **Failed:** 511 stalled, from 1,774 of 1,800 s; growth was within its bounds | `node_loss.json` had started on the same cores. The same seed passed on `7263d38` |
+
+The three failures were neither repeated nor compared with the old commit, so a regression is not ruled out. Since `dc7f16f` the pacer can slow down without a log entry.
+
 ## The other full-size runs
 
 "CPU" is Gbit for each host CPU-second. Rows of one scenario with two commits ran alternately on one machine.
