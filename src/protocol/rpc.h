@@ -66,15 +66,18 @@ class RpcClient {
 // Answers one request. It may be used at once or later, also after the connection or the server is gone.
 class RpcResponder {
  public:
-  explicit RpcResponder(std::function<void(Result<RpcReply<std::string>>)> send) : send_(std::move(send)) {}
+  using Sender = std::function<void(Result<RpcReply<std::string>> reply, size_t remaining_length)>;
 
-  void Reply(const google::protobuf::MessageLite& response, Buffer payload = {}) const {
-    send_(RpcReply<std::string>{response.SerializeAsString(), std::move(payload)});
+  explicit RpcResponder(Sender send) : send_(std::move(send)) {}
+
+  // Further calls must append `remaining_length` bytes to `payload`.
+  void Reply(const google::protobuf::MessageLite& response, Buffer payload = {}, size_t remaining_length = 0) const {
+    send_(RpcReply<std::string>{response.SerializeAsString(), std::move(payload)}, remaining_length);
   }
-  void Fail(std::unexpected<Error> error) const { send_(std::move(error)); }
+  void Fail(std::unexpected<Error> error) const { send_(std::move(error), 0); }
 
  private:
-  std::function<void(Result<RpcReply<std::string>>)> send_;
+  Sender send_;
 };
 
 // Serves methods to clients that present a valid token.

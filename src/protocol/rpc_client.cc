@@ -38,7 +38,7 @@ class ServerLink final : public Channel::Handler {
           id, MakeError(ErrorCode::kTimeout, "{} did not answer {} within {} s", address_, method, ToSeconds(timeout)));
     });
     timer->StartAfter(timeout);
-    calls_.emplace(id, PendingCall{std::move(done), std::move(timer)});
+    calls_.emplace(id, PendingCall{.done = std::move(done), .timer = std::move(timer)});
     SendRequest(id, body, std::move(payload));
   }
 
@@ -50,6 +50,7 @@ class ServerLink final : public Channel::Handler {
   struct PendingCall {
     SerializedCompletion done;
     std::unique_ptr<Timer> timer;
+    Buffer payload;  // Of the reply; it may arrive in several responses.
   };
 
   void SendRequest(uint64_t id, const google::protobuf::MessageLite& body, Buffer payload) {
@@ -79,15 +80,32 @@ class ServerLink final : public Channel::Handler {
     if (auto call = calls_.extract(id)) call.mapped().done(std::move(result));
   }
 
+  Buffer AllocatePayload(ByteSpan message, size_t length) override {
+    proto::RpcResponse response;
+    if (!ParseMessage(message, response) || !calls_.contains(response.id())) return Buffer::Allocate(length);
+    Buffer& payload = calls_.at(response.id()).payload;
+    const size_t missing_length = length + response.remaining_length();
+    if (payload.empty() && missing_length <= kRpcLimits.max_payload_length) payload = Buffer::Allocate(missing_length);
+    if (missing_length > payload.size()) return Buffer::Allocate(length);  // OnFrame rejects the response.
+    return payload.Slice(payload.size() - missing_length, length);
+  }
+
   void OnFrame(ByteSpan message, Buffer payload) override {
     proto::RpcResponse response;
     if (!ParseMessage(message, response)) return OnClosed({ErrorCode::kInternal, "malformed response"});
-    if (!response.has_error()) {
-      return CompleteCall(response.id(),
-                          RpcReply<std::string>{std::move(*response.mutable_body()), std::move(payload)});
+    if (response.has_error()) {
+      if (response.id() == 0) return OnClosed(DecodeError(response.error()));
+      return CompleteCall(response.id(), std::unexpected(DecodeError(response.error())));
     }
-    if (response.id() == 0) return OnClosed(DecodeError(response.error()));
-    CompleteCall(response.id(), std::unexpected(DecodeError(response.error())));
+    const auto call = calls_.find(response.id());
+    if (call == calls_.end()) return;
+    if (payload.size() + response.remaining_length() > call->second.payload.size()) {
+      return OnClosed(
+          {ErrorCode::kInternal, "a response's remaining_length exceeds its payload's length or the limit"});
+    }
+    if (response.remaining_length() > 0) return;
+    CompleteCall(response.id(),
+                 RpcReply<std::string>{std::move(*response.mutable_body()), std::move(call->second.payload)});
   }
 
   void OnClosed(const Error& error) override {

@@ -50,9 +50,10 @@ class RpcServerImpl final : public RpcServer {
       if (!ParseMessage(message, request)) return Reject({ErrorCode::kInvalidArgument, "malformed request"});
       if (request.method().empty()) return channel_->Send(proto::RpcResponse());
 
-      const RpcResponder responder(lifetime_.Bind([this, id = request.id()](Result<RpcReply<std::string>> reply) {
-        if (id != 0) SendResponse(id, std::move(reply));
-      }));
+      const RpcResponder responder(
+          lifetime_.Bind([this, id = request.id()](Result<RpcReply<std::string>> reply, size_t remaining_length) {
+            if (id != 0) SendResponse(id, std::move(reply), remaining_length);
+          }));
       const auto method = server_.methods_.find(request.method());
       if (method == server_.methods_.end()) {
         return responder.Fail(
@@ -82,9 +83,10 @@ class RpcServerImpl final : public RpcServer {
       Destroy();
     }
 
-    void SendResponse(uint64_t id, Result<RpcReply<std::string>> reply) {
+    void SendResponse(uint64_t id, Result<RpcReply<std::string>> reply, size_t remaining_length = 0) {
       proto::RpcResponse response;
       response.set_id(id);
+      response.set_remaining_length(remaining_length);
       if (reply) {
         response.set_body(std::move(reply->message));
       } else {

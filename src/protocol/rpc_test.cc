@@ -8,6 +8,10 @@
 namespace stripecast {
 namespace {
 
+void SendSlice(const RpcResponder& responder, std::string_view slice, size_t remaining_length) {
+  responder.Reply(proto::Empty(), Buffer::CopyFrom(AsBytes(slice)), remaining_length);
+}
+
 // The server echoes a Ticket and never answers an Empty.
 class RpcTest : public testing::Test {
  protected:
@@ -44,6 +48,33 @@ TEST_F(RpcTest, CarriesMessageAndPayloadOverSlowLink) {
   const auto reply = Call(request, Buffer::CopyFrom(AsBytes(payload))).value();
   EXPECT_EQ(reply.message.account(), "account");
   EXPECT_TRUE(AsText(reply.payload.span()) == payload);
+}
+
+TEST_F(RpcTest, AssemblesInterleavedSlicesOfReplies) {
+  std::vector<std::string> payloads;
+  for (int index = 0; index < 2; ++index) {
+    client_->CallWithPayload<proto::Empty>("server:1", proto::Empty(), {}, 60s, [&](auto reply) {
+      payloads.emplace_back(AsText(reply.value().payload.span()));
+    });
+  }
+  world_.RunFor(1s);
+  SendSlice(responders_.at(0), "ab", 3);
+  SendSlice(responders_.at(1), "x", 1);
+  SendSlice(responders_.at(0), "c", 2);
+  SendSlice(responders_.at(1), "y", 0);
+  SendSlice(responders_.at(0), "de", 0);
+  world_.RunFor(1s);
+  EXPECT_EQ(payloads, (std::vector<std::string>{"xy", "abcde"}));
+}
+
+TEST_F(RpcTest, RejectsSlicesBeyondThePayloadOrTheLimit) {
+  for (const size_t remaining_length : {size_t{1}, size_t{1} << 31}) {
+    server_->AddMethod<proto::Empty>(Role::kIngest, [remaining_length](auto, const auto& responder) {
+      SendSlice(responder, "a", remaining_length);
+      SendSlice(responder, "bcd", 0);
+    });
+    EXPECT_EQ(Call(proto::Empty()).error().code, ErrorCode::kInternal);
+  }
 }
 
 TEST_F(RpcTest, RejectsForeignTokenAndWrongRole) {

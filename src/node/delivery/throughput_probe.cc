@@ -54,7 +54,8 @@ Task<> ThroughputProbe::SendToPeer(std::string address) {
         std::min(data.size(), data_path_.egress().LimitSliceLength(std::max(kMinSliceLength, sent_length / 2)));
     const Buffer slice = data.Slice(0, length);
     data = data.Slice(length, data.size() - length);
-    co_await CallAsync(&DataPath::AcquireEgress, data_path_, length, BackgroundClass::kRebuild);
+    co_await CallAsync(&EgressScheduler::Acquire, data_path_.egress(), length,
+                       Priority{WorkClass::kRebuild, store_.loop().Now()});
     unconfirmed_bytes_ += length;
     const auto confirmed = co_await CallRpc(store_.context().rpc_client, address, request, kRpcTimeout, slice);
     unconfirmed_bytes_ -= length;

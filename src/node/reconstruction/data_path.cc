@@ -3,6 +3,7 @@
 #include "layout/piece_info.h"
 #include "layout/reconstruction_plan.h"
 #include "protocol/replica_reader.h"
+#include "protocol/rpc.pb.h"
 
 namespace stripecast {
 
@@ -42,8 +43,11 @@ void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pie
       });
 }
 
-void DataPath::AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) {
-  egress_.Acquire(byte_count, GetPriority(priority), std::move(on_granted));
+void DataPath::SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) {
+  const auto send_slice = [responder = std::move(responder), payload](size_t offset, size_t length) {
+    responder.Reply(proto::Empty(), payload.Slice(offset, length), payload.size() - offset - length);
+  };
+  egress_.SendPaced(payload.size(), GetPriority(priority), send_slice, std::move(on_sent));
 }
 
 void DataPath::AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) {

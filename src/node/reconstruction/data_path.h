@@ -18,7 +18,7 @@ class DataPath final : public BackgroundIo {
   void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
   void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
                          Completion<Buffer> done) override;
-  void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
+  void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
 
  private:

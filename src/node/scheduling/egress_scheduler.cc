@@ -46,18 +46,22 @@ EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration sla
       queue_(bytes_per_second_, slack_guard, loop_.Now()),
       socket_backlog_(bytes_per_second_, loop_.Now()),
       pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
-      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
+      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")),
+      backoff_seconds_(GetCounter(runtime.metrics, "egress_backoff_seconds_total",
+                                  "Link time left to data that was late in sockets.")) {}
 
-void EgressScheduler::Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
-  const uint64_t id = ++last_grant_id_;
-  const auto count_slice = [this, id, byte_count](size_t offset, size_t length) {
-    if (offset + length == byte_count) grants_.extract(id).mapped().second();
+void EgressScheduler::SendPaced(size_t byte_count, Priority priority, std::function<void(size_t, size_t)> send_slice,
+                                Callback<> on_sent) {
+  const uint64_t id = ++last_transfer_id_;
+  const auto count_slice = [this, id, byte_count, send_slice = std::move(send_slice)](size_t offset, size_t length) {
+    send_slice(offset, length);
+    if (offset + length == byte_count) owned_transfers_.extract(id).mapped().second();
   };
   auto transfer = std::make_unique<Transfer>(
       *this,
       TransferOptions{.priority = priority, .slice_length = LimitSliceLength(byte_count), .send_slice = count_slice});
   transfer->AddBytes(byte_count);
-  grants_.try_emplace(id, std::move(transfer), std::move(on_granted));
+  owned_transfers_.try_emplace(id, std::move(transfer), std::move(on_sent));
 }
 
 void EgressScheduler::RecordControlPacket(TimePoint now, size_t length) {
@@ -107,7 +111,10 @@ void EgressScheduler::SendSlices() {
 void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
   const TransferOptions& options = transfer.options_;
   const size_t length = std::min(transfer.remaining_bytes, options.slice_length);
-  link_bytes_.Consume((static_cast<double>(length) + kSliceOverheadBytes) / socket_backlog_.GetRateShare(now), now);
+  const double wire_length = static_cast<double>(length) + kSliceOverheadBytes;
+  const double charged_length = wire_length / socket_backlog_.GetRateShare(now);
+  link_bytes_.Consume(charged_length, now);
+  backoff_seconds_.Increment((charged_length - wire_length) / bytes_per_second_);
   if (options.path) socket_backlog_.RecordSlice(*options.channel, length, *options.path, now);
   queue_.RecordService(transfer, length, now);
   sent_bytes_.Increment(static_cast<double>(length));

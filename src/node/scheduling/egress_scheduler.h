@@ -51,8 +51,13 @@ class EgressScheduler {
 
   EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard);
 
-  // Runs `on_granted` once `byte_count` bytes, which the caller sends itself, have had their turn.
-  void Acquire(size_t byte_count, Priority priority, Callback<> on_granted);
+  // Passes the slices of `byte_count` bytes to `send_slice` as they get their turn, and then runs `on_sent`.
+  void SendPaced(size_t byte_count, Priority priority, std::function<void(size_t offset, size_t length)> send_slice,
+                 Callback<> on_sent);
+  // Runs `on_granted` once `byte_count` bytes, about a slice that the caller sends itself, have had their turn.
+  void Acquire(size_t byte_count, Priority priority, Callback<> on_granted) {
+    SendPaced(byte_count, priority, [](size_t /*offset*/, size_t /*length*/) {}, std::move(on_granted));
+  }
 
   // Charges the link for `length` bytes that are not paced. With small units, these add up to a tenth of its rate.
   void RecordControlPacket(TimePoint now, size_t length = kControlPacketLength);
@@ -89,8 +94,9 @@ class EgressScheduler {
   Callback<> on_progress_ = [] {};
   bool is_send_pending_ = false;
   prometheus::Counter& sent_bytes_;
-  uint64_t last_grant_id_ = 0;
-  std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> grants_;
+  prometheus::Counter& backoff_seconds_;
+  uint64_t last_transfer_id_ = 0;
+  std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> owned_transfers_;
   Lifetime lifetime_;
 };
 

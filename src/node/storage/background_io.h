@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/storage/replica_store.h"
+#include "protocol/rpc.h"
 
 namespace stripecast {
 
@@ -24,8 +25,9 @@ class BackgroundIo {
   virtual void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
                                  Completion<Buffer> done) = 0;
 
-  // Each runs `on_granted` when the caller may send, or write to disk, `byte_count` bytes.
-  virtual void AcquireEgress(size_t byte_count, BackgroundClass priority, Callback<> on_granted) = 0;
+  // Answers a request with `payload`, slice by slice: a burst would overflow the link's queue.
+  virtual void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) = 0;
+  // Runs `on_granted` when the caller may write `byte_count` bytes.
   virtual void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) = 0;
 };
 

@@ -27,7 +27,13 @@ Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
   co_return ForwardError(file);
 }
 
-Task<Buffer> PieceServer::ReadPieces(proto::ReadPiecesRequest request) {
+Task<> PieceServer::ServePieces(proto::ReadPiecesRequest request, RpcResponder responder) {
+  const auto sent = co_await SendPieces(std::move(request), responder);
+  if (!sent) responder.Fail(ForwardError(sent));
+  co_return {};
+}
+
+Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder responder) {
   const auto replica = co_await store_.LoadLayout(static_cast<ReplicaId>(request.replica_id()));
   if (!replica) co_return ForwardError(replica);
   size_t length = 0;
@@ -52,8 +58,8 @@ Task<Buffer> PieceServer::ReadPieces(proto::ReadPiecesRequest request) {
   }
   const auto pieces = co_await CollectResults(std::move(reads));
   if (!pieces) co_return ForwardError(pieces);
-  co_await CallAsync(&BackgroundIo::AcquireEgress, background_io_, length, priority);
-  co_return Buffer::Concatenate(*pieces);
+  co_await CallAsync(&BackgroundIo::SendReply, background_io_, responder, Buffer::Concatenate(*pieces), priority);
+  co_return {};
 }
 
 Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {

@@ -11,9 +11,11 @@ class PieceServer {
   PieceServer(ReplicaStore& store, BackgroundIo& background_io);
 
   Task<Buffer> GetManifest(ReplicaId id);
-  Task<Buffer> ReadPieces(proto::ReadPiecesRequest request);
+  Task<> ServePieces(proto::ReadPiecesRequest request, RpcResponder responder);
 
  private:
+  // Replies only on success.
+  Task<> SendPieces(proto::ReadPiecesRequest request, RpcResponder responder);
   Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
 
   ReplicaStore& store_;

@@ -109,8 +109,10 @@ class StorageServiceImpl final : public StorageService {
     AddMethod<proto::GetManifestRequest>(Role::kIngest, [this](const auto& request) {
       return piece_server_.GetManifest(ReplicaId{request.replica_id()});
     });
-    AddMethod<proto::ReadPiecesRequest>(Role::kIngest,
-                                        [this](auto request) { return piece_server_.ReadPieces(std::move(request)); });
+    context_.rpc_server.AddMethod<proto::ReadPiecesRequest>(
+        Role::kIngest, lifetime_.Bind([this](proto::ReadPiecesRequest request, RpcResponder responder) {
+          tasks_.AddTask(piece_server_.ServePieces(std::move(request), std::move(responder)));
+        }));
     AddSlotMethod<proto::ScrubReplicaRequest>(Role::kIngest, [this](const auto& request, const Buffer&) {
       return scrubber_.ScrubReplica(ReplicaId{request.replica_id()});
     });
