@@ -80,6 +80,13 @@ bool PushSchedule::IsOverdue(UnitIndex unit) const {
   return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
 }
 
+std::optional<SlotIndex> PushSchedule::GetExcludedSlot() const {
+  if (schedule_.exclusion_end_unit() < kMaxUnitCount || schedule_.excluded_slot() >= replica_.map.group_size) {
+    return std::nullopt;
+  }
+  return schedule_.excluded_slot();
+}
+
 Duration PushSchedule::GetTransferMargin() const {
   return std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
 }

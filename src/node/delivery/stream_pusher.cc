@@ -40,9 +40,15 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (message.schedule().generation() != schedule_.schedule().generation()) deliveries_.clear();
+  const bool has_previous_schedule = schedule_.schedule().generation() != 0;
+  const std::optional<SlotIndex> previous_slot = schedule_.GetExcludedSlot();
   // The first message may have waited seconds for the manifest, during which the playhead has advanced.
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
+  if (const auto slot = schedule_.GetExcludedSlot(); slot && slot != previous_slot && has_previous_schedule) {
+    exclusion_time_ = loop_.Now();
+    stream_.context.exclusion_counter.RecordExclusion(StreamId{stream_.ticket.stream_id()}, *slot, exclusion_time_);
+  }
   for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
   std::erase_if(deliveries_, [this](const auto& entry) {
     return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
@@ -50,6 +56,13 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   for (auto& [unit, delivery] : deliveries_) delivery.DeferOverdueTransfer();
   StartPushes();
   return {};
+}
+
+bool StreamPusher::HasScatteredExclusion() const {
+  const std::optional<SlotIndex> slot = schedule_.GetExcludedSlot();
+  return slot && loop_.Now() - exclusion_time_ < ExclusionCounter::kWindow &&
+         !HasSlot(stream_.context.membership.GetSuspectedSlots(), *slot) &&
+         stream_.context.exclusion_counter.IsScattered(*slot, loop_.Now());
 }
 
 void StreamPusher::OnTimerExpired() {
@@ -67,6 +80,10 @@ void StreamPusher::OnTimerExpired() {
     stream_.context.data_path.egress().RecordControlPacket(now);
     announcement_time_ = now + delay + kAnnouncementInterval;
   }
+  // These start again with the priority of their deadlines.
+  std::erase_if(deliveries_, [this](const auto& entry) {
+    return entry.second.push().is_demoted && entry.second.is_reconstructing() && !HasScatteredExclusion();
+  });
   StartPushes();
 }
 
@@ -90,6 +107,9 @@ void StreamPusher::StartPushes() {
       next_push_time = now + delay;
       break;
     }
+    push->is_demoted =
+        push->plan.is_reconstructed && push->priority.work_class == WorkClass::kScheduled && HasScatteredExclusion();
+    if (push->is_demoted) push->priority = {WorkClass::kStartup, now};
     deliveries_.try_emplace(push->unit, stream_, *push, [this] { StartPushes(); });
     ++unfinished_count;
   }

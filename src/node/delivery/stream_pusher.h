@@ -25,6 +25,9 @@ class StreamPusher {
   [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
 
  private:
+  // Returns whether the viewer's path, not a fault, probably caused a recent exclusion. Its reconstructions then have
+  // the priority of a seek, so that they cannot use the slack guard of other viewers.
+  [[nodiscard]] bool HasScatteredExclusion() const;
   void OnTimerExpired();
   // Starts the pushes that are due, and sets the timer.
   void StartPushes();
@@ -35,6 +38,7 @@ class StreamPusher {
   std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
   PauseTolerantTimer timer_;                      // After a pause, the viewer has probably closed the connection.
   bool is_rate_limited_ = false;
+  TimePoint exclusion_time_;
   TimePoint announcement_time_ = TimePoint::max();
 };
 

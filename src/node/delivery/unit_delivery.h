@@ -35,6 +35,7 @@ class UnitDelivery {
   void DeferOverdueTransfer();
 
   [[nodiscard]] const Push& push() const { return push_; }
+  [[nodiscard]] bool is_reconstructing() const { return chain_id_.has_value(); }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:

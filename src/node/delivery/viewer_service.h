@@ -31,6 +31,7 @@ class ViewerService final : private Subscription::Owner {
 
   LoadMonitor load_monitor_;
   StreamRateLimiter rate_limiter_;
+  ExclusionCounter exclusion_counter_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<StreamId, Subscription*> attached_subscriptions_;
