@@ -20,12 +20,14 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "slow_disk": (["target", "for_s", "disk_mib_s"], []),
     "corrupt": (["target", "fraction"], []),
     "fail_files": (["target"], []),
+    "congest": (["fraction", "for_s", "link_mbit"], []),
     "seek_burst": (["fraction", "over_s"], []),
     "flash_crowd": (["count", "over_s"], ["title_rank"]),
     "reconnect": (["fraction"], []),
     "ingest": (["titles"], []),
 }
 MIN_POSITIVE = 1e-6
+PATH_COUNT = 5  # The action "congest" slows a fraction of this many paths, which the viewers' hosts share evenly.
 
 
 class ScenarioError(Exception):
@@ -62,6 +64,9 @@ class Event:
     count: int = 0
     titles: int = 0
 
+    def congests_shard(self, shard_index: int) -> bool:
+        return shard_index % PATH_COUNT < round(self.fraction * PATH_COUNT)
+
 
 @dataclass(frozen=True)
 class Expectation:
@@ -83,6 +88,10 @@ class Scenario:
     viewer_count: int
     events: list[Event]  # In time order, with repetitions expanded.
     expectation: Expectation
+
+    @property
+    def congestions(self) -> list[Event]:
+        return [event for event in self.events if event.action == "congest"]
 
 
 class Section:

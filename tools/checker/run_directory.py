@@ -15,7 +15,7 @@ from tools.checker.report import build_report, validate_expectation
 from tools.checker.summary import format_summary
 from tools.checker.tally import CheckContext, Tally, Window
 from tools.checker.time_series import build_rows, write_rows
-from tools.scenario_file import ScenarioError, load_scenario
+from tools.scenario_file import Scenario, ScenarioError, load_scenario
 
 
 class RunDirectory:
@@ -32,9 +32,11 @@ class RunDirectory:
         self.plot = path / "plot.svg"
 
 
-def check_history_file(library_path: Path, window: Window, observations: Observations, path: Path) -> Tally:
+def check_history_file(library_path: Path, scenario: Scenario, observations: Observations, path: Path) -> Tally:
     try:
-        tally = check_history(read_lines(path), CheckContext(open_library(library_path), window, observations))
+        is_congested = any(event.congests_shard(int(path.name.partition(".")[0])) for event in scenario.congestions)
+        context = CheckContext(open_library(library_path), Window.from_scenario(scenario), observations, is_congested)
+        tally = check_history(read_lines(path), context)
     except (OSError, EOFError, ValueError) as error:
         raise ScenarioError(f"cannot check {path}: {error}") from error
     tally.excerpts = extract_excerpts(read_lines(path), select_first_violations(tally.violations))
@@ -49,9 +51,7 @@ def check_run(directory: RunDirectory) -> tuple[dict[str, Any], str]:
     history_paths = sorted(directory.histories.glob("*"))
     if not history_paths:
         raise ScenarioError(f"{directory.histories} contains no history")
-    check = partial(
-        check_history_file, directory.library, Window.from_scenario(scenario), replace(observations, samples=[])
-    )
+    check = partial(check_history_file, directory.library, scenario, replace(observations, samples=[]))
     tally = Tally()
     with ProcessPoolExecutor(mp_context=get_context("spawn")) as executor:
         for history_tally in executor.map(check, history_paths):

@@ -75,6 +75,7 @@ class CheckContext:
     library: Library
     window: Window
     observations: Observations
+    is_path_congested: bool = False  # Every viewer then counts as slow.
     tally: Tally = field(default_factory=Tally)
 
     def add_count(self, time: float, column: str, amount: int = 1) -> None:

@@ -36,7 +36,7 @@ class ViewerCheck:
             self._playback.advance_clock(time)
 
     def handle_request(self, title: str, unit: str, is_slow: str) -> None:
-        self._title, self._is_slow = int(title), is_slow == "1"
+        self._title, self._is_slow = int(title), is_slow == "1" or self._context.is_path_congested
         self._allowed_first_units = {int(unit)}
         self.handle_resume()
 

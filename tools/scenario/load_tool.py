@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
-from tools.scenario.network import Host
+from tools.scenario.network import Host, set_link_rate
 from tools.scenario.processes import read_log_tail, start_process, wait_for_exit, wait_until
 from tools.scenario.testbed import Testbed
-from tools.scenario_file import Scenario, ScenarioError
+from tools.scenario_file import PATH_COUNT, Event, Scenario, ScenarioError
 
 VIEWER_STARTUP_S = 0.5
 DESCRIPTORS_PER_SHARD = 15_000
@@ -69,7 +69,9 @@ def choose_shard_count(scenario: Scenario) -> int:
     if "downlink_mbit" in scenario.document["viewers"]:
         mbit *= DOWNLINK_COST_FACTOR
     count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), os.cpu_count() or 1)
-    return math.ceil(max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD))
+    min_count = max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD)
+    multiple = PATH_COUNT if scenario.congestions else 1
+    return multiple * math.ceil(min_count / multiple)
 
 
 class LoadTool:
@@ -120,6 +122,14 @@ class LoadTool:
                 shard.process.stdin.write(start_line)
                 shard.process.stdin.close()
         await asyncio.gather(*(shard.wait_for_output() for shard in self._viewer_processes))
+
+    async def congest_paths(self, event: Event) -> None:
+        hosts = [host for index, host in enumerate(self._hosts) if event.congests_shard(index)]
+        set_link_rate(hosts, event.link_mbit * PATH_COUNT / len(self._hosts))
+        try:
+            await asyncio.sleep(event.for_s)
+        finally:
+            set_link_rate(hosts, 0)
 
     def _start_program(self, host: Host, command: str, flags: list[str]) -> LoadProcess:
         log_path = self._directory.logs / f"load-{next(self._log_indexes)}-{command}.log"

@@ -108,6 +108,8 @@ class ScenarioRun:
         print_progress(f"  {self._get_time():6.1f} s: {event.action} {event.target}")
         if event.target:
             await self._injector.apply_event(event)
+        elif event.action == "congest":
+            await self._load.congest_paths(event)
         for error in await self._ingest_titles(event.titles):
             print_progress(f"  ingest failed: {error}")
             self._observations.failed_ingests = (self._observations.failed_ingests or 0) + 1
