@@ -178,3 +178,22 @@ kept admitting.
 |---|---|---|
 | Give up units within 1.2 s of their deadlines while the slow link is the second fault (`3462c49`) | 12.2, in 8 runs | Stalls began up to 17 s late in other scenarios; the cause was not found |
 | **A slow link counts as saturated** | 8.9, in 10 runs | |
+
+## Backoffs of healthy nodes
+
+Nodes that served a copy backed off although their links were healthy. A reply of 256 kB or more waited for its turn slice by slice, but was then written at once. On a 40 Mbit/s
+link that is 50 ms of data for a queue of 20 ms. Replies now leave in slices too (`fd4c5ac`).
+
+One hot title in a full, degraded group beside two idle groups; six runs of each variant at the same time:
+
+| Replies | Backoff of the most affected node, s | The first copy serves after, s |
+|---|---|---|
+| At once | 0.2 to 1.0 | 40, 50, 60, 60; 60, 60 |
+| In slices | 0 to 0.1 | 40, 50, 50, 50; 80, 80 |
+
+Times are rounded up to 10 s. The hypervisor withheld 4 cores in the first four runs and 8 in the last two. The change does not speed up a copy, which gets only the idle time
+of the busiest source node. The suspicion that the backoff had stopped copies was wrong: with 10 cores withheld, none served within 120 s in 2 of 4 runs of `dc7f16f`, but also in
+1 of 3 runs of `f923d8f`. Two of those three runs also had starts that waited over 10 s.
+
+Congested viewers do cause backoffs, of up to 5% of a node's time. Their retransmissions and delayed data are not paced, so they probably overflow the node's own queue. A debt
+factor of 1 instead of 4 outside the 6 s window [made no clear difference](congested-viewers.md), and was not kept.
