@@ -5,8 +5,8 @@ import type HlsClass from "hls.js";
 declare const Hls: typeof HlsClass;
 declare const dashjs: typeof DashModule;
 
-/** A library requests the next segment when it holds less than this, so with 2 s segments it holds at most 6 s. */
-const BUFFER_TARGET_SECONDS = 4;
+/** A library requests the next segment when it holds less than this, so segments of up to 2.25 s fit in 6 s. */
+const BUFFER_TARGET_SECONDS = 3.75;
 
 export interface Menu {
   labels: string[];
