@@ -69,6 +69,7 @@ class FailoverController {
   // A slot's units do not count as owed before this time, because it could not yet know of them.
   std::array<TimePoint, kMaxGroupSize> notification_times_{};
   TimePoint schedule_change_time_;
+  TimePoint uncertainty_end_time_;  // See proto::Schedule::is_exclusion_uncertain.
   std::optional<Hedge> hedge_;
   std::map<UnitIndex, SlotIndex> resend_units_;
   TimePoint resend_time_;  // The earliest time for the next resend request.

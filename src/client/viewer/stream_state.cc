@@ -69,7 +69,8 @@ bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   return !position_.needs_acknowledgement();
 }
 
-void StreamState::ExcludeSlot(SlotIndex slot) {
+void StreamState::ExcludeSlot(SlotIndex slot, bool is_uncertain) {
+  schedule_.set_is_exclusion_uncertain(is_uncertain);
   schedule_.set_excluded_slot(slot);
   schedule_.set_exclusion_end_unit(kMaxUnitCount);
 }

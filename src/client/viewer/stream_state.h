@@ -28,7 +28,7 @@ class StreamState {
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
 
   void SetTransferMargin(Duration margin) { schedule_.set_transfer_margin_ms(margin / 1ms); }
-  void ExcludeSlot(SlotIndex slot);
+  void ExcludeSlot(SlotIndex slot, bool is_uncertain = false);
   // The excluded slot sends its own units again: all of them if `is_immediate`, otherwise those not yet released.
   void EndExclusion(bool is_immediate, TimePoint now);
   // Uses `level` from the first stripe that is not yet released. Returns false if that changes nothing now.

@@ -60,7 +60,8 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
 
 bool StreamPusher::HasScatteredExclusion() const {
   const std::optional<SlotIndex> slot = schedule_.GetExcludedSlot();
-  return slot && loop_.Now() - exclusion_time_ < ExclusionCounter::kWindow &&
+  return slot && schedule_.schedule().is_exclusion_uncertain() &&
+         loop_.Now() - exclusion_time_ < ExclusionCounter::kWindow &&
          !HasSlot(stream_.context.membership.GetSuspectedSlots(), *slot) &&
          stream_.context.exclusion_counter.IsScattered(*slot, loop_.Now());
 }
@@ -109,7 +110,6 @@ void StreamPusher::StartPushes() {
     }
     push->is_demoted =
         push->plan.is_reconstructed && push->priority.work_class == WorkClass::kScheduled && HasScatteredExclusion();
-    if (push->is_demoted) push->priority = {WorkClass::kStartup, now};
     deliveries_.try_emplace(push->unit, stream_, *push, [this] { StartPushes(); });
     ++unfinished_count;
   }
