@@ -15,6 +15,9 @@ constexpr Duration kLateTransferTime = 1s;
 constexpr double kMinLateReadShare = 0.5;
 constexpr double kMinLateTransferShare = 0.75;
 constexpr double kMaxPeerLateShare = 0.2;
+// After congestion on the viewers' paths, the nodes' late shares fall at different times.
+constexpr double kMinCongestionLateShare = 0.4;
+constexpr Duration kCongestionDuration = 6s;
 // Lets the abandoned transfers drain and the viewers reconnect.
 constexpr Duration kProbeDelay = 1s;
 constexpr int kMaxFailedProbeCount = 2;
@@ -55,8 +58,12 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
   const bool is_disk_slow = units_.IsSignificant() && load_.late_read_share > kMinLateReadShare &&
                             conditions.peer_load.late_read_share < kMaxPeerLateShare && !conditions.is_at_full_speed &&
                             !conditions.is_cpu_overloaded;
+  if (conditions.peer_load.late_transfer_share >= kMinCongestionLateShare) {
+    viewer_congestion_end_time_ = now + kCongestionDuration;
+  }
   const bool has_late_transfers = transfers_.IsSignificant() && load_.late_transfer_share > kMinLateTransferShare &&
-                                  conditions.peer_load.late_transfer_share < kMaxPeerLateShare;
+                                  conditions.peer_load.late_transfer_share < kMaxPeerLateShare &&
+                                  now >= viewer_congestion_end_time_;
   // By the second update, the peers have reported a delay that the viewers themselves cause.
   const bool is_link_slow = std::exchange(had_late_transfers_, has_late_transfers) && has_late_transfers;
   if (is_lagging_) return;

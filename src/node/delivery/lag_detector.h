@@ -71,6 +71,7 @@ class LagDetector {
   OutcomeWindow transfers_;
   std::deque<Sample> unconfirmed_samples_;
   TimePoint last_sample_time_;
+  TimePoint viewer_congestion_end_time_;
   bool had_late_transfers_ = false;
   NodeLoad load_;
   bool is_lagging_ = false;

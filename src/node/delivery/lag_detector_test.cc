@@ -47,6 +47,17 @@ TEST_F(LagDetectorTest, ASlowLinkLagsAlthoughItsSocketsAcceptTheFullRate) {
   EXPECT_TRUE(detector_.is_lagging());
 }
 
+TEST_F(LagDetectorTest, LateTransfersDoNotCountSoonAfterThePeersHadThemToo) {
+  unconfirmed_transfer_ = std::make_shared<int>();
+  conditions_.peer_load.late_transfer_share = 0.8;
+  RunFor(3s);
+  conditions_.peer_load = {};
+  RunFor(5s);
+  EXPECT_FALSE(detector_.is_lagging());
+  RunFor(2s);
+  EXPECT_TRUE(detector_.is_lagging());
+}
+
 TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainLateUnits) {
   are_units_late_ = true;
   for (const LagDetector::Conditions conditions : {LagDetector::Conditions{.is_disk_busy = false},
