@@ -73,7 +73,7 @@ void SocketBacklog::RecordOutcome(const Sample& sample, TimePoint now) {
 }
 
 void SocketBacklog::AddDebt(const Sample& sample, TimePoint now) {
-  if (!sample.was_refused_locally && now >= recovery_end_time_) return;
+  if (!sample.was_refused_locally && (!sample.is_internal || now >= recovery_end_time_)) return;
   if (link_seconds_.GetBalance(now) < -kMaxDebtSeconds) return;
   link_seconds_.Consume(kDebtFactor * static_cast<double>(sample.byte_count) / bytes_per_second_, now);
 }

@@ -13,8 +13,8 @@ namespace stripecast {
 // as it drains, and the link would keep dropping packets. Sampled slices that leave their sockets late therefore incur
 // a debt of idle time.
 //
-// Viewers' paths must not slow a node. Unless the local queue refused the slice, its debt therefore requires that the
-// late slices to peers and the refused ones have recently outnumbered all timely ones. See journal/socket-backlog.md.
+// Viewers' paths must not slow a node. A debt is therefore incurred only by a slice that the local queue refused, or by
+// one to a peer while those two kinds have recently outnumbered all timely slices. See journal/socket-backlog.md.
 // Not thread-safe.
 class SocketBacklog {
  public:
