@@ -11,6 +11,8 @@ constexpr Duration kLastResortSlack = 1100ms;
 // Reconstructions only add to the load of a group that is late as a whole. A slot is therefore too slow only if its
 // unit is this much later than the median of the recent ones.
 constexpr Duration kMinExcessDelay = 500ms;
+// A unit is released with 4 s of slack.
+constexpr Duration kMinUndelayedSlack = 3500ms;
 // Bytes that have arrived explain this multiple of the time that the downlink needs for them.
 constexpr double kDownlinkTolerance = 1.5;
 // With the silence timeout, this covers three consecutive retransmission timeouts of TCP.
@@ -102,6 +104,8 @@ TimePoint ArrivalMonitor::GetRestartTime(const TransferProgress& transfer) const
   return transfer.start_time + FromSeconds(ToSeconds(EstimateTransferTime(transfer.length)) *
                                            static_cast<double>(transfer.received_length) / remaining_length);
 }
+
+bool ArrivalMonitor::WasLastUnitDelayed() const { return recent_slacks_.back() < kMinUndelayedSlack; }
 
 Duration ArrivalMonitor::GetTransferMargin() const {
   // One transfer keeps the last resort below the nodes' slack guard, and the following unit may share the downlink.

@@ -61,6 +61,8 @@ class ArrivalMonitor {
   [[nodiscard]] TimePoint GetLateTime(std::span<const SlotActivity> slots, SlotIndex slot,
                                       const TransferProgress& transfer, TimePoint deadline) const;
 
+  // Returns whether the latest unit arrived long after its release.
+  [[nodiscard]] bool WasLastUnitDelayed() const;
   // See StreamSession::GetFailoverBudget.
   [[nodiscard]] Duration GetFailoverBudget(uint32_t hop_count) const;
   // See proto::Schedule::transfer_margin_ms.

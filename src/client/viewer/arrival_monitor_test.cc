@@ -111,5 +111,14 @@ TEST_F(ArrivalMonitorTest, AViewerThatItsDownlinkLimitsBuffersASecondUnit) {
   EXPECT_GT(monitor_.GetFailoverBudget(1), 2s);
 }
 
+TEST(ArrivalMonitorDelayTest, OnlyTheLatestUnitCountsAsDelayed) {
+  ArrivalMonitor monitor(500ms);
+  EXPECT_FALSE(monitor.WasLastUnitDelayed());
+  monitor.RecordSlack(2s);
+  EXPECT_TRUE(monitor.WasLastUnitDelayed());
+  monitor.RecordSlack(3900ms);
+  EXPECT_FALSE(monitor.WasLastUnitDelayed());
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -11,7 +11,7 @@ constexpr Duration kRenewalDelay = 5s;
 // A node that sends another slot's unit this long after a change of the schedule does not hear the viewer.
 constexpr Duration kMaxScheduleDelay = 4s;
 // Failures of two slots within this time may both be caused by the viewer's path.
-constexpr Duration kUncertaintyDuration = 4s;
+constexpr Duration kUncertaintyDuration = 10s;
 constexpr const char* kTooSlowReason = "too slow";
 
 }  // namespace
@@ -47,7 +47,7 @@ void FailoverController::UpdateExclusion(bool has_reconstruction_failed) {
   const std::optional<SlotIndex> slot = failover_policy_.excluded_slot();
   if (slot && slot != previous_slot) {
     BeginScheduleChange();
-    const bool is_uncertain = hedge_ ? session_.links.IsSubscribed(*slot)
+    const bool is_uncertain = hedge_ ? session_.arrival_monitor.WasLastUnitDelayed()
                                      : now < std::exchange(uncertainty_end_time_, now + kUncertaintyDuration);
     if (!hedge_) session_.links.Disconnect(*slot, session_.links.GetFaultReason(*slot));
     session_.state.ExcludeSlot(*slot, is_uncertain);

@@ -54,7 +54,6 @@ class GroupLinks {
   [[nodiscard]] uint64_t config_version() const { return config_version_; }
   // The duration of the fastest subscription so far.
   [[nodiscard]] Duration handshake_time() const { return handshake_time_; }
-  [[nodiscard]] bool IsSubscribed(SlotIndex slot) const { return links_[slot].state == LinkState::kSubscribed; }
   [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
   [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
   [[nodiscard]] std::string GetFaultReason(SlotIndex slot) const;

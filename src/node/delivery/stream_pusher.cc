@@ -19,7 +19,10 @@ StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, c
           .group_size = stream.replica->map.group_size,
           .unit_duration = stream.replica->manifest.timeline.GetDuration(push.unit),
           .is_startup = push.priority.work_class == WorkClass::kStartup,
-          .service_time = FromSeconds(stream.replica->manifest.unit_lengths[push.unit] / bytes_per_second)};
+          .service_time = FromSeconds(stream.replica->manifest.unit_lengths[push.unit] / bytes_per_second),
+          .generation = stream.schedule.schedule().generation(),
+          .unit = push.unit,
+          .is_uncertain_failover = push.plan.is_reconstructed && stream.schedule.schedule().is_exclusion_uncertain()};
 }
 
 }  // namespace
@@ -81,7 +84,7 @@ void StreamPusher::OnTimerExpired() {
     stream_.context.data_path.egress().RecordControlPacket(now);
     announcement_time_ = now + delay + kAnnouncementInterval;
   }
-  // These start again with the priority of their deadlines.
+  // These start again with their usual priority.
   std::erase_if(deliveries_, [this](const auto& entry) {
     return entry.second.push().is_demoted && entry.second.is_reconstructing() && !HasScatteredExclusion();
   });
@@ -108,8 +111,7 @@ void StreamPusher::StartPushes() {
       next_push_time = now + delay;
       break;
     }
-    push->is_demoted =
-        push->plan.is_reconstructed && push->priority.work_class == WorkClass::kScheduled && HasScatteredExclusion();
+    push->is_demoted = push->plan.is_reconstructed && HasScatteredExclusion();
     deliveries_.try_emplace(push->unit, stream_, *push, [this] { StartPushes(); });
     ++unfinished_count;
   }

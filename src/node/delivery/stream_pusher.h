@@ -25,8 +25,8 @@ class StreamPusher {
   [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
 
  private:
-  // Returns whether the viewer's path, not a fault, probably caused a recent exclusion. Its reconstructions then have
-  // the priority of a seek, so that they cannot use the slack guard of other viewers.
+  // Returns whether the viewer's path, not a fault, probably caused a recent exclusion. Its reconstructions then get
+  // only idle capacity.
   [[nodiscard]] bool HasScatteredExclusion() const;
   void OnTimerExpired();
   // Starts the pushes that are due, and sets the timer.

@@ -1,5 +1,7 @@
 #include "node/delivery/stream_rate_limiter.h"
 
+#include <utility>
+
 namespace stripecast {
 namespace {
 
@@ -28,16 +30,24 @@ StreamRateLimiter::StreamRateLimiter(std::function<Duration()> get_backlog)
 Duration StreamRateLimiter::TryAcquire(const Request& request, TimePoint now) {
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + kCleanupInterval;
-    std::erase_if(buckets_, [now](const auto& entry) { return entry.second.GetBalance(now) >= kBurstSeconds; });
+    std::erase_if(budgets_, [now](const auto& entry) {
+      return std::min(entry.second.playback.GetBalance(now), entry.second.retries.GetBalance(now)) >= kBurstSeconds;
+    });
   }
-  const double rate = kMaxUnitsPerStripe / (request.group_size - 1);
-  TokenBucket& bucket = buckets_.try_emplace(request.stream, rate, kBurstSeconds, now).first->second;
-  const Duration delay = bucket.GetDelay(request.is_startup ? 0 : -kScheduledDebtSeconds, now);
+  const TokenBucket full_bucket(kMaxUnitsPerStripe / (request.group_size - 1), kBurstSeconds, now);
+  Budget& budget = budgets_.try_emplace(request.stream, full_bucket, full_bucket).first->second;
+  if (std::exchange(budget.generation, request.generation) != request.generation) budget.end_unit = 0;
+  const bool is_retry = request.is_uncertain_failover || request.unit < budget.end_unit;
+  TokenBucket& bucket = is_retry ? budget.retries : budget.playback;
+  const Duration delay = bucket.GetDelay(request.is_startup || is_retry ? 0 : -kScheduledDebtSeconds, now);
   // A start during a debt could be followed by a stall, if idle capacity ends.
-  if (request.is_startup && delay > Duration::zero()) return delay;
-  if (bucket.GetBalance(now) < kLowBalanceSeconds && TryAcquireIdleCapacity(request.service_time, now)) return {};
-  if (delay == Duration::zero()) bucket.Consume(GetCharge(request.unit_duration), now);
-  return delay;
+  if (request.is_startup && !is_retry && delay > Duration::zero()) return delay;
+  if (bucket.GetBalance(now) >= kLowBalanceSeconds || !TryAcquireIdleCapacity(request.service_time, now)) {
+    if (delay > Duration::zero()) return delay;
+    bucket.Consume(GetCharge(request.unit_duration), now);
+  }
+  budget.end_unit = std::max(budget.end_unit, request.unit + 1);
+  return {};
 }
 
 bool StreamRateLimiter::TryAcquireIdleCapacity(Duration service_time, TimePoint now) {
@@ -47,8 +57,8 @@ bool StreamRateLimiter::TryAcquireIdleCapacity(Duration service_time, TimePoint 
 }
 
 void StreamRateLimiter::Refund(StreamId stream, Duration unit_duration, TimePoint now) {
-  if (const auto entry = buckets_.find(stream); entry != buckets_.end()) {
-    entry->second.Consume(-GetCharge(unit_duration), now);
+  if (const auto entry = budgets_.find(stream); entry != budgets_.end()) {
+    entry->second.retries.Consume(-GetCharge(unit_duration), now);
   }
 }
 

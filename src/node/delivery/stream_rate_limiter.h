@@ -13,7 +13,9 @@ namespace stripecast {
 // such a loop.
 //
 // A person who scrubs through a title would reach it after about ten seeks. Streams near their bound therefore share a
-// part of the node's idle capacity, for which they are not charged. Not thread-safe.
+// part of the node's idle capacity, for which they are not charged.
+//
+// Retries have a budget of their own, so that an outage of the viewer's path leaves no debt. Not thread-safe.
 class StreamRateLimiter {
  public:
   struct Request {
@@ -22,6 +24,9 @@ class StreamRateLimiter {
     Duration unit_duration{};
     bool is_startup = false;
     Duration service_time{};  // Of the unit, on the slower of the node's link and disk.
+    uint64_t generation = 0;
+    UnitIndex unit = 0;
+    bool is_uncertain_failover = false;  // Counts as a retry.
   };
 
   // `get_backlog` returns the time that the node needs for the scheduled units in its queue.
@@ -29,15 +34,23 @@ class StreamRateLimiter {
 
   // Charges the unit and returns zero, or returns the time after which to ask again.
   Duration TryAcquire(const Request& request, TimePoint now);
-  // Reverses the charge for a unit that could not be sent, so that retries during an outage leave no debt.
+  // Pays for the retry of a unit that could not be reconstructed.
   void Refund(StreamId stream, Duration unit_duration, TimePoint now);
 
  private:
+  // Both buckets count seconds of media.
+  struct Budget {
+    TokenBucket playback;
+    TokenBucket retries;
+    uint64_t generation = 0;
+    UnitIndex end_unit = 0;  // A request for an earlier unit of that generation is a retry.
+  };
+
   bool TryAcquireIdleCapacity(Duration service_time, TimePoint now);
 
   std::function<Duration()> get_backlog_;
-  TokenBucket idle_capacity_;                // In seconds of service time.
-  std::map<StreamId, TokenBucket> buckets_;  // In seconds of media.
+  TokenBucket idle_capacity_;  // In seconds of service time.
+  std::map<StreamId, Budget> budgets_;
   TimePoint next_cleanup_time_;
 };
 

@@ -8,8 +8,11 @@ namespace {
 constexpr TimePoint kStart(1h);
 constexpr Duration kServiceTime = 8ms;
 
+// Each request is for another unit.
 StreamRateLimiter::Request MakeRequest(uint64_t stream_id, bool is_startup = true) {
-  return {StreamId{stream_id}, /*group_size=*/8, /*unit_duration=*/2s, is_startup, kServiceTime};
+  static UnitIndex next_unit = 0;
+  return {StreamId{stream_id}, /*group_size=*/8, /*unit_duration=*/2s, is_startup,
+          kServiceTime,        /*generation=*/1, next_unit++};
 }
 
 TEST(StreamRateLimiterTest, BusyNodeDelaysASeekLoopButNeitherItsPlaybackNorOtherStreams) {
@@ -21,6 +24,17 @@ TEST(StreamRateLimiterTest, BusyNodeDelaysASeekLoopButNeitherItsPlaybackNorOther
   for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
     for (int unit = 0; unit < 2; ++unit) ASSERT_EQ(limiter.TryAcquire(MakeRequest(1, /*is_startup=*/false), now), 0s);
   }
+}
+
+TEST(StreamRateLimiterTest, RetriesAreBoundedAndDelayNeitherASeekNorTheNextRetryForLong) {
+  StreamRateLimiter limiter([] { return 1s; });
+  auto request = MakeRequest(1, /*is_startup=*/false);
+  int granted_count = 0;
+  while (granted_count < 100 && limiter.TryAcquire(request, kStart) == 0s) ++granted_count;
+  EXPECT_LT(granted_count, 12);
+  EXPECT_EQ(limiter.TryAcquire(MakeRequest(1), kStart), 0s);
+  request.is_startup = true;
+  EXPECT_LT(limiter.TryAcquire(request, kStart), 8s);
 }
 
 TEST(StreamRateLimiterTest, IdleNodeDoesNotDelayFiveSeeksASecond) {

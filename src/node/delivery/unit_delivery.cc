@@ -64,7 +64,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
-       .priority = push_.is_demoted ? Priority{WorkClass::kStartup, start_time_} : push_.priority,
+       .priority = push_.is_demoted ? Priority{WorkClass::kIdle, start_time_} : push_.priority,
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
       lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
