@@ -143,6 +143,18 @@ void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletio
 }
 
 void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  if (admission_.FindReservation(GetStreamId(record)) == nullptr ||
+      FindRendition(context_.catalog, record.ticket()) != nullptr) {
+    return IssueTicket(std::move(record), is_new_viewer, std::move(done));
+  }
+  router_.ConfirmCatalog(lifetime_.Bind(
+      [this, record = std::move(record), is_new_viewer, done = std::move(done)](const Result<>& complete) mutable {
+        if (!complete) return done(ForwardError(complete));
+        IssueTicket(std::move(record), is_new_viewer, std::move(done));
+      }));
+}
+
+void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
   if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);

@@ -30,8 +30,10 @@ class StreamCoordinator {
   void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
   void ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
   void RevokeStream(proto::StreamRecord record, RecordCompletion done);
-  // Issues a ticket on the existing reservation, or else on a new one.
+  // Calls IssueTicket, unless the title of a reserved stream is still being restored after a loss of etcd.
   void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
+  // Uses the existing reservation, or else a new one.
+  void IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   void ReserveStream(proto::StreamRecord record, RecordCompletion done);
 
   StreamContext context_;

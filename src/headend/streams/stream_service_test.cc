@@ -136,6 +136,14 @@ class StreamServiceTest : public testing::Test {
   uint64_t last_sequence = 0;
 };
 
+TEST_F(StreamServiceTest, AResumeKeepsItsReservationWhileTheCatalogIsRestored) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(AttachViewer(admission));
+  FillGroup();
+  catalog.restored_title = std::exchange(catalog.title, {});
+  EXPECT_TRUE(ResumeStream(admission));
+}
+
 TEST_F(StreamServiceTest, ViewersOfATitleLeaveCapacityForItsCopyButNotForAMove) {
   // With many streams of a low bitrate, the sustained load is the limit.
   proto::RenditionInfo& rendition = *catalog.title.mutable_versions(0)->mutable_renditions(0);

@@ -56,11 +56,13 @@ struct TestCatalog : CatalogView {
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId) const override { return &title; }
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId) const override { return &title; }
   void Refresh(Completion<> done) override {
+    if (restored_title) title = *restored_title;
     title.set_current_version(title.versions_size());
     done({});
   }
 
   proto::TitleRecord title;
+  std::optional<proto::TitleRecord> restored_title;  // Replaces `title` at each refresh.
   bool is_restored = true;
 };
 
