@@ -12,7 +12,7 @@ with every unit, each with an earlier deadline than any healthy viewer's.
 The first guess was the [pacer's backoff](socket-backlog.md), since the worst run (23 other viewers stalled) had links at 60 to 75%. But the hypervisor
 withheld 10 of 32 cores in that run, `f923d8f` has no backoff and stalled a viewer too, and the backoff cost a node at most 2.2 of the 33 s.
 
-## Options
+## First design
 
 | Option | Result |
 |---|---|
@@ -26,8 +26,6 @@ withheld 10 of 32 cores in that run, `f923d8f` has no backoff and stalled a view
 A faulty slot fails for every viewer, and a congested path only for some units, so the faulty slot is normally the most excluded. A seek's priority
 costs nothing while the node has slack. A reconstruction that is still waiting starts again with its deadline once its slot is no longer scattered.
 
-## Results
-
 Old (`dc7f16f`) and new (`56be068`) shared the host, up to 20 runs at a time. The figures are those of the viewers on the free path.
 
 | Scenario | Build | Runs | With a stall | Least slack in each run, s | Longest p99 wait, s |
@@ -37,7 +35,38 @@ Old (`dc7f16f`) and new (`56be068`) shared the host, up to 20 runs at a time. Th
 | `congested_viewers_and_partition.json` | Old | 7 | 0 | 0.32 to 1.09 | 8.2 |
 | | New | 10 | 0 | 0.59 to 1.00 | 7.1 |
 
+## Second design: the viewer must agree
+
+The next check congested the paths deeply for 2.5 s in every 6 s. The counts then hid a real fault, and viewers on the free path stalled for 2 s
+*because* of the demotion. Counts alone cannot tell whose exclusion is right. The viewer now marks an exclusion as uncertain, and only those are demoted.
+The first silent slot never is uncertain. Only the chain is demoted, not the transfer of its result.
+
+The hardest case has those bursts, units of 100 kB and links of 25 Mbit/s, with no server fault. Each row adds to the one above, with five runs:
+
+| Change | Runs with a stall | Least slack in each run, s |
+|---|---|---|
+| Uncertain: the last resort after a late unit, or a second failed slot within 4 s | 5 | -4.1 to -1.9 |
+| Within 10 s | 1 | -3.1, 0.02, 0.05, 0.09, 0.25 |
+| The chains get only idle capacity, not the priority of a seek | 1 | -3.4, 0.06, 0.17, 0.21, 0.27 |
+| Those of stalled and seeking viewers too | 0 | 0.02 to 0.41 |
+| **A slice that only a viewer's path delayed incurs no pacer debt** | 1 | -0.02, 0.23, 0.34, 0.38, 0.48 |
+
+The third row did not change the slack, but shortened other viewers' start waits from 5.6-7.1 s to 4.4-5.2 s. Applied to the first row alone, the last change
+halved the backoff and gave 2 runs with a stall; no backoff at all gave 5. With it, 16 runs of the double-fault and group-wide throttle scenarios passed, and with a
+policer on the router the last stall began 1.3 to 2.2 s after it, against 0.9 to 2.4 s (six runs each).
+
+Two earlier rules for the last resort each stalled a viewer that had just started: treating it as always uncertain, and as uncertain if the slot had answered (`c258b2f`).
+One comparison of priorities was useless, because 21 runs saturated the host; 9 of them failed.
+
+## Two more faults that congestion exposed
+
+| Fault | Cause | Change | Result |
+|---|---|---|---|
+| Viewers stayed stalled for up to 45 s after their path had recovered | Each restarted transfer was charged to the stream's rate limit, which could fall 16 s into debt. The overdue unit then needed a positive balance | Retries have their own bucket, without debt. Refunding cancelled transfers would have removed the bound on a viewer that cancels in a loop | At most 8.0 s in eight runs |
+| A healthy node declared itself lagging, which made a double fault | Its peers' share of late confirmations fell sooner than its own | Late confirmations do not count for 6 s after the peers had them | Not measured by itself |
+
 ## Left
 
-Congested viewers still use the capacity that starts and seeks need, so other viewers wait several seconds for a first frame. A group of three has too few
-slots to tell scattered exclusions from two consecutive faults; its reconstructions also cost the least.
+Retransmissions are not paced, and a unit that fits in a socket uses the pacer's time although its path is dead. When most viewers of a full group are congested, the others therefore
+keep only a few tenths of a second of slack, and may stall. Putting all units of congested viewers behind the others' should remove that. It was not built, because a viewer with a
+modest downlink looks the same to a node, and would lose its guarantee in a seek burst. A group of three has too few slots to tell scattered exclusions from two consecutive faults.

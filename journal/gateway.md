@@ -27,6 +27,9 @@ A browser test once rebuffered 0.4 s after a seek to 0.5 s before the end of a s
 the logs do not show which process was late. It exposed a real gap either way: so little media cannot cover a failover of
 the next unit. A seek is now answered only when that unit has arrived too.
 
+The web player asked for a segment whenever it held less than 4 s, which left no margin below 6 s. On a loaded host, a browser test saw 6.15 s; the cause of
+the excess was not found. The threshold is now 3.75 s, and twelve runs held at most 5.8 s. One run before that change rebuffered, while it shared six cores with a full-size scenario.
+
 ## 2,000 viewers
 
 `python3 -m tools.hls_load`: two groups, two gateways behind nginx, no TLS. After the ramp come three equal phases: healthy, a
