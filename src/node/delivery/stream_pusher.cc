@@ -22,7 +22,8 @@ StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, c
           .service_time = FromSeconds(stream.replica->manifest.unit_lengths[push.unit] / bytes_per_second),
           .generation = stream.schedule.schedule().generation(),
           .unit = push.unit,
-          .is_uncertain_failover = push.plan.is_reconstructed && stream.schedule.schedule().is_exclusion_uncertain()};
+          .is_uncertain_failover = push.plan.is_reconstructed && stream.schedule.schedule().is_exclusion_uncertain(),
+          .is_playing = stream.schedule.schedule().state() == proto::Schedule::PLAYING};
 }
 
 }  // namespace

@@ -38,7 +38,9 @@ Duration StreamRateLimiter::TryAcquire(const Request& request, TimePoint now) {
   Budget& budget = budgets_.try_emplace(request.stream, full_bucket, full_bucket).first->second;
   if (std::exchange(budget.generation, request.generation) != request.generation) budget.end_unit = 0;
   const bool is_retry = request.is_uncertain_failover || request.unit < budget.end_unit;
-  TokenBucket& bucket = is_retry ? budget.retries : budget.playback;
+  // The units that follow a stall were requested during it, and must not wait for an empty bucket.
+  const bool uses_retry_budget = is_retry && (!request.is_playing || budget.retries.GetBalance(now) >= 0);
+  TokenBucket& bucket = uses_retry_budget ? budget.retries : budget.playback;
   const Duration delay = bucket.GetDelay(request.is_startup || is_retry ? 0 : -kScheduledDebtSeconds, now);
   // A start during a debt could be followed by a stall, if idle capacity ends.
   if (request.is_startup && !is_retry && delay > Duration::zero()) return delay;

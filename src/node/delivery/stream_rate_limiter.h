@@ -27,6 +27,7 @@ class StreamRateLimiter {
     uint64_t generation = 0;
     UnitIndex unit = 0;
     bool is_uncertain_failover = false;  // Counts as a retry.
+    bool is_playing = false;
   };
 
   // `get_backlog` returns the time that the node needs for the scheduled units in its queue.

@@ -35,6 +35,8 @@ TEST(StreamRateLimiterTest, RetriesAreBoundedAndDelayNeitherASeekNorTheNextRetry
   EXPECT_EQ(limiter.TryAcquire(MakeRequest(1), kStart), 0s);
   request.is_startup = true;
   EXPECT_LT(limiter.TryAcquire(request, kStart), 8s);
+  request.is_playing = true;
+  EXPECT_EQ(limiter.TryAcquire(request, kStart), 0s);
 }
 
 TEST(StreamRateLimiterTest, IdleNodeDoesNotDelayFiveSeeksASecond) {
