@@ -1,9 +1,106 @@
 # Independent checks of the promises
 
-Five checks, the latest first. Each was made by a model that had written none of the system. The fifth read the changes from
-`8a2979c` to `74befff` and wrote no fix. It ran `7263d38` and `929781d`. **The last change of the code, `dc7f16f`, was read but not run.**
+Six checks, the latest first. Each was made by a model that had written none of the system. The sixth read `dc7f16f` and the changes from
+`e52d6db` to `ffdfbad`, and wrote no fix. It began on `56be068`, and its findings led to four more commits. It made 450 scenario runs, 151 of them
+on the last commit, `ffdfbad`.
 
 ## Method
+
+It reused the earlier checks' real clients, history script and verdict on each refusal, and added:
+
+- **108 scenarios with new seeds.** Most congest the paths of one to four fifths of a full group's viewers: steadily, in bursts or almost
+  completely, with each kind of node fault, in groups of 3 to 16. The *other* viewers are judged, and also how soon the congested ones recover.
+  Twelve copy a hot title, over links down to 10 Mbit/s, through congestion or faults of its source or target.
+- **Exports over links of 8 to 30 Mbit/s,** three at a time, in groups of 3, 8 and 12. Nodes pause, die, are corrupted or erased, and the
+  exports are paused or killed.
+- **Continuous resumes in a full group** through six wipes of etcd.
+
+The runs on `ffdfbad` were all 64 files of `scenarios/faults` and `scenarios/ci`, 38 new scenarios (mostly those that had failed or come close), and 23
+designed and 26 random ones of earlier checks. The hypervisor withheld less than one core on average.
+
+## Promises and evidence
+
+| Promise | `ffdfbad`: 151 runs, **6 failed** |
+|---|---|
+| Continuity | No stall in the 93 runs with at most one fault and no congested path; least slack 0.52 s; fullest buffer 6.0 s. **See finding 4** |
+| Integrity | 2,481,808 units correct and in order; after double faults, every viewer continued |
+| Position | 13,377 resumes at `p` or `p - 1` |
+| Durability | No title lost and no ingest failed |
+| Admission | No resume refused, nor any of 4,979 through the wipes; the longest wait for a first frame with one fault was 6.7 s; every kind of release freed its capacity. **See finding 7** |
+| A slow viewer harms only itself | **Broken in 4 of 28 runs with congested paths: finding 11** |
+| Pipelining | Ingress of at most 1.0 for each reconstructed unit, apart from the two collector baselines |
+| One sender | At most 0.6% duplicate bytes with one fault, but up to 14% with congested paths |
+| Rebuild | Completed at full load, at 11% of the link or more; at 19% with four fifths of the viewers congested |
+
+| Promise of the documentation | `ffdfbad` |
+|---|---|
+| `play` writes exact units, and `--resume` starts at `p` or `p - 1` | 451 starts; no stall |
+| An acknowledged ingest, replacement or deletion survives the loss of etcd and a disk | 154 ingests, 27 killed ones, 33 deletions; 121 exact exports; 9 ingests and 3 exports exited with an error |
+| Exports and copies survive a fault | 147 exact exports over slow links; the copy served in all 7 runs |
+| Any gateway continues a playback | 3,976 segments, 24 takeovers; no late segment |
+| An ended stream keeps its position, and a revoked one stays revoked | 12,992 lookups and 480 resumes |
+| Recovery from a double fault takes up to about 20 s | After partitions, throttles and slow disks, the last stall ended within 15.4 s |
+
+Not checked: real power loss, the 30-minute pause, 30-day retention, full-size links, paths with delay or random loss, DASH and browsers, and a soak.
+Time ran out before 94 of the 120 earlier random scenarios and most earlier designed ones, including most of those for admission.
+
+## Findings
+
+Numbers continue from the [fifth check](#fifth-check). The paced replies gave no wrong byte, and reading found no error in them.
+
+| | Finding | State on `ffdfbad` |
+|---|---|---|
+| 4 | Viewers begin to stall more than 4 s after a double fault has ended | **Open,** in 2 of 24 runs, both after partitions from the viewers: 2 stalls until 5.3 s with a dead node, and 10 until 7.0 s after a one-way partition of every node. There a node still followed an old schedule, probably during TCP's backoff |
+| 7 | Viewers of a hot title are refused beside idle groups | **Open,** and documented. With a dead node in the title's group, the first copy served after about 45 s; on `0ba4b55`, with the same code for copies, after 50, 95 and 110 s. With a dead node in every group, none did |
+| 11 | Viewers on congested paths harm others | **Open.** One or two other viewers stalled for up to 2.5 s in 4 of 28 runs, each with one node fault. Three had four fifths congested and titles of 2 Mbit/s. One had **two fifths** and small units, and its fault had ended 8 s earlier. Without a node fault, none stalled in 7 runs, but the least slack was 0.06 s |
+| 12 | Refusals with one dead node and another cut off from the head-ends | Fixed in `dc7f16f`: no refusal in two runs |
+| 13 | On `56be068`, the exclusion of a node that was really cut off could count as scattered. Its reconstruction then took nearly 4 s | Narrowed by `c258b2f` and `956ae28`. Some remaining stalls also follow such an exclusion; the histories cannot tell demotion from overload, so they count under 11 |
+| 14 | Retries left a debt in the stream's rate limit. Viewers stayed stalled for 45 s after their path had recovered, and for 41 s after a throttle of all nodes. `dc7f16f` has it too | Fixed in `956ae28`: at most 7.7 s, and 10.2 s on `0ba4b55` |
+| 15 | Congested viewers made a healthy node declare itself lagging, which turned one fault into two | **Rarer** since `956ae28`: in none of 28 runs, but in 2 of 43 on `0ba4b55`, with the same detector and no stall |
+| 16 | A resume was refused for capacity while the catalog was empty after a wipe of etcd. A real client met it; the new test then had 2 and 3 such refusals | Fixed in `0ba4b55`: none in two runs |
+| 17 | After the fix of 14, a playing viewer's next unit could wait as a retry. 19 stalls began 4 to 13 s after a throttle of all nodes | Fixed in `ffdfbad`: none began after it, in one run |
+| 18 | The `export` of `dc7f16f` fails against later nodes with "wrong checksum", because paced replies kept `kProtocolVersion` | Accepted: no version has been released |
+
+**These runs do not show that demotion reduces stalls.** On the same eight scenarios with bursts of congestion, other viewers stalled in none on `dc7f16f`
+(least slack 0.12 s) and in one on `56be068`. Later samples favor the hardest scenarios, so their failure rates cannot be compared.
+
+## Every failed run
+
+| Build | Run | Failure |
+|---|---|---|
+| `ffdfbad`, 151 runs | Congested paths, 4 of 28 | Finding 11 |
+| | `partitioned_and_throttled_node.json` | Two viewers that sought within 0.6 s of the double fault's end waited 10.2 and 10.6 s, like one in the fifth check |
+| | `flash_crowd.json` | A mean of 948.4 viewers, not 950: new viewers were refused after the kills. Nobody stalled. Two earlier builds had 967 and 978 |
+| `0ba4b55`, 142 runs | Congested paths, 5 of 43 | Finding 11, for up to 3.7 s. One is `intermittent_congestion_and_partition.json`, which passed its other run |
+| | All nodes throttled | Finding 17 |
+| | The fifth check's congested paths, 6 of 6 | The runner counts the congested viewers' own stalls there. The others kept 1.25 s of slack |
+| `c258b2f`, 63 runs | Congested paths, 5 of 41 | Findings 11 and 13, for up to 3.0 s. One run had no node fault |
+| | `dead_node_and_viewer_partition.json` | One stall began after 5.3 s: finding 4 |
+| `c258b2f`, `956ae28` | Real clients, 1 of 2; resumes through wipes, 2 of 2 | Finding 16 |
+| `56be068`, 84 runs | Congested paths, 4 of 70 | Findings 11, 13 and 15: up to 5 viewers and 4.2 s |
+| | Real clients | Before any fault, one viewer stalled for 0.08 s, and later all ten HLS clients were 2 to 4 s late at once. The driver's own timer was then 6 s late, and a full-size run was starting on the host. The cause is not proven |
+| | Exports, 1 of 6 | The older `export` of finding 18 had not ended after 100 s |
+| `c258b2f`, `ffdfbad` | Exports in a group of three, 1 each | `verify` had not ended after 180 s, probably because three exports shared its idle capacity. The driver then stopped the cluster |
+
+The runner passed every run that showed finding 14. The history script flagged one buffer of 6.08 s in a TLS run on `0ba4b55`, whose load timers ran 0.4 s late.
+
+## Changed tests, from `e52d6db` to `ffdfbad`
+
+No existing scenario has changed.
+
+| Change | Verdict |
+|---|---|
+| The action `congest`, in the runner and the checker | As strict without that action. With it, bytes, order, buffers and positions are still checked for all viewers, and its verdicts on the others agreed with the history script, which misses a stall that ends in a seek. **It has a blind spot:** congested viewers count as slow before and after the congestion too, even for `stalled_viewers_at_end`. No scenario file would therefore catch finding 14 again |
+| `MakeRequest` in `stream_rate_limiter_test.cc` asks for a new unit each time | As strict: the assertions are the same, and would otherwise test the budget for retries. Its seek loop never changes the generation, so that reset has no test |
+| `TestCatalog` can restore a title; new unit tests; three new scenarios | Stricter. No unit test covers when a viewer marks an exclusion as uncertain, or the demotion itself |
+| `74befff`, which the fifth check left open | **Less strict, and its condition does not appear to hold.** Congested viewers alone made nodes back off in 5 of 7 runs. The new test describes the code correctly, but nothing now keeps viewers' paths from slowing a node. What that adds to finding 11 was not measured |
+
+## Fifth check
+
+It read the changes from `8a2979c` to `74befff` and wrote no fix. It ran `7263d38` and `929781d`, and read `dc7f16f` without running it.
+The states of its findings are those at that time.
+
+### Method
 
 It reused the earlier checks' designed scenarios, real clients, history script and verdict on each refusal, and added:
 
@@ -17,7 +114,7 @@ It reused the earlier checks' designed scenarios, real clients, history script a
 The history script dated a stall too late if the viewer paused during it. That is corrected, so **the fourth check's times for finding 4 may be
 too high.** The finding was real: the column for `f923d8f` below was measured again.
 
-## Promises and evidence
+### Promises and evidence
 
 | Promise | `929781d`: 193 designed and 20 random scenarios, and 2 repetitions; all passed |
 |---|---|
@@ -41,7 +138,7 @@ too high.** The finding was real: the column for `f923d8f` below was measured ag
 
 Not checked: real power loss, the 30-minute pause, 30-day retention, full-size links, paths with delay or random loss, DASH and browsers, and a soak.
 
-## Findings
+### Findings
 
 Numbers continue from the [fourth check](#fourth-check). Reading found no error in the cancellation of shared chains.
 
@@ -68,7 +165,7 @@ Read, not run:
   scenarios with congested paths need another run.
 - Keepalives in both directions change the peer protocol, but `kProtocolVersion` is the same. Nodes from before and after `dfc671b` should not share a group.
 
-## Every failed run
+### Every failed run
 
 | Build | Run | Failure |
 |---|---|---|
@@ -81,7 +178,7 @@ A first attempt shaped each connection with its own `tbf`. Thousands of them blo
 20 runs were killed, and the timing of the others of that period is unreliable. The tables of findings use no throttle or partition timing
 from it. 18 runs did not start, for an error in a script. 16 runs on `929781d` were stopped when `dc7f16f` replaced it.
 
-## Changed tests, from `8a2979c` to `74befff`
+### Changed tests, from `8a2979c` to `74befff`
 
 | Change | Verdict |
 |---|---|
