@@ -63,10 +63,13 @@ One comparison of priorities was useless, because 21 runs saturated the host; 9 
 | Fault | Cause | Change | Result |
 |---|---|---|---|
 | Viewers stayed stalled for up to 45 s after their path had recovered | Each restarted transfer was charged to the stream's rate limit, which could fall 16 s into debt. The overdue unit then needed a positive balance | Retries have their own bucket, without debt. Refunding cancelled transfers would have removed the bound on a viewer that cancels in a loop | At most 8.0 s in eight runs |
-| A healthy node declared itself lagging, which made a double fault | Its peers' share of late confirmations fell sooner than its own | Late confirmations do not count for 6 s after the peers had them | Not measured by itself |
+| A healthy node declared itself lagging, which made a double fault | Its peers' share of late confirmations fell sooner than its own | Late confirmations do not count for 6 s after the peers had them | Still in 2 of 43 runs, without a stall |
+
+The separate bucket had a cost. After a throttle of all links, the units that follow a stalled one were retries too and waited for it, so stalls began up to 13 s late. A playing
+stream's retry now uses its playback budget when that bucket is empty. In three runs, no stall then began after the throttle.
 
 ## Left
 
 Retransmissions are not paced, and a unit that fits in a socket uses the pacer's time although its path is dead. When most viewers of a full group are congested, the others therefore
-keep only a few tenths of a second of slack, and may stall. Putting all units of congested viewers behind the others' should remove that. It was not built, because a viewer with a
+keep only a few tenths of a second of slack, and may stall. `intermittent_congestion_and_partition.json` shows it in some runs. Putting all units of congested viewers behind the others' should remove that. It was not built, because a viewer with a
 modest downlink looks the same to a node, and would lose its guarantee in a seek burst. A group of three has too few slots to tell scattered exclusions from two consecutive faults.
