@@ -70,6 +70,6 @@ stream's retry now uses its playback budget when that bucket is empty. In three 
 
 ## Left
 
-Retransmissions are not paced, and a unit that fits in a socket uses the pacer's time although its path is dead. When most viewers of a full group are congested, the others therefore
+Retransmissions are not paced, and a unit that fits in a socket uses the pacer's time although its path is dead. When many viewers of a full group are congested, the others therefore
 keep only a few tenths of a second of slack, and may stall. `intermittent_congestion_and_partition.json` shows it in some runs. Putting all units of congested viewers behind the others' should remove that. It was not built, because a viewer with a
 modest downlink looks the same to a node, and would lose its guarantee in a seek burst. A group of three has too few slots to tell scattered exclusions from two consecutive faults.
