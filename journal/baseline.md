@@ -73,7 +73,22 @@ Whichever commit ran first was ahead in all nine pairs. The other runs of `dc7f1
 | `thousand_nodes.json` | **Failed:** 17,656 stalled | It withheld 2.2 cores on average and 7.2 at most |
 | Soak, seed 12 | **Failed:** 511 stalled, from 1,774 of 1,800 s; growth was within its bounds | `node_loss.json` had started on the same cores. The same seed passed on `7263d38` |
 
-The three failures were neither repeated nor compared with the old commit, so a regression is not ruled out. Since `dc7f16f` the pacer can slow down without a log entry.
+The host probably caused those three failures. With at most 1.0 cores withheld on average, all three passed on `56be068` and on `ffdfbad`. The peer keepalives were a wrong suspect.
+Each row ran alternately with `8a2979c`, which was first, on a separate host:
+
+| Scenario | New commit | Passed, old; new | Figure | Old | New |
+|---|---|---|---|---|---|
+| `thousand_nodes.json` | `dc7f16f` | 3; 3 | CPU | 0.056, 0.062, 0.063 | 0.058, 0.060, 0.060 |
+| `capacity.json` | `56be068` | 3; 3 | `link_efficiency` | 0.730, 0.735, 0.735 | 0.733, 0.732, 0.735 |
+| | | | CPU | 3.39, 3.35, 3.27 | 3.16, 3.09, 3.21 |
+| `full_catalog.json` | `0ba4b55` | 3; 2 | Start wait, s | 0.16, 0.21, 0.25 | **0.29**, 0.14, 0.18 |
+| | | | Cores withheld | 0.0, 1.0, 1.2 | 2.4, 0.0, 0.2 |
+
+`capacity.json` is 6% lower in CPU efficiency, of which the order may explain about 4. Two runs of `56be068` failed without a stall: `full_catalog.json` (0.27 s, with 3 cores withheld
+during the burst), and `pause_and_rebuild.json` (a start wait of 2.4 s and 6 sender switches, on 6 cores of a busy host, which browser tests shared for part of the run).
+
+On `ffdfbad`, all seven scenarios passed [their one run](../docs/performance.md#scenarios). The soak with seed 12 passed with 0.97 s of slack; a node and a head-end each grew by 0.6 MiB, a head-end by 24
+descriptors, and the disks by 0.2 MiB. Four earlier soaks were stopped when the code changed. The demo passed in a minimal Debian 12 root on `0ba4b55`.
 
 ## The other full-size runs
 
