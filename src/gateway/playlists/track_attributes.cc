@@ -27,8 +27,10 @@ std::string SanitizeName(const std::string& text) {
     name.append(is_forbidden ? u' ' : character == u'"' ? u'\'' : character);
   }
   UErrorCode status = U_ZERO_ERROR;
+  // ThreadSanitizer sees the initialization of a static, but not ICU's own synchronization.
+  static const icu::Normalizer2& normalizer = *icu::Normalizer2::getNFCInstance(status);
   std::string sanitized;
-  return icu::Normalizer2::getNFCInstance(status)->normalize(name, status).toUTF8String(sanitized);
+  return normalizer.normalize(name, status).toUTF8String(sanitized);
 }
 
 void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
