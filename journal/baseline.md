@@ -83,6 +83,9 @@ Each row ran alternately with `8a2979c`, which was first, on a separate host:
 | | | | CPU | 3.39, 3.35, 3.27 | 3.16, 3.09, 3.21 |
 | `full_catalog.json` | `0ba4b55` | 3; 2 | Start wait, s | 0.16, 0.21, 0.25 | **0.29**, 0.14, 0.18 |
 | | | | Cores withheld | 0.0, 1.0, 1.2 | 2.4, 0.0, 0.2 |
+| `evening_peak.json` | `0ba4b55` | 2; 3 | Start wait, s | 0.17, 0.17, **1.11** | 0.17, 0.22, 0.22 |
+| | | | CPU | 3.21, 3.25, 1.71 | 3.22, 2.74, 2.62 |
+| | | | Cores withheld | 0.0, 0.0, 5.1 | 0.0, 1.4, 0.7 |
 
 `capacity.json` is 6% lower in CPU efficiency, of which the order may explain about 4. Two runs of `56be068` failed without a stall: `full_catalog.json` (0.27 s, with 3 cores withheld
 during the burst), and `pause_and_rebuild.json` (a start wait of 2.4 s and 6 sender switches, on 6 cores of a busy host, which browser tests shared for part of the run).
