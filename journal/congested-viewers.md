@@ -56,7 +56,9 @@ halved the backoff and gave 2 runs with a stall; no backoff at all gave 5. With 
 policer on the router the last stall began 1.3 to 2.2 s after it, against 0.9 to 2.4 s (six runs each).
 
 Two earlier rules for the last resort each stalled a viewer that had just started: treating it as always uncertain, and as uncertain if the slot had answered (`c258b2f`).
-One comparison of priorities was useless, because 21 runs saturated the host; 9 of them failed.
+One comparison of priorities was useless, because 21 runs saturated the host; 9 of them failed. Two were `congested_viewers.json`, with 0.52 and 0.24 s of slack against its bound of 0.6.
+
+The final design was never run beside a build without demotion. The [independent check](independent-check.md) found no evidence that demotion reduces stalls.
 
 ## Two more faults that congestion exposed
 
