@@ -21,7 +21,8 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "corrupt": (["target", "fraction"], []),
     "fail_files": (["target"], []),
     "congest": (["fraction", "for_s", "link_mbit"], []),
-    "seek_burst": (["fraction", "over_s"], []),
+    "limit_cpu": (["fraction", "for_s"], []),
+    "seek_burst": (["fraction", "over_s"], ["forward_s"]),
     "flash_crowd": (["count", "over_s"], ["title_rank"]),
     "reconnect": (["fraction"], []),
     "ingest": (["titles"], []),
@@ -44,6 +45,7 @@ class ClusterShape:
     link_mbit: float
     disk_mib_s: float  # 0: unlimited.
     cache_mib: float  # 0: unlimited.
+    node_cores: int  # 0: the nodes share all cores with the other processes.
     reconstruction: str  # Empty: the servers' default.
 
 
@@ -88,6 +90,10 @@ class Scenario:
     viewer_count: int
     events: list[Event]  # In time order, with repetitions expanded.
     expectation: Expectation
+
+    @property
+    def offered_viewer_count(self) -> int:
+        return self.viewer_count + sum(event.count for event in self.events)
 
     @property
     def congestions(self) -> list[Event]:
@@ -151,7 +157,7 @@ def parse_cluster(root: Section) -> ClusterShape:
     section = root.get_section(
         "cluster",
         ["groups", "group_size", "spares", "headends", "link_mbit"],
-        ["metadata_members", "disk_mib_s", "cache_mib", "reconstruction"],
+        ["metadata_members", "disk_mib_s", "cache_mib", "node_cores", "reconstruction"],
     )
     return ClusterShape(
         groups=section.get_integer("groups", 1),
@@ -162,6 +168,7 @@ def parse_cluster(root: Section) -> ClusterShape:
         link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
         disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
         cache_mib=section.get_number("cache_mib", 1),
+        node_cores=section.get_integer("node_cores", 1),
         reconstruction=section.get_choice("reconstruction", RECONSTRUCTION_MODES, ""),
     )
 
@@ -201,6 +208,7 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
     required, optional = ACTION_KEYS[action]
     section = Section(path, values, ["at_s", "action", *required], ["repeat", "every_s", *optional])
     section.get_number("over_s")
+    section.get_number("forward_s", MIN_POSITIVE)
     section.get_integer("title_rank", 1, title_count)
     event = Event(
         at_s=section.get_number("at_s", 0, duration_s),
@@ -241,7 +249,8 @@ def parse_scenario(document: Any) -> Scenario:
         ["measure_from_s", "events", "expect"],
     )
     cluster = parse_cluster(root)
-    library = root.get_section("library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"])
+    library = root.get_section("library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"], ["scene_s"])
+    library.get_number("scene_s", MIN_POSITIVE)
     library.get_range("duration_s")
     library.get_number("vbr_peak_ratio", 1)
     title_count = library.get_integer("titles", 1)
@@ -272,6 +281,6 @@ def parse_scenario(document: Any) -> Scenario:
 
 def load_scenario(path: Path) -> Scenario:
     try:
-        return parse_scenario(json.loads(path.read_text()))
+        return parse_scenario(json.loads(path.read_bytes()))
     except (OSError, ValueError, ScenarioError) as error:
         raise ScenarioError(f"cannot load {path}: {error}") from error

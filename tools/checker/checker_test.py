@@ -16,7 +16,7 @@ from tools.checker.observations import Observations
 from tools.checker.report import PROMISE_KEYS, build_report
 from tools.checker.run_directory import RunDirectory
 from tools.checker.tally import CheckContext, Window
-from tools.scenario_file import parse_scenario
+from tools.scenario_file import load_scenario, parse_scenario
 
 Events = list[tuple[float, str]]
 
@@ -24,9 +24,11 @@ UNIT_COUNT, UNIT_LENGTH, DURATION_S = 50, 1_000_000, 40
 LIBRARY = struct.pack("<8sQQQQ", b"SCLIBRY1", 2_000_000, 1, 0, UNIT_COUNT) + b"".join(
     struct.pack("<IQ", UNIT_LENGTH, 0xA0 + unit) for unit in range(UNIT_COUNT)
 )
+NODE_LOSS_SCENARIO = json.loads((Path(__file__).parents[2] / "scenarios/node_loss.json").read_text())
 SCENARIO = {
-    **json.loads((Path(__file__).parents[2] / "scenarios/node_loss.json").read_text()),
+    **NODE_LOSS_SCENARIO,
     "cluster": {"groups": 1, "group_size": 8, "spares": 0, "headends": 1, "link_mbit": 1},
+    "viewers": NODE_LOSS_SCENARIO["viewers"] | {"count": 0},  # No default bound applies to the short histories.
     "duration_s": DURATION_S,
     "measure_from_s": 0,
     "events": [],
@@ -214,6 +216,30 @@ def test_headend_outage_is_neither_a_wait_nor_a_refusal() -> None:
 )
 def test_bounds_decide_the_result(expect: dict[str, Any], passes: bool) -> None:
     assert check_events(make_session(), expect=expect)["passed"] == passes
+
+
+def test_every_scenario_fails_if_all_viewers_are_refused() -> None:
+    paths = list((Path(__file__).parents[2] / "scenarios").rglob("*.json"))
+    assert paths
+    for scenario in map(load_scenario, paths):
+        context = CheckContext(Library(LIBRARY), Window.from_scenario(scenario), Observations())
+        tally = check_history(format_history([(1, "request 0 0 0"), (1, "refused full")]), context)
+        assert "played_units is 0, expected at least 1" in build_report(scenario, tally, Observations())["failures"]
+
+
+@pytest.mark.parametrize("viewer_count, passes", [(1, True), (20, False)])
+def test_run_that_serves_few_of_the_viewers_that_fit_fails(viewer_count: int, passes: bool) -> None:
+    cluster, viewers = SCENARIO["cluster"] | {"link_mbit": 100}, SCENARIO["viewers"] | {"count": viewer_count}
+    assert check_events(make_session(), cluster=cluster, viewers=viewers)["passed"] == passes
+
+
+def test_server_crash_fails_without_a_bound() -> None:
+    assert list_broken_promises(make_session(), Observations(crashed_servers=["node-3"])) == ["crashed_servers"]
+
+
+def test_double_fault_does_not_excuse_a_wrong_read_back() -> None:
+    observations = Observations(double_faults=[(0, 0, DURATION_S)], lost_titles=0, wrong_read_backs=1)
+    assert list_broken_promises(make_session(), observations) == ["wrong_units"]
 
 
 def test_command_checks_compressed_histories_and_rejects_a_truncated_one(tmp_path: Path) -> None:

@@ -18,10 +18,12 @@ class Observations:
     quorum_losses: list[tuple[int, float, float]] = field(default_factory=list)
     crashed_servers: list[str] = field(default_factory=list)
     lost_titles: int | None = None
+    wrong_read_backs: int = 0
     failed_ingests: int | None = None
 
     # Figures of the measurement window.
     host_cpu_s: float | None = None
+    node_cpu_s: float | None = None
     server_cpu_s: float | None = None
     reconstruction_mean_s: float | None = None
     max_reconstruction_ingress_ratio: float | None = None

@@ -17,7 +17,13 @@ PROMISE_KEYS = (
     "position_violations",
     "lost_titles",
     "refused_admitted_viewers",
+    "crashed_servers",
 )
+# A scenario without a bound of its own must play to this share of the viewers that certainly fit.
+MIN_SERVED_SHARE = 0.25
+FULL_CHAIN_EFFICIENCY = 0.45
+# What the CPU of any host that can run a scenario carries.
+MIN_HOST_MBIT, MIN_HOST_VIEWER_COUNT = 2000, 1000
 
 
 def get_percentile(values: list[float], percent: float) -> float | None:
@@ -39,13 +45,14 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
     return {
         "stalled_viewers": len(set(list_viewers("stalled_viewers"))),
         "buffer_overruns": len(list_viewers("buffer_overruns")),
-        "wrong_units": len(list_viewers("wrong_units")),
+        "wrong_units": len(list_viewers("wrong_units")) + observations.wrong_read_backs,
         "position_violations": len(list_viewers("position_violations")),
         "lost_titles": observations.lost_titles,
         "refused_admitted_viewers": len(set(list_viewers("refused_admitted_viewers"))),
         "unexcused_stalled_viewers": len(set(list_viewers("unexcused_stalled_viewers"))),
         "stalled_viewers_at_end": len(list_viewers("stalled_viewers_at_end")),
         "last_underrun_s": tally.maximums.get("last_underrun_s", 0),
+        "played_units": tally.played_unit_count,
         "viewers_mean": compute_ratio(tally.sums["watched_us"] / 1e6, window.end - window.start),
         "refusal_count": tally.sums["refusals"],
         "link_efficiency": compute_ratio(tally.sums["efficiency_bytes"] * 8, raw_bits),
@@ -64,6 +71,8 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "degraded_groups_at_end": observations.degraded_groups_at_end,
         "host_gbit_per_cpu_s": compute_ratio(played_gbit, observations.host_cpu_s),
         "server_gbit_per_cpu_s": compute_ratio(played_gbit, observations.server_cpu_s),
+        "node_cpu_share": observations.node_cpu_s
+        and compute_ratio(observations.node_cpu_s, cluster.node_cores * (window.end - window.start)),
         "storage_overhead": observations.storage_overhead,
         "replica_overhead": observations.replica_overhead,
         "max_node_rss_mib": observations.max_node_rss_mib,
@@ -84,6 +93,14 @@ def validate_expectation(scenario: Scenario) -> None:
             raise ScenarioError(f"scenario.expect: {key!r} is not a report key; expected one of {list(report_keys)}")
 
 
+def compute_min_viewers(scenario: Scenario) -> float:
+    """Returns the default lower bound of viewers_mean. A run that serves fewer viewers has not tested the promises."""
+    cluster = scenario.cluster
+    node_mbit = min(cluster.link_mbit, cluster.disk_mib_s * 8 or math.inf)
+    mbit = min(cluster.groups * cluster.group_size * node_mbit * FULL_CHAIN_EFFICIENCY, MIN_HOST_MBIT)
+    return MIN_SERVED_SHARE * min(scenario.viewer_count, mbit / scenario.mean_bitrate_mbit, MIN_HOST_VIEWER_COUNT)
+
+
 def list_failures(scenario: Scenario, figures: Figures) -> list[str]:
     """A bound on a figure that does not apply fails: the scenario did not exercise what it tests."""
     expectation = scenario.expectation
@@ -92,7 +109,11 @@ def list_failures(scenario: Scenario, figures: Figures) -> list[str]:
         for key in PROMISE_KEYS
         if figures[key] and not (key == "stalled_viewers" and expectation.stalls_allowed)
     ]
-    for bounds, sign, relation in ((expectation.minimums, 1, "at least"), (expectation.maximums, -1, "at most")):
+    default_minimums = {} if figures["viewers_mean"] is None else {"viewers_mean": compute_min_viewers(scenario)}
+    if scenario.offered_viewer_count:
+        default_minimums["played_units"] = 1
+    minimums = default_minimums | expectation.minimums
+    for bounds, sign, relation in ((minimums, 1, "at least"), (expectation.maximums, -1, "at most")):
         for key, bound in bounds.items():
             value = figures[key]
             if value is None or sign * (value - bound) < 0:

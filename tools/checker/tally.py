@@ -27,6 +27,7 @@ class Tally:
     # Keyed by (second, column) and by (second, slack bin).
     series: Counter[tuple[int, str]] = field(default_factory=Counter)
     slack_histogram: Counter[tuple[int, int]] = field(default_factory=Counter)
+    played_unit_count: int = 0
 
     # The rest covers the measurement window.
     sums: Counter[str] = field(default_factory=Counter)
@@ -45,6 +46,7 @@ class Tally:
         self.excerpts |= other.excerpts
         self.series.update(other.series)
         self.slack_histogram.update(other.slack_histogram)
+        self.played_unit_count += other.played_unit_count
         self.sums.update(other.sums)
         for key, value in other.maximums.items():
             self.record_maximum(key, value)

@@ -79,6 +79,7 @@ class ViewerCheck:
 
     def handle_play(self, unit: str) -> None:
         self._get_playback().play_unit(int(unit))
+        self._context.tally.played_unit_count += 1
         self._played_position_index = len(self._positions)
         self._positions.append((self._time, int(unit)))
         if self._watching_since is None:

@@ -14,6 +14,8 @@ namespace stripecast {
 namespace {
 
 constexpr double kMinLengthRatio = 0.25;
+constexpr double kSceneSigma = 0.3;
+constexpr double kUnitSigma = 0.2;
 
 class GeneratedSource final : public UnitSource {
  public:
@@ -40,6 +42,16 @@ double GenerateLengthRatio(double peak_ratio, Random& random) {
   return std::lerp(minimum, peak_ratio, std::pow(random.GenerateUniform(), exponent));
 }
 
+// Each unit begins a scene with a fixed probability, so the scenes have geometric durations.
+double GenerateSceneLevel(const GeneratedTitle& title, UnitIndex unit) {
+  for (;; --unit) {
+    Random random(MixHash(title.seed + 1, unit));
+    if (random.GenerateUniform() * title.mean_scene_s < ToSeconds(kGeneratedUnitDuration) || unit == 0) {
+      return random.GenerateLogNormal(kSceneSigma);
+    }
+  }
+}
+
 void AppendInteger(std::string& output, std::integral auto value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
 }
@@ -56,7 +68,10 @@ uint64_t GeneratedTitle::ComputeLength() const {
 
 size_t GeneratedTitle::ComputeUnitLength(UnitIndex unit) const {
   Random random(MixHash(~seed, unit));
-  return static_cast<size_t>(std::ceil(mean_unit_length * GenerateLengthRatio(peak_ratio, random)));
+  const double ratio =
+      mean_scene_s > 0 ? std::min(peak_ratio, GenerateSceneLevel(*this, unit) * random.GenerateLogNormal(kUnitSigma))
+                       : GenerateLengthRatio(peak_ratio, random);
+  return static_cast<size_t>(std::ceil(mean_unit_length * ratio));
 }
 
 Buffer GeneratedTitle::GenerateUnit(UnitIndex unit) const {
@@ -78,7 +93,8 @@ Library::Library(const nlohmann::json& scenario)
       title_count_(scenario.at("library").at("titles")),
       duration_s_(scenario.at("library").at("duration_s")),
       bitrate_mbit_(scenario.at("library").at("bitrate_mbit")),
-      peak_ratio_(scenario.at("library").at("vbr_peak_ratio")) {}
+      peak_ratio_(scenario.at("library").at("vbr_peak_ratio")),
+      mean_scene_s_(scenario.at("library").value("scene_s", 0.0)) {}
 
 GeneratedTitle Library::GetTitle(uint32_t index) const {
   Random random(MixHash(seed_, index));
@@ -89,7 +105,8 @@ GeneratedTitle Library::GetTitle(uint32_t index) const {
           .seed = random.GenerateBits(),
           .unit_count = static_cast<UnitIndex>(std::max(1.0, std::round(duration_s / unit_s))),
           .mean_unit_length = bitrate_mbit * 1e6 / 8 * unit_s,
-          .peak_ratio = peak_ratio_};
+          .peak_ratio = peak_ratio_,
+          .mean_scene_s = mean_scene_s_};
 }
 
 void Library::WriteChecksums(const std::filesystem::path& path, unsigned thread_count) const {

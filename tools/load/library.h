@@ -20,6 +20,7 @@ struct GeneratedTitle {
   UnitIndex unit_count = 0;
   double mean_unit_length = 0;
   double peak_ratio = 1;
+  double mean_scene_s = 0;  // With 0, the units' lengths are independent.
 
   [[nodiscard]] std::string GetName() const;
   [[nodiscard]] uint64_t ComputeLength() const;
@@ -46,6 +47,7 @@ class Library {
   std::array<double, 2> duration_s_;
   std::array<double, 2> bitrate_mbit_;
   double peak_ratio_;
+  double mean_scene_s_;
 };
 
 }  // namespace stripecast

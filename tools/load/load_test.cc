@@ -33,6 +33,26 @@ TEST(LibraryTest, UnitLengthsHaveTheMeanAndThePeakOfTheScenario) {
   }
 }
 
+TEST(LibraryTest, ScenesCorrelateTheLengthsOfConsecutiveUnits) {
+  nlohmann::json scenario = MakeScenario();
+  scenario["library"].update({{"vbr_peak_ratio", 1.9}, {"scene_s", 14}});
+  const GeneratedTitle title = Library(scenario).GetTitle(0);
+  const double mean_length = static_cast<double>(title.ComputeLength()) / title.unit_count;
+  const auto get_deviation = [&](UnitIndex unit) {
+    return static_cast<double>(title.ComputeUnitLength(unit)) - mean_length;
+  };
+  double variance = 0;
+  double covariance = 0;
+  for (UnitIndex unit = 1; unit < title.unit_count; ++unit) {
+    ASSERT_LE(title.ComputeUnitLength(unit), 1900);
+    variance += get_deviation(unit) * get_deviation(unit) / title.unit_count;
+    covariance += get_deviation(unit) * get_deviation(unit - 1) / title.unit_count;
+  }
+  EXPECT_NEAR(mean_length, 990, 30);
+  EXPECT_NEAR(std::sqrt(variance), 350, 30);
+  EXPECT_NEAR(covariance / variance, 0.58, 0.05);
+}
+
 TEST(LibraryTest, UnitsAreDistinctAndReproducible) {
   std::set<Checksum> checksums;
   for (uint32_t index = 0; index < 2 * 50; ++index) {

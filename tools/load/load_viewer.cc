@@ -101,7 +101,7 @@ void LoadViewer::RunRandomAction() {
   const ActionRates& rates = context_.workload.action_rates();
   const double choice = random_.GenerateUniform() * rates.GetTotal();
   if (choice < rates.seek) {
-    SeekToRandomUnit();
+    StartSeek();
   } else if (choice < rates.seek + rates.pause) {
     history_.RecordEvent(session_name_, "pause");
     state_ = State::kPaused;
@@ -120,11 +120,11 @@ void LoadViewer::ScheduleScriptedAction() {
 }
 
 void LoadViewer::RunScriptedAction() {
-  const ScriptedAction::Kind kind = plan_.script[script_index_++].kind;
+  const ScriptedAction& action = plan_.script[script_index_++];
   ScheduleScriptedAction();
-  if (kind == ScriptedAction::Kind::kSeek && state_ == State::kPlaying) {
-    SeekToRandomUnit();
-  } else if (kind == ScriptedAction::Kind::kReconnect && viewer_) {
+  if (action.kind == ScriptedAction::Kind::kSeek && state_ == State::kPlaying) {
+    StartSeek(action.seek_distance);
+  } else if (action.kind == ScriptedAction::Kind::kReconnect && viewer_) {
     history_.RecordEvent(session_name_, "crash");
     viewer_.reset();
     state_ = State::kResuming;
@@ -132,8 +132,10 @@ void LoadViewer::RunScriptedAction() {
   }
 }
 
-void LoadViewer::SeekToRandomUnit() {
-  const UnitIndex unit = random_.GenerateIndex(title_.unit_count);
+void LoadViewer::StartSeek(std::optional<Duration> distance) {
+  const UnitIndex unit =
+      distance ? std::min<int64_t>(playing_unit_ + (*distance / kGeneratedUnitDuration), title_.unit_count - 1)
+               : random_.GenerateIndex(title_.unit_count);
   history_.RecordEvent(session_name_, "seek {}", unit);
   state_ = State::kStarting;
   viewer_->Seek(unit * kGeneratedUnitDuration);
@@ -146,6 +148,7 @@ void LoadViewer::OnUnitReceived(const ReceivedUnit& unit) {
 
 void LoadViewer::OnUnitPlaying(const ReceivedUnit& unit) {
   history_.RecordEvent(session_name_, "play {}", unit.index);
+  playing_unit_ = unit.index;
   if (state_ == State::kStarting) ScheduleRandomAction();
 }
 

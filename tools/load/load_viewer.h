@@ -37,7 +37,8 @@ class LoadViewer final : private ViewerObserver {
   void RunRandomAction();
   void ScheduleScriptedAction();
   void RunScriptedAction();
-  void SeekToRandomUnit();
+  // Seeks ahead by `distance`, at most to the last unit, or else to a random unit.
+  void StartSeek(std::optional<Duration> distance = std::nullopt);
 
   void OnUnitReceived(const ReceivedUnit& unit) override;
   void OnUnitPlaying(const ReceivedUnit& unit) override;
@@ -62,6 +63,7 @@ class LoadViewer final : private ViewerObserver {
   GeneratedTitle title_;
   AdmissionRequest request_;
   StreamId stream_id_{};
+  UnitIndex playing_unit_ = 0;
 
   std::unique_ptr<Transport> downlink_;  // Null if unlimited.
   std::unique_ptr<Viewer> viewer_;

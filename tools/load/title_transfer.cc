@@ -47,18 +47,25 @@ class TransferWorker {
   }
 
   void ReadBackTitle(const GeneratedTitle& title) {
-    auto unit_count = std::make_shared<UnitIndex>(0);
-    const auto compare_unit = [&title, unit_count](ByteSpan bytes) -> Result<> {
-      const UnitIndex unit = (*unit_count)++;
+    struct Comparison {
+      UnitIndex unit_count = 0;
+      bool has_wrong_content = false;
+    };
+    auto comparison = std::make_shared<Comparison>();
+    const auto compare_unit = [&title, comparison](ByteSpan bytes) -> Result<> {
+      const UnitIndex unit = comparison->unit_count++;
       if (AsText(bytes) == AsText(title.GenerateUnit(unit).span())) return {};
+      comparison->has_wrong_content = true;
       return MakeError(ErrorCode::kDataLoss, "unit {} differs from the generator's", unit);
     };
     client_->ExportTitle(
-        {.name = title.GetName(), .sink = compare_unit}, [this, &title, unit_count](Result<proto::TitleInfo> result) {
-          if (result && *unit_count != title.unit_count) {
-            result = MakeError(ErrorCode::kDataLoss, "got {} units, expected {}", *unit_count, title.unit_count);
+        {.name = title.GetName(), .sink = compare_unit}, [this, &title, comparison](Result<proto::TitleInfo> result) {
+          if (result && comparison->unit_count != title.unit_count) {
+            comparison->has_wrong_content = true;
+            result =
+                MakeError(ErrorCode::kDataLoss, "got {} units, expected {}", comparison->unit_count, title.unit_count);
           }
-          result ? CompleteTransfer(title) : FailTransfer(title, result.error());
+          result ? CompleteTransfer(title) : FailTransfer(title, result.error(), comparison->has_wrong_content);
         });
   }
 
@@ -66,13 +73,16 @@ class TransferWorker {
     ReportOutcome({{"title", title.index}, {"byte_count", title.ComputeLength()}});
   }
 
-  void FailTransfer(const GeneratedTitle& title, const Error& error) {
-    const auto report_failure = [this, &title, error](const Result<proto::TitleLocation>& location) {
+  void FailTransfer(const GeneratedTitle& title, const Error& error, bool has_wrong_content = false) {
+    const auto report_failure = [this, &title, error, has_wrong_content](const Result<proto::TitleLocation>& location) {
       std::vector<GroupIndex> groups;
       if (location) {
         for (const proto::ReplicaLocation& replica : location->replicas()) groups.push_back(replica.group().group());
       }
-      ReportOutcome({{"title", title.index}, {"error", error.message}, {"groups", groups}});
+      ReportOutcome({{"title", title.index},
+                     {"error", error.message},
+                     {"has_wrong_content", has_wrong_content},
+                     {"groups", groups}});
     };
     queue_.has_failure = true;
     CatalogApi(*cluster_.headends).LocateTitle(title.GetName(), report_failure);

@@ -68,11 +68,13 @@ void Workload::ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& e
   } else if (action == "seek_burst" || action == "reconnect") {
     const auto kind = action == "reconnect" ? ScriptedAction::Kind::kReconnect : ScriptedAction::Kind::kSeek;
     const double fraction = event.at("fraction");
+    const auto seek_distance =
+        event.contains("forward_s") ? std::optional(FromSeconds(event.at("forward_s"))) : std::nullopt;
     for (ViewerPlan& plan : plans_) {
       if (random.GenerateUniform() >= fraction) continue;
       const Duration action_time = time + FromSeconds(period_s * random.GenerateUniform());
       plan.script.insert(std::ranges::upper_bound(plan.script, action_time, {}, &ScriptedAction::time),
-                         {action_time, kind});
+                         {action_time, kind, seek_distance});
     }
   }
 }

@@ -13,6 +13,7 @@ struct ScriptedAction {
   enum class Kind : uint8_t { kSeek, kReconnect };
   Duration time;
   Kind kind;
+  std::optional<Duration> seek_distance;  // Without it, a seek goes to a random position.
 };
 
 // One of the viewers that are offered at once. Its sessions follow each other. Times count from the scenario's start.

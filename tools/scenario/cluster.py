@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tools.scenario.configuration import Configurator
+from tools.scenario.control_group import ControlGroup
 from tools.scenario.http_client import HttpClient
 from tools.scenario.processes import read_log_tail, wait_until
 from tools.scenario.server import Server
@@ -39,8 +40,14 @@ class Cluster:
             member.command = configurator.configure_etcd(member, self.members)
         for headend in self.headends:
             headend.command = configurator.configure_headend(headend, self.members)
+        self.node_control_group = ControlGroup(testbed.workspace, "nodes")
+        if any(event.action == "limit_cpu" for event in testbed.scenario.events):
+            self.node_control_group.set_cpu_limit(None)
         for node in self.nodes:
             node.command = configurator.configure_node(node, self.headends)
+            node.shared_control_group = self.node_control_group
+            if testbed.node_cores:
+                node.command = ["taskset", "--cpu-list", ",".join(map(str, testbed.node_cores)), *node.command]
             if shape.disk_mib_s:
                 node.set_disk_limit(shape.disk_mib_s)
             if shape.cache_mib:

@@ -1,6 +1,7 @@
 """What the commands that run scenarios share."""
 
 import argparse
+import os
 import signal
 import sys
 from collections.abc import Callable
@@ -27,6 +28,8 @@ def handle_termination(signal_number: int, _frame: object) -> None:
 
 def run_main(main: Callable[[], int]) -> None:
     """Exits with the result of `main`. Termination signals unwind it as Ctrl-C does, so that it cleans up."""
+    for name in ("STRIPECAST_CLUSTER", "STRIPECAST_TOKEN"):  # They would direct the programs to the user's cluster.
+        os.environ.pop(name, None)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, handle_termination)

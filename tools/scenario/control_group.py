@@ -1,17 +1,23 @@
-"""Limits a server's disk rate and memory with cgroup v1 groups below the runner's own."""
+"""Limits a server's disk rate, memory and CPU time with cgroup v1 groups below the runner's own."""
 
 import os
 from pathlib import Path
 
 from tools.scenario_file import ScenarioError
 
-CONTROLLERS = ("blkio", "memory")
+CONTROLLERS = ("blkio", "memory", "cpu")
+CPU_PERIOD_US, MIN_CPU_QUOTA_US = 100_000, 1000
 
 
 def find_own_groups() -> dict[str, Path]:
     """Returns the runner's group for each of CONTROLLERS that the host has mounted."""
     rows = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
-    return {name: Path(f"/sys/fs/cgroup/{name}{path}") for _, name, path in rows if name in CONTROLLERS}
+    return {
+        name: Path(f"/sys/fs/cgroup/{name}{path}")
+        for _, names, path in rows
+        for name in names.split(",")
+        if name in CONTROLLERS
+    }
 
 
 def find_block_device(directory: Path) -> str:
@@ -30,7 +36,7 @@ def remove_control_groups(workspace: Path) -> None:
 
 
 class ControlGroup:
-    """The limits of one server. A controller's group is created with its first limit."""
+    """The limits of one server, or of several together. A controller's group is created with its first limit."""
 
     def __init__(self, workspace: Path, server_name: str) -> None:
         self._workspace = workspace
@@ -45,6 +51,12 @@ class ControlGroup:
 
     def set_memory_limit(self, memory_mib: float) -> None:
         self._write_setting("memory", "limit_in_bytes", str(round(memory_mib * 2**20)))
+
+    def set_cpu_limit(self, core_count: float | None) -> None:
+        """None removes the limit."""
+        quota_us = -1 if core_count is None else max(MIN_CPU_QUOTA_US, round(core_count * CPU_PERIOD_US))
+        self._write_setting("cpu", "cfs_period_us", str(CPU_PERIOD_US))
+        self._write_setting("cpu", "cfs_quota_us", str(quota_us))
 
     def add_process(self, process_id: int) -> None:
         for path in self._paths:

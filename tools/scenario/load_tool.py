@@ -31,6 +31,7 @@ class TransferOutcome:
     title: int
     byte_count: int = 0
     error: str = ""
+    has_wrong_content: bool = False  # A read-back returned other bytes than the ingest, which no fault excuses.
     groups: Collection[int] = ()  # After an error: the groups that the catalog lists for the title.
 
 
@@ -54,21 +55,17 @@ class LoadProcess:
         return lines
 
 
-def count_offered_viewers(scenario: Scenario) -> int:
-    return scenario.viewer_count + sum(event.count for event in scenario.events)
-
-
 def estimate_peak_mbit(scenario: Scenario) -> float:
     cluster = scenario.cluster
-    offered_mbit = count_offered_viewers(scenario) * scenario.mean_bitrate_mbit
+    offered_mbit = scenario.offered_viewer_count * scenario.mean_bitrate_mbit
     return min(offered_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
 
 
 def choose_shard_count(scenario: Scenario) -> int:
-    cluster, viewer_count, mbit = scenario.cluster, count_offered_viewers(scenario), estimate_peak_mbit(scenario)
+    cluster, viewer_count, mbit = scenario.cluster, scenario.offered_viewer_count, estimate_peak_mbit(scenario)
     if "downlink_mbit" in scenario.document["viewers"]:
         mbit *= DOWNLINK_COST_FACTOR
-    count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), os.cpu_count() or 1)
+    count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), len(os.sched_getaffinity(0)))
     min_count = max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD)
     multiple = PATH_COUNT if scenario.congestions else 1
     return multiple * math.ceil(min_count / multiple)

@@ -125,6 +125,7 @@ class Sampler:
             scale = window_s / (last.time - first.time)
             cpu_s = {role: (last.cpu_s[role] - first.cpu_s[role]) * scale for role in last.cpu_s}
             observations.host_cpu_s = cpu_s["host"]
+            observations.node_cpu_s = cpu_s["node"]
             observations.server_cpu_s = sum(cpu_s[role] for role in self._servers_by_role)
         ratios, rebuild_rates = [], []
         for metrics in self._metrics_by_process.values():

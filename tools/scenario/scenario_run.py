@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tools.checker.observations import Observations
 from tools.scenario.cluster import Cluster
+from tools.scenario.cpu_limits import CpuLimiter
 from tools.scenario.disk_faults import save_snapshot
 from tools.scenario.fault_injector import FaultInjector
 from tools.scenario.fault_ledger import FaultLedger
@@ -37,6 +38,7 @@ class ScenarioRun:
         self._load = LoadTool(testbed, self._cluster.client_flags)
         self._ledger = FaultLedger(self._cluster, self._observations)
         self._injector = FaultInjector(scenario, self._cluster, network, self._ledger, self._get_time)
+        self._cpu_limiter = CpuLimiter(self._cluster.node_control_group, self._observations)
         self._sampler = Sampler(self._cluster, self._observations, scenario.measure_from_s, self._get_time)
         self._start_time = 0.0
         self._next_title = 0
@@ -110,6 +112,8 @@ class ScenarioRun:
             await self._injector.apply_event(event)
         elif event.action == "congest":
             await self._load.congest_paths(event)
+        elif event.action == "limit_cpu":
+            await self._cpu_limiter.apply_event(event)
         for error in await self._ingest_titles(event.titles):
             print_progress(f"  ingest failed: {error}")
             self._observations.failed_ingests = (self._observations.failed_ingests or 0) + 1
@@ -161,6 +165,7 @@ class ScenarioRun:
         while titles and time.monotonic() < deadline:
             failures = [outcome for outcome in await self._load.transfer_titles("read-back", titles) if outcome.error]
             deadline = min(deadline, time.monotonic() + RECOVERY_TIMEOUT_S)
+            self._observations.wrong_read_backs += sum(failure.has_wrong_content for failure in failures)
             excused_groups = self._ledger.groups_beyond_parity
             titles = [
                 failure.title for failure in failures if not failure.groups or set(failure.groups) - excused_groups

@@ -17,6 +17,7 @@ class Server:
         self.data_directory = data_directory
         self.log_path = log_directory / f"{host.name}.log"
         self.control_group = ControlGroup(workspace, host.name)
+        self.shared_control_group: ControlGroup | None = None
         self.command: Command = []
         self.process: subprocess.Popen[bytes] | None = None  # None after a deliberate kill.
         self.data_directory.mkdir(mode=0o700)
@@ -26,7 +27,8 @@ class Server:
         if self.process:
             return
         self.process = start_process(self.host.wrap_command(self.command), self.log_path)
-        self.control_group.add_process(self.process.pid)
+        for group in filter(None, (self.control_group, self.shared_control_group)):
+            group.add_process(self.process.pid)
 
     def get_process_id(self) -> int | None:
         return self.process.pid if self.process and self.process.poll() is None else None

@@ -14,6 +14,7 @@ from typing import Any
 from tools.checker.observations import Observations
 from tools.checker.run_directory import RunDirectory, check_run
 from tools.scenario.configuration import RunOptions
+from tools.scenario.cpu_limits import reserve_cores
 from tools.scenario.network import Network, create_network
 from tools.scenario.server import Server, kill_servers
 from tools.scenario.workspace import create_workspace, mount_tmpfs
@@ -27,6 +28,7 @@ class Testbed:
     network: Network
     workspace: Path
     directory: RunDirectory
+    node_cores: list[int]  # Empty if the nodes have no cores of their own.
     servers: list[Server] = field(default_factory=list)
 
     def add_servers(self, subnet: str, role: str, count: int, link_mbit: float = 0) -> list[Server]:
@@ -64,7 +66,8 @@ def run_on_testbed(
         for path in (directory.logs, directory.histories):
             path.mkdir(parents=True)
         directory.scenario.write_text(json.dumps(scenario.document))
-        testbed = Testbed(scenario, options, network, workspace, directory)
+        node_cores = stack.enter_context(reserve_cores(scenario.cluster.node_cores))
+        testbed = Testbed(scenario, options, network, workspace, directory, node_cores)
         try:
             with time_phase("setup"):
                 run = create_run(testbed)
