@@ -12,7 +12,7 @@
 namespace stripecast {
 
 // Raised only by a change that old peers cannot ignore. Each connection's first message carries it.
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 
 // Returns an error that names both versions unless `peer_version` is kProtocolVersion.
 Result<> CheckProtocolVersion(uint32_t peer_version);

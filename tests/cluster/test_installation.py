@@ -46,6 +46,14 @@ def test_packaged_programs_start_a_cluster_ingest_and_play(
     assert len(list((prefix / "lib" / "systemd" / "system").glob("*.service"))) == 3
 
 
+def test_apt_resolves_the_dependencies_of_both_packages(tmp_path: Path) -> None:
+    subprocess.run(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path], check=True)
+    plan = subprocess.check_output(
+        ["apt-get", "install", "--simulate", "--reinstall", *tmp_path.glob("*.deb")], text=True
+    )
+    assert "Conf stripecast " in plan and "Conf libstripecast-dev " in plan
+
+
 def test_example_builds_against_the_installed_library_and_plays(
     cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path
 ) -> None:
