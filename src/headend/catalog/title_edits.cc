@@ -200,6 +200,7 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
     const uint64_t version = marker.title().version();
     latest = std::max(latest, {std::max(version, marker.current_version()), marker.current_version() == 0});
     title.set_revision(std::max(title.revision(), marker.revision()));
+    if (marker.has_home_group()) title.set_home_group(marker.home_group());
 
     proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});
     if (marker.state() == proto::REPLICA_STATE_DELETED) {
@@ -231,6 +232,10 @@ bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title) {
   EraseIf(*title.mutable_versions(), [&](const proto::TitleInfo& info) {
     return std::ranges::count(title.replicas(), info.version(), &proto::ReplicaRecord::version) == 0;
   });
+
+  if (!title.has_home_group() && title.last_version() != 0) {
+    title.set_home_group(GetTitleHomeGroup(previous.current_version() != 0 ? previous : title));
+  }
 
   const uint64_t revision = title.revision() + 1;
   for (auto& replica : *title.mutable_replicas()) {

@@ -42,6 +42,12 @@ const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, u
   return nullptr;
 }
 
+GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title) {
+  if (title.has_home_group()) return title.home_group();
+  const auto replicas = ListServingReplicas(title, /*rendition=*/0);
+  return replicas.empty() ? 0 : replicas.front()->info().group();
+}
+
 proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
   proto::ReplicaMarker marker;
   if (const proto::TitleInfo* version = FindVersion(title, replica.version())) *marker.mutable_title() = *version;
@@ -52,6 +58,7 @@ proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::Re
   marker.set_revision(title.revision());
   marker.set_current_version(title.current_version());
   marker.set_target_mirror_level(std::max(replica.target_mirror_level(), replica.retained_mirror_level()));
+  if (title.has_home_group()) marker.set_home_group(title.home_group());
   return marker;
 }
 

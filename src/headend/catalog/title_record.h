@@ -34,6 +34,10 @@ inline uint64_t GetStoredBytes(const proto::RenditionInfo& rendition, uint32_t m
   return rendition.data_bytes() + ((1 + mirror_level) * rendition.parity_bytes());
 }
 
+// Returns the home group of the title's idempotent stream ids. It is the same after any move, replacement or restore,
+// and may have been removed.
+GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title);
+
 proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
 
 // Returns the replicas of a rendition of the current version that may take new streams, each in a different group.

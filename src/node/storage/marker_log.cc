@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/storage/record_file.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/channel.h"
 
 namespace stripecast {
@@ -11,6 +12,12 @@ namespace {
 const std::string kPath = "markers.log";
 constexpr std::string_view kFormat = "stripecast-markers";
 constexpr size_t kMinObsoleteRecordCount = 1000;
+
+void AppendStampRecord(const proto::CatalogStamp& stamp, std::string& records) {
+  proto::ReplicaMarker record;
+  *record.mutable_stamp() = stamp;
+  AppendRecord(record.SerializeAsString(), records);
+}
 
 }  // namespace
 
@@ -35,7 +42,12 @@ Task<> MarkerLog::LoadMarkers() {
 
   proto::ReplicaMarker marker;
   for (const std::string_view record : file->records) {
-    if (ParseMessage(AsBytes(record), marker)) markers_[GetReplicaId(marker)] = marker;
+    if (!ParseMessage(AsBytes(record), marker)) continue;
+    if (marker.has_stamp()) {
+      stamp_ = marker.stamp();
+    } else {
+      markers_[GetReplicaId(marker)] = marker;
+    }
   }
   record_count_ = file->records.size();
   file_length_ = bytes->size();
@@ -56,6 +68,22 @@ bool MarkerLog::IsCommitted(ReplicaId id) const {
 
 void MarkerLog::EraseOtherGroups(GroupIndex group) {
   std::erase_if(markers_, [group](const auto& entry) { return entry.second.replica().group() != group; });
+}
+
+Result<> MarkerLog::MergeStamp(const proto::CatalogStamp& stamp) {
+  const bool is_newer = IncludesStamp(stamp, stamp_);
+  if (!is_newer && (stamp.epoch() != stamp_.epoch() || !IncludesStamp(stamp_, stamp))) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the sender's catalog of epoch {} lacks changes that this node has seen in epoch {}",
+                     stamp.epoch(), stamp_.epoch());
+  }
+  proto::CatalogStamp merged = is_newer ? stamp : stamp_;
+  MergeGroupEntries(merged, is_newer ? stamp_ : stamp);
+  if (merged.SerializeAsString() == stamp_.SerializeAsString()) return {};
+  stamp_ = std::move(merged);
+  AppendStampRecord(stamp_, unwritten_records_);
+  ++record_count_;
+  return {};
 }
 
 void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
@@ -96,6 +124,7 @@ Task<> MarkerLog::WriteRecords(Completion<> done) {
 
 Task<> MarkerLog::RewriteFile() {
   std::string file = EncodeFileHeader(kFormat);
+  AppendStampRecord(stamp_, file);
   for (const auto& [id, marker] : markers_) AppendRecord(marker.SerializeAsString(), file);
   record_count_ = markers_.size();
   file_length_ = file.size();

@@ -31,6 +31,11 @@ class MarkerLog {
   [[nodiscard]] const proto::ReplicaMarker* FindMarker(ReplicaId id) const;
   [[nodiscard]] bool IsCommitted(ReplicaId id) const;
 
+  // The newest state of the catalog that this node has seen, with every group that any accepted stamp has listed.
+  [[nodiscard]] const proto::CatalogStamp& stamp() const { return stamp_; }
+  // Applies `stamp` in memory. Fails if it is of an earlier epoch than stamp() or has diverged from it.
+  Result<> MergeStamp(const proto::CatalogStamp& stamp);
+
   // Applies `marker` in memory unless the present one is newer. Only a tombstone replaces a tombstone.
   void MergeMarker(const proto::ReplicaMarker& marker);
   // The markers may reappear after a restart.
@@ -45,6 +50,7 @@ class MarkerLog {
   EventLoop& loop_;
   Disk& disk_;
   std::map<ReplicaId, proto::ReplicaMarker> markers_;
+  proto::CatalogStamp stamp_;
   std::string unwritten_records_;
   size_t record_count_ = 0;
   uint64_t file_length_ = 0;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/catalog_stamp.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {
@@ -113,6 +114,27 @@ TEST_F(MarkerLogTest, ARetryAfterAFullDiskWritesTheMarker) {
   EXPECT_TRUE(RunTask(log_->SyncMarkers()));
   CyclePower();
   EXPECT_EQ(GetRevision(1), 1);
+}
+
+TEST_F(MarkerLogTest, RefusesDivergedAndEarlierCatalogsAfterAPowerLoss) {
+  proto::CatalogStamp ancestor;
+  AdvanceStamp(ancestor, /*writer_id=*/1, /*sequence=*/1);
+  proto::CatalogStamp stored = ancestor;
+  AdvanceStamp(stored, 1, 2);
+  proto::CatalogStamp diverged = ancestor;
+  AdvanceStamp(diverged, 2, 3);
+  ASSERT_TRUE(log_->MergeStamp(stored));
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_TRUE(log_->MergeStamp(ancestor));
+  EXPECT_FALSE(log_->MergeStamp(diverged));
+
+  diverged.set_epoch(1);
+  ASSERT_TRUE(log_->MergeStamp(diverged));
+  ASSERT_TRUE(RunTask(log_->SyncMarkers()));
+  CyclePower();
+  EXPECT_FALSE(log_->MergeStamp(stored));
+  EXPECT_TRUE(log_->markers().empty());
 }
 
 }  // namespace

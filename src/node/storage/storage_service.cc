@@ -119,12 +119,13 @@ class StorageServiceImpl final : public StorageService {
   }
 
   void AddServerMethods() {
-    AddSlotMethod<proto::PutMarkersRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
-      for (const proto::ReplicaMarker& marker : request.markers()) ApplyMarker(marker);
-      return store_.marker_log().SyncMarkers();
+    AddSlotMethod<proto::PutMarkersRequest>(Role::kServer,
+                                            [this](const auto& request, const Buffer&) { return PutMarkers(request); });
+    AddSlotMethod<proto::BuildMirrorRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
+      return BuildMirror(request.marker(), request.stamp());
     });
-    AddSlotMethod<proto::BuildMirrorRequest>(
-        Role::kServer, [this](const auto& request, const Buffer&) { return BuildMirror(request.marker()); });
+    AddMethod<proto::ExchangeStampRequest>(Role::kServer,
+                                           [this](const auto& request) { return ExchangeStamp(request); });
     AddSlotMethod<proto::CopyReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
       return replicator_.CopyReplica(GetTargetKey(request.target(), request.replica().replica_id()), request);
     });
@@ -163,7 +164,25 @@ class StorageServiceImpl final : public StorageService {
     collector_.CollectReplica(GetReplicaId(marker));
   }
 
-  Task<> BuildMirror(proto::ReplicaMarker marker) {
+  Task<> PutMarkers(const proto::PutMarkersRequest& request) {
+    if (auto merged = store_.marker_log().MergeStamp(request.stamp()); !merged) co_return merged;
+    for (const proto::ReplicaMarker& marker : request.markers()) ApplyMarker(marker);
+    co_return co_await store_.marker_log().SyncMarkers();
+  }
+
+  Task<proto::StampReport> ExchangeStamp(const proto::ExchangeStampRequest& request) {
+    Result<> merged = store_.marker_log().MergeStamp(request.stamp());
+    proto::StampReport report;
+    *report.mutable_stamp() = store_.marker_log().stamp();
+    report.set_holds_slot(CheckTarget(request.target()).has_value());
+    if (!merged) co_return report;
+    merged = co_await store_.marker_log().SyncMarkers();
+    if (!merged) co_return ForwardError(merged);
+    co_return report;
+  }
+
+  Task<> BuildMirror(proto::ReplicaMarker marker, const proto::CatalogStamp& stamp) {
+    if (auto merged = store_.marker_log().MergeStamp(stamp); !merged) co_return merged;
     ApplyMarker(marker);
     auto built = co_await store_.marker_log().SyncMarkers();
     if (built) built = co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level());

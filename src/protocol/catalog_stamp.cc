@@ -1,0 +1,63 @@
+#include "protocol/catalog_stamp.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// A rollback stays detectable until this many head-end processes have written to the restored catalog.
+constexpr int kMaxWriterCount = 32;
+
+auto FindWriter(const proto::CatalogStamp& stamp, uint64_t writer_id) {
+  return std::find_if(stamp.writers().begin(), stamp.writers().end(),
+                      [writer_id](const auto& writer) { return writer.writer_id() == writer_id; });
+}
+
+int FindEntryIndex(const proto::CatalogStamp& stamp, GroupIndex group) {
+  const auto& entries = stamp.groups();
+  const auto is_lower = [group](const proto::GroupEntry& entry) { return entry.group() < group; };
+  return static_cast<int>(std::partition_point(entries.begin(), entries.end(), is_lower) - entries.begin());
+}
+
+}  // namespace
+
+bool IncludesStamp(const proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
+  if (stamp.epoch() != other.epoch()) return stamp.epoch() > other.epoch();
+  if (other.writers().empty()) return true;
+  const proto::CatalogStamp::Writer& last_writer = *other.writers().rbegin();
+  const auto writer = FindWriter(stamp, last_writer.writer_id());
+  if (writer != stamp.writers().end()) return writer->sequence() >= last_writer.sequence();
+  return stamp.writers_size() == kMaxWriterCount && stamp.writers(0).sequence() > last_writer.sequence();
+}
+
+void AdvanceStamp(proto::CatalogStamp& stamp, uint64_t writer_id, uint64_t sequence) {
+  auto& writers = *stamp.mutable_writers();
+  if (const auto previous = FindWriter(stamp, writer_id); previous != writers.cend()) writers.erase(previous);
+  if (writers.size() == kMaxWriterCount) writers.erase(writers.begin());
+  proto::CatalogStamp::Writer& writer = *writers.Add();
+  writer.set_writer_id(writer_id);
+  writer.set_sequence(sequence);
+}
+
+const proto::GroupEntry* FindGroupEntry(const proto::CatalogStamp& stamp, GroupIndex group) {
+  const int index = FindEntryIndex(stamp, group);
+  return index < stamp.groups_size() && stamp.groups(index).group() == group ? &stamp.groups(index) : nullptr;
+}
+
+void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry) {
+  auto& entries = *stamp.mutable_groups();
+  const int index = FindEntryIndex(stamp, entry.group());
+  const proto::GroupEntry* present = FindGroupEntry(stamp, entry.group());
+  if (present == nullptr) {
+    *entries.Add() = entry;
+    std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+  } else if (std::pair(entry.epoch(), entry.is_removed()) > std::pair(present->epoch(), present->is_removed())) {
+    entries[index] = entry;
+  }
+}
+
+void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
+  for (const proto::GroupEntry& entry : other.groups()) MergeGroupEntry(stamp, entry);
+}
+
+}  // namespace stripecast
