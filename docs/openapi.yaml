@@ -92,6 +92,8 @@ paths:
                 client_id: {type: string, description: 16 random hexadecimal digits for each start of the client.}
                 sequence: {type: integer, description: Different for each resume of that client.}
                 viewer_epoch: {type: integer, description: From a lookup of the stream just before.}
+                is_adaptive: {type: boolean, description: As for an admission. A new reservation starts from the highest rendition.}
+                has_separate_audio: {type: boolean, description: As for an admission.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -105,7 +107,12 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [resume_epoch], properties: {resume_epoch: {type: integer}}}
+            schema:
+              type: object
+              required: [resume_epoch]
+              properties:
+                resume_epoch: {type: integer}
+                is_takeover: {type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -473,13 +480,18 @@ components:
           type: string
           description: At most 128 bytes. The same key, account, title and rendition get the same stream.
         has_prefix_xor: {type: boolean, default: false, description: True for the viewer library; it reserves less.}
+        is_adaptive:
+          type: boolean
+          default: false
+          description: The ticket also covers the lower renditions. If `rendition` does not fit, the highest that does is admitted.
+        has_separate_audio: {type: boolean, default: false, description: An adaptive stream also reserves its lowest rendition.}
     Grant:
       type: object
       properties:
         stream_id: {type: string}
         ticket: {type: string, description: Signed; valid for 12 hours.}
         resume_epoch: {type: integer, format: int64}
-        group:
+        group: &viewer_group
           type: object
           properties:
             group: {type: integer}
@@ -490,6 +502,16 @@ components:
         start_s: {type: number}
         bits_per_second: {type: number}
         rendition_count: {type: integer}
+        renditions:
+          type: array
+          description: The renditions that an adaptive ticket covers, from the highest bitrate down.
+          items:
+            type: object
+            properties:
+              rendition: {type: integer}
+              bits_per_second: {type: number}
+              group: *viewer_group
+              unavailable_slots: {type: integer}
     Stream:
       type: object
       properties:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/ticket_renditions.h"
+
 namespace stripecast {
 namespace {
 
@@ -27,7 +29,7 @@ void SetUpdateTime(WallTime time, proto::StreamRecord& record) {
 }
 
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
-  return record.ticket().group() == group && record.ticket().resume_epoch() > record.released_epoch() &&
+  return CoversGroup(record.ticket(), group) && record.ticket().resume_epoch() > record.released_epoch() &&
          !record.is_revoked();
 }
 

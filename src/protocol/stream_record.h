@@ -19,7 +19,7 @@ inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId
 WallTime GetUpdateTime(const proto::StreamRecord& record);
 void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 
-// Returns true if the stream's latest ticket is for `group` and has not been closed, released or revoked.
+// Returns true if the stream's latest ticket covers `group` and has not been closed, released or revoked.
 bool HasReservation(const proto::StreamRecord& record, GroupIndex group);
 
 // Combines two copies of one stream's record; `target` may be empty. The result does not depend on the order or the

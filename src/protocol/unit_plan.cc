@@ -47,8 +47,13 @@ Duration UnitPlanner::GetDeadline(UnitIndex unit) const {
   return timeline_.GetStartTime(completes_previous_unit ? unit - 1 : unit);
 }
 
+bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
+  return ticket_.is_adaptive() && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
+}
+
 Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
   const Duration delay = timeline_.GetReleaseTime(unit) - playhead;
+  if (IsPrefetch(unit, playhead)) return Duration::zero();
   if (schedule_.state() == proto::Schedule::PLAYING) return delay;
   const bool is_withheld = schedule_.state() == proto::Schedule::STARTING && unit >= schedule_.startup_end_unit();
   return is_withheld || delay > Duration::zero() ? Duration::max() : delay;

@@ -37,6 +37,8 @@ class UnitPlanner {
   [[nodiscard]] uint32_t GetMirrorLevel(UnitIndex unit) const;
   // Returns the playhead at which the viewer needs `unit`: to play it, or to complete the unit before it.
   [[nodiscard]] Duration GetDeadline(UnitIndex unit) const;
+  // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
+  [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;
   // Returns how far the playhead must advance from `playhead` until `unit` may be sent: zero or less if it may be sent
   // now, and Duration::max() if that needs a new schedule.
   [[nodiscard]] Duration GetReleaseDelay(UnitIndex unit, Duration playhead) const;

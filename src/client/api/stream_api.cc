@@ -26,7 +26,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                     .start_time = FromSeconds(grant.start_s()),
                     .deferrable_slots = grant.deferrable_slots()},
                    grant.bits_per_second(),
-                   grant.rendition_count()};
+                   grant.rendition_count(),
+                   {grant.renditions().begin(), grant.renditions().end()}};
 }
 
 void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done) {
@@ -37,16 +38,18 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
 // The request is conditional on `viewer_epoch`, so it cannot evict a later viewer, however long a paused head-end or
 // the network delays it. Only a caller that is still waiting looks up the current epoch after a conflict, and tries
 // again.
-void AttemptResume(HeadendClient& client, StreamId id, uint64_t viewer_epoch, int attempt_count,
+void AttemptResume(HeadendClient& client, StreamId id, Adaptivity adaptivity, uint64_t viewer_epoch, int attempt_count,
                    Callback<AdmissionResult> done) {
   Json body = ConvertMessageToJson(client.GenerateRequestId());
   body["viewer_epoch"] = viewer_epoch;
+  body["is_adaptive"] = adaptivity.is_adaptive;
+  body["has_separate_audio"] = adaptivity.has_separate_audio;
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptResume(client, id, info->viewer_epoch(), attempt_count + 1, std::move(done));
+      AttemptResume(client, id, adaptivity, info->viewer_epoch(), attempt_count + 1, std::move(done));
     });
   };
   RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result));
@@ -63,11 +66,18 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_account(request.account);
   message.set_idempotency_key(request.idempotency_key);
   message.set_has_prefix_xor(request.has_prefix_xor);
+  message.set_is_adaptive(request.adaptivity.is_adaptive);
+  message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), std::move(done));
 }
 
-void StreamApi::ResumeStream(StreamId id, Callback<AdmissionResult> done) {
-  AttemptResume(client_, id, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {
+  AttemptResume(client_, id, adaptivity, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+}
+
+void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
+  RequestGrant(client_, GetStreamPath(id) + "/renew", {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}},
+               std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
@@ -82,8 +92,8 @@ GrantRenewer StreamApi::CreateGrantRenewer() const {
   return [&client = client_](const std::string& signed_ticket, Completion<StreamGrant> done) {
     // A malformed ticket names no stream, which the head-end reports.
     const proto::Ticket ticket = ReadUnverifiedTicket(signed_ticket).value_or(proto::Ticket());
-    RequestGrant(client, GetStreamPath(StreamId{ticket.stream_id()}) + "/renew",
-                 {{"resume_epoch", ticket.resume_epoch()}}, std::move(done));
+    StreamApi(client).RenewStream(StreamId{ticket.stream_id()}, ticket.resume_epoch(), /*is_takeover=*/false,
+                                  std::move(done));
   };
 }
 

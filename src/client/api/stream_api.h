@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "client/viewer/stream_grant.h"
 #include "protocol/api_error.h"
@@ -9,6 +10,12 @@
 namespace stripecast {
 
 class HeadendClient;
+
+// See proto::AdmitRequest.
+struct Adaptivity {
+  bool is_adaptive = false;
+  bool has_separate_audio = false;
+};
 
 struct AdmissionRequest {
   std::string title;
@@ -19,11 +26,13 @@ struct AdmissionRequest {
   // A repeated key returns the same stream at its stored position, with no second reservation and no eviction.
   std::string idempotency_key;
   bool has_prefix_xor = true;
+  Adaptivity adaptivity;
 };
 
 struct Admission : StreamGrant {
   double bits_per_second = 0;  // The rendition's mean bitrate.
   uint32_t rendition_count = 0;
+  std::vector<proto::RenditionGrant> renditions;  // See proto::GrantInfo.
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.
@@ -38,7 +47,11 @@ class StreamApi {
   void AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done);
   // Continues at the stored position and evicts the previous viewer. It is never refused while the stream has its
   // reservation. Fails with kNotFound for an unknown stream or a deleted title, and kPermissionDenied after revocation.
-  void ResumeStream(StreamId id, Callback<AdmissionResult> done);
+  void ResumeStream(StreamId id, Callback<AdmissionResult> done) { ResumeStreamAs(id, {}, std::move(done)); }
+  void ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done);
+  // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the
+  // stream since. With `is_takeover`, the viewer's earlier tickets are fenced.
+  void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.
   void RevokeStream(StreamId id, Completion<> done);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/checksum.h"
@@ -41,6 +42,9 @@ class StreamObserver {
 struct SessionOptions {
   Duration silence_timeout = 500ms;
   bool needs_media_description = false;
+  // For adaptive tickets; see proto::Subscribe.
+  std::optional<uint32_t> rendition;
+  uint32_t session_index = 0;
 };
 
 enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
@@ -71,6 +75,10 @@ class StreamSession {
 
   // States that the playhead is at `playhead` now. It advances in real time while `state` is kPlaying.
   virtual void SetPlayback(Duration playhead, PlaybackState state) = 0;
+  // Until the next Seek, also fetches the units before `end_unit` on spare capacity. It needs an adaptive ticket.
+  virtual void Prefetch(UnitIndex end_unit) = 0;
+  // Makes this session's later positions win over those of the stream's sessions that have claimed a lower `term`.
+  virtual void ClaimPosition(uint32_t term) = 0;
   // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
   virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
 

@@ -4,6 +4,7 @@
 
 #include "protocol/credentials.h"
 #include "protocol/error_info.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -71,6 +72,12 @@ void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
   state_.SetPlayback(playhead, kScheduleStates[std::to_underlying(state)], loop_.Now());
 }
 
+void StreamSessionImpl::Prefetch(UnitIndex end_unit) {
+  failover_.BeginScheduleChange();
+  state_.Prefetch(end_unit);
+  links_.OpenDeferredLinks();
+}
+
 void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
   state_.SetPosition(unit, is_durable);
   // Only the granted position is on a quorum already.
@@ -93,6 +100,8 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
   proto::Subscribe& request = *message.mutable_subscribe();
   request.set_protocol_version(kProtocolVersion);
   request.set_ticket(renewal_.ticket());
+  if (options_.rendition) request.set_rendition(*options_.rendition);
+  request.set_session_index(options_.session_index);
   request.set_config_version(links_.config_version());
   request.set_needs_timeline(GetTimeline().unit_count() == 0 &&
                              (is_reconnection || ++timeline_request_count_ <= kTimelineRequestCount));
@@ -127,8 +136,11 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
 void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   if (links_.is_closed()) return;
   if (!grant) return Fail(grant.error());
-  const auto ticket = ReadUnverifiedTicket(grant->ticket);
-  if (!ticket) return Fail(ticket.error());
+  const auto signed_ticket = ReadUnverifiedTicket(grant->ticket);
+  if (!signed_ticket) return Fail(signed_ticket.error());
+  const uint32_t rendition = options_.rendition.value_or(signed_ticket->rendition());
+  const auto ticket = SelectRendition(*signed_ticket, rendition);
+  if (!ticket) return Fail({ErrorCode::kUnavailable, fmt::format("the ticket does not cover rendition {}", rendition)});
   const auto group_size = static_cast<uint32_t>(grant->group.slots_size());
   if (group_size < kMinGroupSize || group_size > kMaxGroupSize) {
     return Fail({ErrorCode::kInvalidArgument, fmt::format("the grant names a group of {} nodes; expected {} to {}",
@@ -201,7 +213,8 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   } else {
     arrival_monitor_.RecordSlack(GetTimeline().GetStartTime(slice.unit()) - playhead);
   }
-  if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance) {
+  if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance &&
+      !state_.planner().IsPrefetch(slice.unit(), playhead)) {
     assembler_.Discard(slice.unit());
   }
   failover_.HandleUnitArrival(slot, slice.unit());

@@ -16,6 +16,8 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
   bool ExtendStartup() override;
   void SetPlayback(Duration playhead, PlaybackState state) override;
+  void Prefetch(UnitIndex end_unit) override;
+  void ClaimPosition(uint32_t term) override { state_.ClaimPosition(term); }
   void SetPosition(UnitIndex unit, bool is_durable) override;
   void Close() override;
 

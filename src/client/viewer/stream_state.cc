@@ -31,6 +31,7 @@ void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   unit = std::min(unit, timeline_.unit_count() - 1);
   schedule_.set_generation(schedule_.generation() + 1);
   schedule_.set_first_unit(needs_pre_roll ? timeline_.FindPreRollStart(unit) : unit);
+  schedule_.set_prefetch_end_unit(0);
   schedule_.set_startup_end_unit(unit + 1);
   schedule_.set_mirror_change_unit(0);
   if (schedule_.exclusion_end_unit() != kMaxUnitCount) schedule_.set_exclusion_end_unit(0);

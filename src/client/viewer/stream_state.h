@@ -23,6 +23,8 @@ class StreamState {
   void Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now);
   bool ExtendStartup();
   void SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now);
+  void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
+  void ClaimPosition(uint32_t term) { position_.set_generation(uint64_t{term} << 32); }
   void SetPosition(UnitIndex unit, bool is_durable);
   // Returns true if this acknowledgement completes a quorum for the latest durable position.
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "headend/streams/stream_id.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -35,7 +36,7 @@ GroupResources GroupAdmission::GetResources() const {
 }
 
 void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done) {
-  proto::Ticket& ticket = *record.mutable_ticket();
+  proto::Ticket ticket = SelectGroup(record.ticket(), group_);
   const ReplicaId replica_id{ticket.replica_id()};
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);
   const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, replica_id);
@@ -45,6 +46,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     return done(MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(replica_id)));
   }
   ticket.set_mirror_level(context_.options.IsBaseline() ? 0 : replica->info().mirror_level());
+  if (record.ticket().group() == group_) record.mutable_ticket()->set_mirror_level(ticket.mirror_level());
   SetUpdateTime(context_.loop.GetWallTime(), record);
 
   // A copy gets only idle capacity, so the group keeps some for as long as viewers ask for a title that is being
@@ -68,7 +70,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     return done(
         MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
   }
-  const Reservation reservation = MakeReservation(record, *rendition);
+  const Reservation reservation = MakeReservation(record, ticket, *rendition);
   if (HasStartupBacklog(view) || NeedsRecoveryCapacity(view, ComputeLoadShare(resources, table_.load())) ||
       !table_.HasCapacity(reservation, resources)) {
     ExpireRefusals();
@@ -77,7 +79,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           title->name()));
   }
 
-  if (ticket.stream_id() == 0) ticket.set_stream_id(std::to_underlying(GenerateStreamId()));
+  if (ticket.stream_id() == 0) record.mutable_ticket()->set_stream_id(std::to_underlying(GenerateStreamId()));
   const StreamId id = GetStreamId(record);
   table_.PutReservation(id, reservation);
   StoreRecord(std::move(record), [this, id, epoch = reservation.resume_epoch,
@@ -102,6 +104,13 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
   table_.PutReservation(GetStreamId(record), reservation);
   record.mutable_ticket()->set_resume_epoch(reservation.resume_epoch);
   record.mutable_ticket()->set_mirror_level(reservation.profile.mirror_level);
+  StoreRecord(std::move(record), std::move(done));
+}
+
+void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion done) {
+  Reservation reservation = *FindReservation(GetStreamId(record));
+  reservation.resume_epoch = std::max(reservation.resume_epoch, record.ticket().resume_epoch());
+  table_.PutReservation(GetStreamId(record), reservation);
   StoreRecord(std::move(record), std::move(done));
 }
 
@@ -162,8 +171,9 @@ proto::GroupDemand GroupAdmission::GetDemand() {
 
 ReplicaPins GroupAdmission::GetReplicaPins(ReplicaId replica) const {
   const auto usage = table_.replicas().find(replica);
-  if (usage == table_.replicas().end()) return {};
-  return {usage->second.reservation_count, usage->second.GetPinnedMirrorLevel()};
+  const size_t covering_count = table_.CountCoveringReservations(replica);
+  if (usage == table_.replicas().end()) return {covering_count};
+  return {usage->second.reservation_count + covering_count, usage->second.GetPinnedMirrorLevel()};
 }
 
 }  // namespace stripecast

@@ -29,6 +29,8 @@ class GroupAdmission {
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const { return table_.FindReservation(id); }
   // Passes the stream's reservation, which must exist, to a ticket with a new epoch. It needs no capacity.
   void ReissueTicket(proto::StreamRecord record, RecordCompletion done);
+  // Passes the stream's reservation, which must exist, to the ticket of `record`, which another group has issued.
+  void AdoptTicket(proto::StreamRecord record, RecordCompletion done);
   // Restarts the expiry of the stream's reservation, which must exist.
   void ExtendReservation(StreamId id) { table_.PutReservation(id, *FindReservation(id)); }
   void ReleaseStream(StreamId id);

@@ -15,6 +15,10 @@ const Reservation* ReservationTable::FindReservation(StreamId id) const {
   return entry == entries_.end() ? nullptr : &entry->second.reservation;
 }
 
+size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
+  return covering_counts_.contains(replica) ? covering_counts_.at(replica) : 0;
+}
+
 bool ReservationTable::HasCapacity(const Reservation& candidate, const GroupResources& resources) {
   const Entry entry{candidate, PriceStream(group_size_, candidate.profile)};
   StreamLoad load = entry.load;
@@ -94,6 +98,9 @@ void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   usage.counts_by_mirror_level.at(reservation.profile.mirror_level) += sign;
   usage.phases.AddRate(reservation.phase, sign * entry.load.link_rate);
   if (usage.reservation_count == 0) replicas_.erase(reservation.replica);
+  for (const ReplicaId replica : reservation.covered_replicas) {
+    if ((covering_counts_[replica] += sign) == 0) covering_counts_.erase(replica);
+  }
 }
 
 }  // namespace stripecast

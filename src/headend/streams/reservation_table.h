@@ -19,7 +19,8 @@ struct Reservation {
   uint64_t seed = 0;
   UnitIndex unit_count = 0;
   StreamProfile profile;
-  WallTime phase;  // See PhaseHistogram.
+  WallTime phase;                           // See PhaseHistogram.
+  std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
 };
 
 struct ReplicaUsage {
@@ -39,6 +40,8 @@ class ReservationTable {
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
   [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
+  // Returns the number of reservations that have `replica` among their covered_replicas.
+  [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
   // Returns null if the stream has none. Any change of the table invalidates the result.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
 
@@ -75,6 +78,7 @@ class ReservationTable {
   Duration clock_{};
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;
+  std::map<ReplicaId, size_t> covering_counts_;
   StreamLoad load_;
   LayoutSkew skew_;
 };

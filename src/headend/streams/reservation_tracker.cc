@@ -5,7 +5,9 @@
 #include <bit>
 #include <limits>
 
+#include "headend/streams/replica_choice.h"
 #include "protocol/quorum.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -31,18 +33,24 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
   return &version->renditions(static_cast<int>(ticket.rendition()));
 }
 
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition) {
-  const proto::Ticket& ticket = record.ticket();
-  const double duration_s = ToSeconds(Duration(rendition.duration_us()));
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
+                            const proto::RenditionInfo& rendition) {
+  std::vector<ReplicaId> covered_replicas;
+  for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
+    if (covered.group() == ticket.group() && covered.replica_id() != ticket.replica_id()) {
+      covered_replicas.push_back(ReplicaId{covered.replica_id()});
+    }
+  }
   return {.resume_epoch = ticket.resume_epoch(),
           .replica = ReplicaId{ticket.replica_id()},
           .seed = ticket.seed(),
           .unit_count = rendition.unit_count(),
-          .profile = {.bits_per_second = 8 * static_cast<double>(rendition.data_bytes()) / duration_s,
+          .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
                       .viewer_xor = GetViewerXor(ticket, rendition)},
-          .phase = GetUpdateTime(record) - Duration(record.position_us())};
+          .phase = GetUpdateTime(record) - Duration(record.position_us()),
+          .covered_replicas = std::move(covered_replicas)};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
@@ -81,11 +89,12 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
   quorum_.ReadRecord(id, [this, id, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
     if (!record) return done(ForwardError(record));
     if (record->has_ticket() && table_.FindReservation(id) == nullptr) {
+      const proto::Ticket ticket = SelectGroup(record->ticket(), group_);
       // A stream whose title this head-end has not yet read plays on and is adopted by a later round.
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
-      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, record->ticket())) {
-        table_.PutReservation(id, MakeReservation(*record, *rendition));
+      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
+        table_.PutReservation(id, MakeReservation(*record, ticket, *rendition));
       }
     }
     done({});

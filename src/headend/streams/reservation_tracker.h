@@ -10,8 +10,9 @@ namespace stripecast {
 // Returns the rendition that `ticket` names, or null if the catalog no longer has it.
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket);
 
-// Returns the reservation that the ticket of `record` stands for.
-Reservation MakeReservation(const proto::StreamRecord& record, const proto::RenditionInfo& rendition);
+// Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
+                            const proto::RenditionInfo& rendition);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.

@@ -1,6 +1,8 @@
 #include "headend/streams/stream_coordinator.h"
 
+#include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -12,12 +14,36 @@ constexpr uint32_t kMaxHopCount = 16;
 
 bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
   return first.account() == second.account() && first.title_id() == second.title_id() &&
-         first.rendition() == second.rendition();
+         first.is_adaptive() == second.is_adaptive() &&
+         (first.is_adaptive() || first.rendition() == second.rendition());
 }
 
 bool IsRepetition(const proto::RequestId& request, const proto::RequestId& previous) {
   return request.client_id() != 0 && request.client_id() == previous.client_id() &&
          request.sequence() == previous.sequence();
+}
+
+// A new viewer continues a replaced title at the same media time, in a rendition that the new version has.
+void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket) {
+  ticket.set_title_version(title.current_version());
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  if (version == nullptr) return;
+  if (ticket.is_adaptive() || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
+    ticket.set_rendition(RankRenditions(*version).front());
+  }
+}
+
+// The head-end that chose the replicas may have an older catalog than the owner, which deletes those without pins.
+Result<> CheckCoveredReplicas(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
+  for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
+    const ReplicaId id{covered.replica_id()};
+    const proto::TitleRecord* title = catalog.FindByReplica(id);
+    const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
+    if (covered.group() == group && (replica == nullptr || !IsServing(*replica))) {
+      return MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(id));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -28,6 +54,8 @@ StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router
 
 void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion done) {
   if (operation.kind() == Operation::RESERVE) {
+    const Result<> checked = CheckCoveredReplicas(context_.catalog, operation.record().ticket(), group_);
+    if (!checked) return done(ForwardError(checked));
     return admission_.ReserveStream(std::move(*operation.mutable_record()), operation.is_last_replica(),
                                     std::move(done));
   }
@@ -44,6 +72,11 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 void StreamCoordinator::StartOperation(StreamId id) {
   quorum_.ReadRecord(id, [this, id](Result<proto::StreamRecord> record) {
     if (!record) return PopOperation(id).done(std::move(record));
+    if (const Operation& operation = queues_.at(id).front().operation; operation.kind() == Operation::SYNCHRONIZE) {
+      return SynchronizeStream(operation.record(), std::move(*record), [this, id](Result<proto::StreamRecord> result) {
+        PopOperation(id).done(std::move(result));
+      });
+    }
     const bool is_unknown = record->ticket().resume_epoch() == 0;
     if (record->may_be_stale() && !(is_unknown && queues_.at(id).front().operation.kind() == Operation::ADMIT_ONCE)) {
       return PopOperation(id).done(MakeError(
@@ -121,10 +154,12 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
                             record.viewer_epoch(), expected_epoch));
     }
     *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
+    record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
+    record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
   }
 
   const Reservation* reservation = admission_.FindReservation(id);
-  if (!is_new_resume && reservation != nullptr && HasReservation(record, group_) &&
+  if (!is_new_resume && !operation.is_takeover() && reservation != nullptr && HasReservation(record, group_) &&
       reservation->resume_epoch == record.ticket().resume_epoch()) {
     admission_.ExtendReservation(id);
     // The write that issued this epoch may have reached too few nodes.
@@ -132,6 +167,24 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   }
   ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || operation.kind() == Operation::ADMIT_ONCE,
                  std::move(done));
+}
+
+void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, proto::StreamRecord record,
+                                          RecordCompletion done) {
+  MergeStreamRecord(source, record);
+  record.clear_may_be_stale();
+  const StreamId id = GetStreamId(record);
+  if (!HasReservation(record, group_)) {
+    admission_.ReleaseStream(id);
+    return quorum_.WriteRecord(record, std::move(done));
+  }
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (reservation != nullptr && reservation->replica == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
+    return admission_.AdoptTicket(std::move(record), std::move(done));
+  }
+  const Result<> checked = CheckCoveredReplicas(context_.catalog, record.ticket(), group_);
+  if (!checked) return done(ForwardError(checked));
+  admission_.ReserveStream(std::move(record), /*is_last_replica=*/true, std::move(done));
 }
 
 void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletion done) {
@@ -162,9 +215,13 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
       FindRendition(context_.catalog, ticket) != nullptr) {
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
-  // A new viewer continues a replaced title at the same media time. The old one has the old version's timeline.
+  // The new reservation may use other secondary groups, and a revocation would then miss these.
+  proto::StreamRecord released_record = record;
+  released_record.set_released_epoch(ticket.resume_epoch());
+  router_.SynchronizeGroups(released_record, [](const Result<proto::StreamRecord>&) {});
+  // The old viewer has the old version's timeline.
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
-  if (is_new_viewer && title != nullptr) ticket.set_title_version(title->current_version());
+  if (is_new_viewer && title != nullptr) SelectCurrentVersion(*title, ticket);
   ReserveStream(std::move(record), std::move(done));
 }
 

@@ -29,6 +29,8 @@ class StreamCoordinator {
   PendingOperation PopOperation(StreamId id);
   void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
   void ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
+  // Performs StreamOperation::SYNCHRONIZE. `record` is this group's copy.
+  void SynchronizeStream(const proto::StreamRecord& source, proto::StreamRecord record, RecordCompletion done);
   void RevokeStream(proto::StreamRecord record, RecordCompletion done);
   // Calls IssueTicket, unless the title of a reserved stream is still being restored after a loss of etcd.
   void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);

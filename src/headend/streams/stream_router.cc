@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 
+#include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -60,7 +62,8 @@ void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operatio
   }
   operation.set_group(view->config.group());
   if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
-  const bool has_alternative = operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica();
+  const bool has_alternative = operation.kind() == proto::StreamOperation::SYNCHRONIZE ||
+                               (operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica());
   context_.rpc_client.Call<proto::StreamRecord>(view->config.owner().rpc_address(), operation,
                                                 has_alternative ? kReplicaTimeout : kOperationTimeout,
                                                 lifetime_.Bind(std::move(done)));
@@ -87,39 +90,68 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion do
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
   ticket.set_has_look_ahead(ticket.has_prefix_xor() && context_.options.look_ahead);
+  ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);
 
-  std::multimap<double, const proto::ReplicaInfo*, std::greater<>> replicas_by_score;
-  for (const proto::ReplicaRecord* replica : ListServingReplicas(*title, ticket.rendition())) {
-    replicas_by_score.emplace(GetLoadScore(replica->info().group()), &replica->info());
-  }
-  std::vector<proto::ReplicaInfo> replicas;
-  for (const auto& [score, replica] : replicas_by_score) replicas.push_back(*replica);
-  if (replicas.empty()) return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
-  TryReplicas(std::move(replicas), std::move(record), std::nullopt, std::move(done));
+  auto candidates = ListCandidateTickets(*title, ticket, std::bind_front(&StreamRouter::GetLoadScore, this));
+  if (candidates.empty())
+    return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
+  const uint32_t requested_rendition = candidates.front().rendition();
+  TryCandidates(std::move(candidates), requested_rendition, std::move(record), std::nullopt, std::move(done));
 }
 
-void StreamRouter::TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::StreamRecord record,
-                               std::optional<Error> refusal, RecordCompletion done) {
-  const proto::ReplicaInfo replica = std::move(replicas.back());
-  replicas.pop_back();
+void StreamRouter::TryCandidates(std::vector<proto::Ticket> candidates, uint32_t requested_rendition,
+                                 proto::StreamRecord record, std::optional<Error> refusal, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
-  ticket.set_resume_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
-  ticket.set_group(replica.group());
-  ticket.set_replica_id(replica.replica_id());
-  ticket.set_seed(replica.seed());
+  candidates.front().set_resume_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
+  ticket = std::move(candidates.front());
+  candidates.erase(candidates.begin());
+  const GroupIndex group = ticket.group();
 
   proto::StreamOperation operation;
   operation.set_kind(proto::StreamOperation::RESERVE);
   *operation.mutable_record() = record;
-  operation.set_is_last_replica(replicas.empty());
-  SendOperation(replica.group(), std::move(operation),
-                [this, replicas = std::move(replicas), record = std::move(record), refusal = std::move(refusal),
-                 done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
-                  if (reserved) return done(std::move(reserved));
-                  if (reserved.error().code == ErrorCode::kResourceExhausted) refusal = reserved.error();
-                  if (replicas.empty()) return done(std::unexpected(refusal.value_or(reserved.error())));
-                  TryReplicas(std::move(replicas), std::move(record), std::move(refusal), std::move(done));
-                });
+  operation.set_is_last_replica(ticket.rendition() == requested_rendition &&
+                                (candidates.empty() || candidates.front().rendition() != requested_rendition));
+  auto handle_result = [=, this, candidates = std::move(candidates), record = std::move(record),
+                        refusal = std::move(refusal),
+                        done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
+    if (reserved) return done(std::move(reserved));
+    if (reserved.error().code == ErrorCode::kResourceExhausted) {
+      refusal = reserved.error();
+    } else {
+      std::erase_if(candidates, [group](const proto::Ticket& candidate) { return candidate.group() == group; });
+    }
+    if (candidates.empty()) return done(std::unexpected(refusal.value_or(reserved.error())));
+    TryCandidates(std::move(candidates), requested_rendition, std::move(record), std::move(refusal), std::move(done));
+  };
+  SendOperation(group, std::move(operation), std::move(handle_result));
+}
+
+void StreamRouter::SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done) {
+  struct Progress {
+    Result<proto::StreamRecord> result;
+    size_t pending_count = 0;
+    RecordCompletion done;
+  };
+  const std::set<GroupIndex> groups = ListSecondaryGroups(record.ticket());
+  if (groups.empty()) return done(record);
+  const auto progress = std::make_shared<Progress>(record, groups.size(), std::move(done));
+  proto::StreamOperation operation;
+  operation.set_kind(proto::StreamOperation::SYNCHRONIZE);
+  *operation.mutable_record() = record;
+  for (const GroupIndex group : groups) {
+    SendOperation(group, operation, [progress, group](const Result<proto::StreamRecord>& stored) {
+      Result<proto::StreamRecord>& result = progress->result;
+      if (result && !stored && result->is_revoked()) result = stored;
+      if (result && !(stored && HasReservation(*stored, group))) {
+        auto& renditions = *result->mutable_ticket()->mutable_lower_renditions();
+        renditions.erase(std::remove_if(renditions.begin(), renditions.end(),
+                                        [group](const auto& covered) { return covered.group() == group; }),
+                         renditions.end());
+      }
+      if (--progress->pending_count == 0) progress->done(std::move(result));
+    });
+  }
 }
 
 }  // namespace stripecast

@@ -21,8 +21,13 @@ class StreamRouter {
   void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
 
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
+  // An adaptive stream gets the highest rendition that fits, from its own down.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
   void ReserveStream(proto::StreamRecord record, RecordCompletion done);
+
+  // Sends `record` to its secondary groups. Returns it without the renditions of those that have no reservation for it.
+  // Fails only if `record` is revoked and a group has not stored that.
+  void SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done);
 
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
   // their absence proves nothing. It must precede kNotFound, which ends a stream.
@@ -33,9 +38,10 @@ class StreamRouter {
  private:
   void SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
-  // Tries `replicas` from the back. `refusal` is the answer of an earlier one.
-  void TryReplicas(std::vector<proto::ReplicaInfo> replicas, proto::StreamRecord record, std::optional<Error> refusal,
-                   RecordCompletion done);
+  // Tries the first of `candidates`, and then the others. `refusal` is the answer for an earlier one.
+  // `requested_rendition` is that of the very first.
+  void TryCandidates(std::vector<proto::Ticket> candidates, uint32_t requested_rendition, proto::StreamRecord record,
+                     std::optional<Error> refusal, RecordCompletion done);
 
   StreamContext context_;
   proto::Topology topology_;

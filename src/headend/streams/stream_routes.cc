@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "headend/streams/group_admission.h"
+#include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/proto_json.h"
 
@@ -38,6 +39,8 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   ticket.set_title_version(version->version());
   ticket.set_rendition(request.rendition());
   ticket.set_has_prefix_xor(request.has_prefix_xor());
+  ticket.set_is_adaptive(request.is_adaptive());
+  ticket.set_has_separate_audio(request.has_separate_audio());
   const proto::RenditionInfo* rendition = FindRendition(catalog, ticket);
   if (rendition == nullptr) {
     return MakeError(ErrorCode::kNotFound, "\"{}\" has no rendition {}; it has {}", request.title(),
@@ -60,6 +63,23 @@ Json DescribeGroup(const proto::GroupConfig& config) {
   Json& slots = group["slots"];
   for (const auto& slot : config.slots()) slots.emplace_back()["viewer_address"] = slot.viewer_address();
   return group;
+}
+
+// Returns GrantInfo.renditions. `version` is that of `ticket`.
+Json DescribeRenditions(const ClusterView& cluster, const proto::TitleInfo& version, const proto::Ticket& ticket) {
+  Json renditions = Json::array();
+  const auto add_rendition = [&](const auto& covered) {
+    const GroupView* view = cluster.FindGroup(covered.group());
+    if (view == nullptr) return;
+    renditions.push_back(
+        {{"rendition", covered.rendition()},
+         {"bits_per_second", GetMeanBitrate(version.renditions(static_cast<int>(covered.rendition())))},
+         {"group", DescribeGroup(view->config)},
+         {"unavailable_slots", view->suspected_slots | view->unrebuilt_slots}});
+  };
+  add_rendition(ticket);
+  std::ranges::for_each(ticket.lower_renditions(), add_rendition);
+  return renditions;
 }
 
 // Returns all slots but the two that send the first units from `position_us` on, if the units are about equally long.
@@ -98,8 +118,9 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   });
   api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend,
                [this](const ApiCall& call) { SendForPath(call, Operation::LOOK_UP, ReplyWithInfo(call)); });
-  api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend,
-               [this](const ApiCall& call) { SendForPath(call, Operation::REVOKE, ReplyWithInfo(call)); });
+  api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
+    SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call)));
+  });
   api.AddRoute("POST", "/v1/streams/{stream_id}/renew", Role::kBackend, [this](const ApiCall& call) {
     SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_));
   });
@@ -122,42 +143,50 @@ void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& r
   RecordCompletion done = ReplyWithGrant(call, admission_count_);
   if (request.idempotency_key().empty()) return router_.ReserveStream(std::move(record), std::move(done));
   // Every head-end derives the same id, so the owner of its home group sees all repetitions.
-  const auto replicas = ListServingReplicas(*context_.catalog.FindByName(request.title()), request.rendition());
-  const GroupIndex home_group = replicas.empty() ? 0 : replicas.front()->info().group();
+  const GroupIndex home_group = GetTitleHomeGroup(*context_.catalog.FindByName(request.title()));
   const Json key = {request.idempotency_key(), request.account(), record.ticket().title_id(), request.rendition()};
   record.mutable_ticket()->set_stream_id(std::to_underlying(DeriveStreamId(home_group, SerializeJson(key))));
-  SendToHomeGroup(Operation::ADMIT_ONCE, std::move(record), std::move(done));
+  Operation operation;
+  operation.set_kind(Operation::ADMIT_ONCE);
+  *operation.mutable_record() = std::move(record);
+  router_.SendOperation(home_group, std::move(operation), std::move(done));
 }
 
 void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, RecordCompletion done) {
   const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
   if (!id) return call.Fail(ForwardError(id));
-  proto::StreamRecord record;
+  Operation operation;
+  operation.set_kind(kind);
+  proto::StreamRecord& record = *operation.mutable_record();
   record.mutable_ticket()->set_stream_id(std::to_underlying(*id));
   if (kind == Operation::RENEW) {
     const auto resume_epoch = call.GetField<uint64_t>("resume_epoch");
     if (!resume_epoch) return call.Fail(ForwardError(resume_epoch));
     record.mutable_ticket()->set_resume_epoch(*resume_epoch);
+    const auto is_takeover = call.GetField<bool>("is_takeover", false);
+    if (!is_takeover) return call.Fail(ForwardError(is_takeover));
+    operation.set_is_takeover(*is_takeover);
   } else if (kind == Operation::RESUME) {
     proto::ResumeRequest request;
     if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
     record.mutable_ticket()->mutable_resume_request()->set_client_id(request.client_id());
     record.mutable_ticket()->mutable_resume_request()->set_sequence(request.sequence());
+    record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
+    record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
     record.set_viewer_epoch(request.viewer_epoch());
   }
-  SendToHomeGroup(kind, std::move(record), std::move(done));
+  router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));
 }
 
-void StreamRoutes::SendToHomeGroup(Operation::Kind kind, proto::StreamRecord record, RecordCompletion done) {
-  const GroupIndex home_group = GetHomeGroup(GetStreamId(record));
-  Operation operation;
-  operation.set_kind(kind);
-  *operation.mutable_record() = std::move(record);
-  router_.SendOperation(home_group, std::move(operation), std::move(done));
+RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
+  return [this, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
+    if (!record) return done(record);
+    router_.SynchronizeGroups(*record, std::move(done));
+  };
 }
 
 RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
-  return [this, call, &success_count](Result<proto::StreamRecord> record) {
+  return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
     if (!record && record.error().code == ErrorCode::kResourceExhausted) {
       refusal_count_.Increment();
       const Duration jitter(context_.loop.GenerateRandom() % kRefusalRetryDelay.count());
@@ -171,8 +200,10 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
       return call.Fail(
           MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title"));
     }
+    if (!ticket.is_adaptive()) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
     ticket.set_expiry_unix_s((context_.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
-    const proto::TitleRecord& title = *context_.catalog.FindById(TitleId{ticket.title_id()});
+    const proto::TitleInfo& version =
+        *FindVersion(*context_.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
 
     proto::GrantInfo grant;
     grant.set_stream_id(ticket.stream_id());
@@ -182,13 +213,14 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     const StripeMap map{static_cast<uint32_t>(view->config.slots_size()), ticket.seed(), rendition->unit_count()};
     grant.set_deferrable_slots(EstimateDeferrableSlots(map, record->position_us(), rendition->duration_us()));
     grant.set_start_s(ToSeconds(Duration(record->position_us())));
-    grant.set_bits_per_second(MakeReservation(*record, *rendition).profile.bits_per_second);
-    grant.set_rendition_count(FindVersion(title, ticket.title_version())->renditions_size());
+    grant.set_bits_per_second(GetMeanBitrate(*rendition));
+    grant.set_rendition_count(version.renditions_size());
     Json response = ConvertMessageToJson(grant);
     response["group"] = DescribeGroup(view->config);
+    if (ticket.is_adaptive()) response["renditions"] = DescribeRenditions(context_.cluster, version, ticket);
     success_count.Increment();
     call.Reply(std::move(response));
-  };
+  });
 }
 
 RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {

@@ -16,10 +16,11 @@ class StreamRoutes {
  private:
   void HandleAdmission(const ApiCall& call);
   void AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record);
-  void SendToHomeGroup(proto::StreamOperation::Kind kind, proto::StreamRecord record, RecordCompletion done);
   // Performs `kind` on the stream in the call's path.
   void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done);
 
+  // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
+  RecordCompletion SynchronizeGroups(RecordCompletion done);
   RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
   RecordCompletion ReplyWithInfo(const ApiCall& call);
 

@@ -57,6 +57,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
     Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
     push.media_deadline = planner_.GetDeadline(unit);
+    push.is_prefetch = planner_.IsPrefetch(unit, playhead);
     if (schedule_.state() == proto::Schedule::STARTING &&
         (push.media_deadline <= playhead || now - generation_time_ < kLongStartupWait)) {
       push.priority = {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay)};

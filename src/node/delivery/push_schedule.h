@@ -15,6 +15,7 @@ struct Push {
   TimePoint release_time;
   Priority priority;
   Duration media_deadline{};  // See UnitPlanner::GetDeadline.
+  bool is_prefetch = false;   // See UnitPlanner::IsPrefetch.
   bool is_demoted = false;    // See StreamPusher::HasScatteredExclusion.
 };
 

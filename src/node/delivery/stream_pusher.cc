@@ -106,7 +106,9 @@ void StreamPusher::StartPushes() {
       next_push_time = push->release_time;
       break;
     }
-    const Duration delay = stream_.context.rate_limiter.TryAcquire(MakeRateRequest(stream_, *push), now);
+    const Duration delay = push->is_prefetch
+                               ? Duration::zero()
+                               : stream_.context.rate_limiter.TryAcquire(MakeRateRequest(stream_, *push), now);
     is_rate_limited_ = delay > Duration::zero();
     if (is_rate_limited_) {
       next_push_time = now + delay;

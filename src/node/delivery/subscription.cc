@@ -1,6 +1,7 @@
 #include "node/delivery/subscription.h"
 
 #include "protocol/error_info.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -75,7 +76,13 @@ Result<> Subscription::Authenticate(const proto::Subscribe& request) {
   if (auto valid = CheckProtocolVersion(request.protocol_version()); !valid) return valid;
   auto ticket = VerifyTicket(context_.node.keys, request.ticket(), context_.node.runtime.loop.GetWallTime());
   if (!ticket) return ForwardError(ticket);
-  ticket_ = std::move(*ticket);
+  auto selected = SelectRendition(*ticket, request.has_rendition() ? request.rendition() : ticket->rendition());
+  if (!selected || request.session_index() >= (ticket->is_adaptive() ? kMaxSessionCount : 1)) {
+    return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {} with session_index {}",
+                     request.rendition(), request.session_index());
+  }
+  signed_ticket_ = std::move(*ticket);
+  ticket_ = std::move(*selected);
   request_ = request;
   is_authenticated_ = true;
   return {};
@@ -165,19 +172,20 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
       std::max(ticket_.mirror_level(), context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()}));
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
+  const bool is_reserved_rendition = ticket_.rendition() == signed_ticket_.rendition();
   std::optional<TimePoint> new_phase;
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
       schedule.state() == proto::Schedule::PLAYING) {
     new_phase = channel_.last_receive_time() -
                 std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
   }
-  context_.positions.RecordPosition(*attachment_id_, ticket_,
+  context_.positions.RecordPosition(*attachment_id_, signed_ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
                                      .media_time = pusher_->timeline().GetStartTime(position.unit()),
                                      .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
-                                     .mirror_level = std::min(used_level, stored_level),
+                                     .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
                                      .new_phase = new_phase},
                                     std::move(on_durable));
 }

@@ -29,6 +29,7 @@ class Subscription final : private Channel::Handler {
   // Tells the viewer why, and ends the subscription.
   void Reject(const Error& error);
 
+  [[nodiscard]] uint32_t session_index() const { return request_.session_index(); }
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
 
@@ -56,7 +57,8 @@ class Subscription final : private Channel::Handler {
   uint64_t clock_epoch_ = 0;  // Of the last position report.
   bool is_authenticated_ = false;
   proto::Subscribe request_;
-  proto::Ticket ticket_;
+  proto::Ticket signed_ticket_;
+  proto::Ticket ticket_;  // For the requested rendition; see SelectRendition.
   std::optional<AttachmentId> attachment_id_;
   bool is_loading_ = false;
   std::unique_ptr<Timer> activation_timer_;

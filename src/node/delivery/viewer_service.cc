@@ -1,6 +1,15 @@
 #include "node/delivery/viewer_service.h"
 
+#include "protocol/ticket_renditions.h"
+
 namespace stripecast {
+namespace {
+
+std::pair<StreamId, uint32_t> GetSessionKey(const Subscription& subscription) {
+  return {StreamId{subscription.ticket().stream_id()}, subscription.session_index()};
+}
+
+}  // namespace
 
 ViewerService::ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store,
                              PositionService& positions, DataPath& data_path)
@@ -11,9 +20,11 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
   positions.SetEvictionHandler(lifetime_.Bind([this](StreamId stream, uint64_t resume_epoch, const Error& error) {
-    const auto entry = attached_subscriptions_.find(stream);
-    if (entry != attached_subscriptions_.end() && entry->second->ticket().resume_epoch() <= resume_epoch) {
-      entry->second->Reject(error);
+    for (uint32_t index = 0; index < kMaxSessionCount; ++index) {
+      const auto entry = attached_subscriptions_.find({stream, index});
+      if (entry != attached_subscriptions_.end() && entry->second->ticket().resume_epoch() <= resume_epoch) {
+        entry->second->Reject(error);
+      }
     }
   }));
 }
@@ -32,7 +43,7 @@ proto::DeliveryStatus ViewerService::GetStatus() const {
 
 Result<> ViewerService::ClaimStream(Subscription& subscription) {
   const Error duplicate_error{ErrorCode::kUnavailable, "a later connection has presented the same ticket"};
-  Subscription*& holder = attached_subscriptions_[StreamId{subscription.ticket().stream_id()}];
+  Subscription*& holder = attached_subscriptions_[GetSessionKey(subscription)];
   subscription_count_.Set(static_cast<double>(attached_subscriptions_.size()));
   const bool is_resume = holder != nullptr && holder->ticket().resume_epoch() < subscription.ticket().resume_epoch();
   // On a lossy path, the ticket of an abandoned connection can arrive after that of its successor.
@@ -45,7 +56,7 @@ Result<> ViewerService::ClaimStream(Subscription& subscription) {
 }
 
 void ViewerService::OnEnded(Subscription& subscription) {
-  const auto entry = attached_subscriptions_.find(StreamId{subscription.ticket().stream_id()});
+  const auto entry = attached_subscriptions_.find(GetSessionKey(subscription));
   if (entry != attached_subscriptions_.end() && entry->second == &subscription) attached_subscriptions_.erase(entry);
   subscription_count_.Set(static_cast<double>(attached_subscriptions_.size()));
   subscriptions_.erase(subscription.id());

@@ -7,9 +7,9 @@
 
 namespace stripecast {
 
-// Holds a node's subscriptions: at most one for each stream. It passes changes of the group on to the viewers, and ends
-// every subscription when the node loses its slot or starts to lag. The latter frees the units that wait for a slow or
-// partitioned link, over which the viewers' resets may not arrive. Not thread-safe.
+// Holds a node's subscriptions: at most one for each session of a stream. It passes changes of the group on to the
+// viewers, and ends every subscription when the node loses its slot or starts to lag. The latter frees the units that
+// wait for a slow or partitioned link, over which the viewers' resets may not arrive. Not thread-safe.
 class ViewerService final : private Subscription::Owner {
  public:
   // Connections beyond this count are closed at once.
@@ -34,7 +34,7 @@ class ViewerService final : private Subscription::Owner {
   ExclusionCounter exclusion_counter_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
-  std::map<StreamId, Subscription*> attached_subscriptions_;
+  std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.
   uint64_t last_subscription_id_ = 0;
   std::optional<SlotIndex> slot_;
   std::string announced_config_;  // Serialized.

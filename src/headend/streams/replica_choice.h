@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "headend/catalog/title_record.h"
+#include "protocol/ticket.pb.h"
+
+// The order in which a stream tries the replicas of its title: pure functions.
+namespace stripecast {
+
+double GetMeanBitrate(const proto::RenditionInfo& rendition);
+
+// Returns the indexes of the renditions of `version`, from the highest mean bitrate down.
+std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version);
+
+// Returns a copy of `ticket` for each serving replica of its rendition, from the lowest `get_load` of their groups up.
+// For an adaptive ticket, the same follows for each lower rendition, and each copy covers the renditions below its own,
+// in groups that it already uses where possible. `ticket` must name a rendition of the current version of `title`.
+std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::Ticket& ticket,
+                                                const std::function<double(GroupIndex)>& get_load);
+
+}  // namespace stripecast
