@@ -47,13 +47,13 @@ void SendTrackFile(const PlayerCall& call, Playback& playback) {
 
 void SendSubtitleFile(const PlayerCall& call, Playback& playback) {
   playback.LoadPresentation(call.ContinueWith([call](const Presentation& presentation) {
-    const auto& tracks = presentation.GetSubtitleSource().subtitles();
+    const auto tracks = presentation.ListSubtitles();
     const uint32_t track = ParseIndex(call.GetParameter("track"));
     if (std::cmp_greater_equal(track, tracks.size())) return SendNotFound(call);
     const std::string& file_name = call.GetParameter("file");
     if (file_name == "playlist.m3u8") return call.ReplyText(kPlaylistType, WriteSubtitlePlaylist(presentation));
     if (file_name != "cues.vtt") return SendNotFound(call);
-    call.ReplyText("text/vtt; charset=utf-8", WriteWebVtt(tracks[static_cast<int>(track)]));
+    call.ReplyText("text/vtt; charset=utf-8", WriteWebVtt(*tracks[track]));
   }));
 }
 

@@ -71,7 +71,8 @@ def check_media_playlist(client: HlsClient, path: str) -> MediaPlaylist:
 
 def check_presentation(client: HlsClient) -> None:
     master = client.master_playlist
-    renditions = [(tag["GROUP-ID"], check_media_playlist(client, tag["URI"])) for tag in parse_tags(master, "MEDIA")]
+    tags = [tag for tag in parse_tags(master, "MEDIA") if tag["TYPE"] != "CLOSED-CAPTIONS"]
+    renditions = [(tag["GROUP-ID"], check_media_playlist(client, tag["URI"])) for tag in tags]
     for variant, path in zip(parse_tags(master, "STREAM-INF"), re.findall(r"^[^#\n].*", master, re.M), strict=True):
         video = check_media_playlist(client, path)
         audio, subtitles = (

@@ -39,7 +39,7 @@ void Playback::AdoptAdmission(const Admission& admission, Quota::Reservation lin
 }
 
 void Playback::LoadPresentation(Callback<Retryable<Presentation>> done) {
-  Presentation presentation{.audio_rendition = GetBaseRendition(claims_)};
+  Presentation presentation;
   for (RenditionStream& stream : streams_) {
     if (!stream.rendition()) {
       return stream.LoadRendition([this, done = std::move(done)](const Retryable<>& loaded) mutable {

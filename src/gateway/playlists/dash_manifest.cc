@@ -1,13 +1,15 @@
 #include "gateway/playlists/dash_manifest.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
+#include <set>
 
+#include "gateway/playlists/codec_string.h"
 #include "gateway/playlists/track_attributes.h"
 #include "media/mp4/sample_entry.h"
+#include "media/tracks/track_roles.h"
 
 namespace stripecast {
 namespace {
@@ -37,9 +39,9 @@ std::string FormatRepresentation(const Presentation& presentation, std::string_v
 </SegmentTemplate>
 </Representation>
 )",
-                     index, track, rendition.tracks[track].peak_bits_per_second, GetCodecString(movie_track),
-                     attributes, movie_track.timescale, FormatSegmentTimeline(rendition.tracks[track].segments),
-                     children, base_url);
+                     index, track, rendition.tracks[track].peak_bits_per_second,
+                     GetCodecString(*rendition.media, track), attributes, movie_track.timescale,
+                     FormatSegmentTimeline(rendition.tracks[track].segments), children, base_url);
 }
 
 std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
@@ -56,68 +58,185 @@ std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {
   return text;
 }
 
-std::string FormatAdaptationSet(std::string_view mime_type, std::string_view language, std::string_view children) {
+std::string FormatAdaptationSet(std::string_view mime_type, std::string_view attributes, std::string_view children) {
   return fmt::format("<AdaptationSet contentType=\"{}\" mimeType=\"{}\"{}>\n{}</AdaptationSet>\n",
-                     mime_type.substr(0, mime_type.find('/')), mime_type,
-                     language.empty() ? "" : fmt::format(" lang=\"{}\"", language), children);
+                     mime_type.substr(0, mime_type.find('/')), mime_type, attributes, children);
 }
 
-std::string FormatLabelAndRole(const TrackChoice& choice, std::string_view role) {
-  return fmt::format("<Label>{}</Label>\n<Role schemeIdUri=\"urn:mpeg:dash:role:2011\" value=\"{}\"/>\n",
-                     EscapeXml(choice.name), role);
+std::string FormatDescriptor(std::string_view element, std::string_view scheme, const auto& value) {
+  return fmt::format("<{} schemeIdUri=\"{}\" value=\"{}\"/>\n", element, scheme, value);
 }
 
-std::string FormatVideoSet(const Presentation& presentation, std::string_view base_url) {
-  std::vector<std::string> protections;
-  for (const auto& rendition : presentation.renditions)
-    protections.push_back(FormatProtection(*rendition->media, kVideoTrack));
-  const bool has_one_key = std::ranges::count(protections, protections.front()) == std::ssize(protections);
-  std::string children = has_one_key ? protections.front() : "";
-  for (RenditionIndex index = 0; index < presentation.renditions.size(); ++index) {
-    const RenditionMedia& media = *presentation.renditions[index]->media;
-    const int64_t millihertz = std::lround(GetMeanFrameRate(media) * 1000);
-    const int64_t divisor = std::gcd(millihertz, 1000);
-    const std::string attributes =
-        fmt::format(R"(width="{}" height="{}" frameRate="{}/{}")", media.GetTrack(kVideoTrack).width(),
-                    media.GetTrack(kVideoTrack).height(), millihertz / divisor, 1000 / divisor);
-    children += FormatRepresentation(presentation, base_url, index, kVideoTrack, attributes,
-                                     has_one_key ? "" : protections[index]);
+std::string FormatLanguage(const TrackChoice& choice) {
+  return choice.language.empty() ? "" : fmt::format(" lang=\"{}\"", choice.language);
+}
+
+std::string FormatLabelAndRoles(TrackKind kind, const TrackChoice& choice) {
+  std::string text = fmt::format("<Label>{}</Label>\n", EscapeXml(choice.name));
+  std::vector<std::string_view> roles;
+  if (kind == TrackKind::kAudio) {
+    roles.emplace_back(choice.is_default ? "main" : "alternate");
+  } else if (!choice.HasRole(proto::TRACK_ROLE_FORCED) && !choice.HasRole(proto::TRACK_ROLE_HEARING_IMPAIRED)) {
+    roles.emplace_back("subtitle");
   }
-  return FormatAdaptationSet("video/mp4", "", children);
+  for (const RoleNames& names : ListRoleNames(kind)) {
+    if (!choice.HasRole(names.role)) continue;
+    if (!names.audio_purpose.empty())
+      text += FormatDescriptor("Accessibility", kAudioPurposeScheme, names.audio_purpose);
+    if (!names.dash_role.empty()) roles.push_back(names.dash_role);
+  }
+  if (kind == TrackKind::kSubtitles && choice.is_default) roles.emplace_back("main");
+  for (const std::string_view role : roles) text += FormatDescriptor("Role", kDashRoleScheme, role);
+  return text;
+}
+
+// These are not essential properties, because players drop a set with one that they do not know.
+std::string FormatColor(const RenditionMedia& media) {
+  const proto::MediaTrack& video = media.GetTrack(kVideoTrack);
+  constexpr uint32_t kBt2020Primaries = 9;
+  if (!video.has_color() || (GetVideoRange(media) == "SDR" && video.color().primaries() < kBt2020Primaries)) return "";
+  const auto format_property = [](std::string_view name, uint32_t value) {
+    return FormatDescriptor("SupplementalProperty", fmt::format("urn:mpeg:mpegB:cicp:{}", name), value);
+  };
+  return format_property("ColourPrimaries", video.color().primaries()) +
+         format_property("TransferCharacteristics", video.color().transfer()) +
+         format_property("MatrixCoefficients", video.color().matrix());
+}
+
+// SCTE 214-1. The frames do not state the captions' languages.
+std::string FormatCaptions(const Presentation& presentation, std::span<const RenditionIndex> indexes) {
+  std::map<std::string_view, std::set<std::string>> entries_by_scheme;
+  for (const RenditionIndex index : indexes) {
+    const proto::FrameProperties& frames = presentation.GetMedia(index).GetTrack(kVideoTrack).frame_properties();
+    for (const uint32_t channel : frames.cea608_channels()) {
+      entries_by_scheme["urn:scte:dash:cc:cea-608:2015"].insert(fmt::format("CC{}=und", channel));
+    }
+    for (const uint32_t service : frames.cea708_services()) {
+      entries_by_scheme["urn:scte:dash:cc:cea-708:2015"].insert(fmt::format("{}=lang:und", service));
+    }
+  }
+  std::string text;
+  for (const auto& [scheme, entries] : entries_by_scheme) {
+    text += FormatDescriptor("Accessibility", scheme, absl::StrJoin(entries, ";"));
+  }
+  return text;
+}
+
+// A player switches freely inside an adaptation set, so its renditions must share the codec and the color space.
+std::vector<std::vector<RenditionIndex>> GroupVideoTracks(const Presentation& presentation) {
+  std::vector<std::vector<RenditionIndex>> groups;
+  std::map<std::string, size_t> group_indexes;
+  for (const RenditionIndex index : presentation.ListRenditions()) {
+    const RenditionMedia& media = presentation.GetMedia(index);
+    const std::string key =
+        fmt::format("{:.4} {} {}", GetCodecString(media, kVideoTrack), GetVideoRange(media), FormatColor(media));
+    const auto [entry, is_new] = group_indexes.emplace(key, groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(index);
+  }
+  return groups;
+}
+
+bool HaveAlignedSegments(const Rendition& first, const Rendition& second) {
+  const auto make_projection = [](const Rendition& rendition) {
+    return [timescale = rendition.media->GetMovieTrack(kVideoTrack).timescale](const Segment& segment) {
+      return ConvertTicksToDuration(segment.start_ticks, timescale);
+    };
+  };
+  return std::ranges::equal(first.tracks[kVideoTrack].segments, second.tracks[kVideoTrack].segments, {},
+                            make_projection(first), make_projection(second));
+}
+
+// Returns the attributes that hold for all of `indexes`.
+std::string FormatVideoSetAttributes(const Presentation& presentation, std::span<const RenditionIndex> indexes) {
+  std::set<std::string> picture_aspects;
+  bool is_aligned = true;
+  bool is_independent = true;
+  for (const RenditionIndex index : indexes) {
+    const Rendition& rendition = *presentation.renditions[index];
+    const proto::MediaTrack& video = rendition.media->GetTrack(kVideoTrack);
+    const Ratio sample = GetSampleAspectRatio(*rendition.media);
+    const Ratio picture = Ratio::Reduce(video.width() * sample.numerator, video.height() * sample.denominator);
+    picture_aspects.insert(fmt::format(" par=\"{}:{}\"", picture.numerator, picture.denominator));
+    is_aligned &= HaveAlignedSegments(rendition, *presentation.renditions[indexes.front()]);
+    is_independent &= HasIndependentSegments(rendition);
+  }
+  return fmt::format("{}{}{}", picture_aspects.size() == 1 ? *picture_aspects.begin() : "",
+                     is_aligned ? " segmentAlignment=\"true\"" : "", is_independent ? " startWithSAP=\"1\"" : "");
+}
+
+std::string FormatVideoAttributes(const RenditionMedia& media) {
+  const proto::MediaTrack& video = media.GetTrack(kVideoTrack);
+  const Ratio rate = GetFrameRateRatio(media);
+  const Ratio aspect = GetSampleAspectRatio(media);
+  std::string text =
+      fmt::format(R"(width="{}" height="{}" frameRate="{}/{}" sar="{}:{}")", video.width(), video.height(),
+                  rate.numerator, rate.denominator, aspect.numerator, aspect.denominator);
+  if (video.is_interlaced()) text += " scanType=\"interlaced\"";
+  if (const auto supplement = GetSupplementalCodec(media)) {
+    text += fmt::format(R"( scte214:supplementalCodecs="{}" scte214:supplementalProfiles="{}")", supplement->codec,
+                        supplement->brand);
+  }
+  return text;
+}
+
+std::string FormatVideoSet(const Presentation& presentation, std::string_view base_url,
+                           std::span<const RenditionIndex> indexes) {
+  const auto format_protection = [&](RenditionIndex index) {
+    return FormatProtection(presentation.GetMedia(index), kVideoTrack);
+  };
+  const std::string first_protection = format_protection(indexes.front());
+  const bool has_one_key = std::ranges::count(indexes, first_protection, format_protection) == std::ssize(indexes);
+  std::string children = has_one_key ? first_protection : "";
+  children += FormatColor(presentation.GetMedia(indexes.front())) + FormatCaptions(presentation, indexes);
+  for (const RenditionIndex index : indexes) {
+    children += FormatRepresentation(presentation, base_url, index, kVideoTrack,
+                                     FormatVideoAttributes(presentation.GetMedia(index)),
+                                     has_one_key ? "" : format_protection(index));
+  }
+  return FormatAdaptationSet("video/mp4", FormatVideoSetAttributes(presentation, indexes), children);
 }
 
 std::string FormatAudioSet(const Presentation& presentation, std::string_view base_url, const TrackChoice& choice) {
-  const RenditionMedia& media = *presentation.GetAudioRendition().media;
-  const proto::MediaTrack& track = media.GetTrack(choice.index);
-  std::string children = fmt::format(
-      "<AudioChannelConfiguration schemeIdUri=\"urn:mpeg:dash:23003:3:audio_channel_configuration:2011\" "
-      "value=\"{}\"/>\n",
-      track.channel_count());
-  children += FormatProtection(media, choice.index);
-  children += FormatLabelAndRole(choice, choice.is_default ? "main" : "alternate");
-  children += FormatRepresentation(presentation, base_url, presentation.audio_rendition, choice.index,
+  const auto& [rendition, index] = choice.location;
+  const RenditionMedia& media = presentation.GetMedia(rendition);
+  const proto::MediaTrack& track = media.GetTrack(index);
+  std::string children = FormatDescriptor(
+      "AudioChannelConfiguration", "urn:mpeg:dash:23003:3:audio_channel_configuration:2011", track.channel_count());
+  children += FormatProtection(media, index);
+  if (const uint32_t object_count = GetAudioObjectCount(media.GetMovieTrack(index)); object_count > 0) {
+    children += FormatDescriptor("SupplementalProperty", "tag:dolby.com,2018:dash:EC3_ExtensionType:2018", "JOC");
+    children += FormatDescriptor("SupplementalProperty", "tag:dolby.com,2018:dash:EC3_ExtensionComplexityIndex:2018",
+                                 object_count);
+  }
+  children += FormatLabelAndRoles(TrackKind::kAudio, choice);
+  children += FormatRepresentation(presentation, base_url, rendition, index,
                                    fmt::format("audioSamplingRate=\"{}\"", track.sample_rate()));
-  return FormatAdaptationSet("audio/mp4", choice.language, children);
+  return FormatAdaptationSet("audio/mp4", FormatLanguage(choice), children);
 }
 
 std::string FormatSubtitleSet(std::string_view base_url, const TrackChoice& choice) {
   const std::string representation = fmt::format(
       "<Representation id=\"text-{0}\" "
       "bandwidth=\"256\"><BaseURL>{1}subtitles/{0}/cues.vtt</BaseURL></Representation>\n",
-      choice.index, base_url);
-  return FormatAdaptationSet("text/vtt", choice.language, FormatLabelAndRole(choice, "subtitle") + representation);
+      choice.location.track, base_url);
+  return FormatAdaptationSet("text/vtt", FormatLanguage(choice),
+                             FormatLabelAndRoles(TrackKind::kSubtitles, choice) + representation);
 }
 
 }  // namespace
 
 // Each URL repeats `base_url`, because FFmpeg does not resolve one relative BaseURL against another.
 std::string WriteDashManifest(const Presentation& presentation, std::string_view base_url) {
-  std::string sets = FormatVideoSet(presentation, base_url);
-  for (const TrackChoice& choice : ListAudioChoices(presentation))
+  std::string sets;
+  for (const auto& indexes : GroupVideoTracks(presentation)) sets += FormatVideoSet(presentation, base_url, indexes);
+  for (const TrackChoice& choice : ListAudioChoices(presentation, presentation.ListAudioTracks())) {
     sets += FormatAudioSet(presentation, base_url, choice);
+  }
   for (const TrackChoice& choice : ListSubtitleChoices(presentation)) sets += FormatSubtitleSet(base_url, choice);
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
-<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013" type="static"
+<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013"
+     xmlns:scte214="urn:scte:dash:scte214-extensions" type="static"
      profiles="urn:mpeg:dash:profile:full:2011" minBufferTime="PT{:.3f}S" mediaPresentationDuration="PT{:.6f}S">
 <Period id="0" start="PT0S">
 {}</Period>

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
+#include "base/sha256.h"
 #include "media/mp4/fragment_writer.h"
 
 namespace stripecast {
@@ -63,6 +65,48 @@ SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale)
   return list;
 }
 
+// Times are left out, because they shift with the first frame of each encode.
+std::string DigestSubtitles(const proto::SubtitleTrack& track) {
+  Sha256 hash;
+  hash.Update(AsBytes(track.label().SerializeAsString()));
+  for (const proto::SubtitleCue& cue : track.cues()) hash.Update(AsBytes(cue.text()));
+  return hash.FinishDigest();
+}
+
+// Returns, for each audio track, what other encodes of it share.
+std::vector<std::string> ListAudioKeys(const Rendition& rendition) {
+  std::vector<std::string> keys;
+  for (TrackIndex index = kVideoTrack + 1; index < rendition.media->track_count(); ++index) {
+    const proto::MediaTrack& track = rendition.media->GetTrack(index);
+    keys.push_back(fmt::format("{} {} {} {} {}", track.codec_name(), track.channel_count(), track.label().language(),
+                               fmt::join(track.label().roles(), ","), track.label().name()));
+  }
+  return keys;
+}
+
+std::vector<RenditionIndex> SortByBitrate(const Presentation& presentation) {
+  std::vector<RenditionIndex> indexes = presentation.ListRenditions();
+  std::ranges::stable_sort(indexes, {},
+                           [&](RenditionIndex index) { return presentation.renditions[index]->mean_bits_per_second; });
+  return indexes;
+}
+
+// Returns the union of the renditions' keys as indexes in the result of `list_keys`. A key occurs as often as in the
+// rendition that has it most often.
+std::vector<TrackLocation> UniteTracks(const Presentation& presentation, auto list_keys) {
+  std::vector<TrackLocation> locations;
+  std::set<std::pair<std::string, size_t>> listed_occurrences;
+  for (const RenditionIndex rendition : SortByBitrate(presentation)) {
+    const std::vector<std::string> keys = std::invoke(list_keys, *presentation.renditions[rendition]);
+    std::map<std::string, size_t> counts;
+    for (TrackIndex index = 0; index < keys.size(); ++index) {
+      if (listed_occurrences.emplace(keys[index], counts[keys[index]]++).second)
+        locations.push_back({rendition, index});
+    }
+  }
+  return locations;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, const std::string& media_description) {
@@ -73,7 +117,10 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
   for (TrackIndex track = 0; track < rendition.media->track_count(); ++track) {
     rendition.tracks.push_back(SummarizeSegments(ListSegments(rendition.media->GetTrack(track), starts),
                                                  rendition.media->GetMovieTrack(track).timescale));
+    rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
   }
+  std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),
+                         DigestSubtitles);
   // The last video segment starts with a frame, at which both times are known, unless it is also the first.
   const proto::MediaTrack& video = rendition.media->GetTrack(kVideoTrack);
   const UnitIndex unit = rendition.tracks[kVideoTrack].segments.back().first_unit;
@@ -84,21 +131,39 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
   return std::make_shared<const Rendition>(std::move(rendition));
 }
 
-const proto::MediaDescription& Presentation::GetSubtitleSource() const {
-  const auto count_subtitles = [](const auto& rendition) { return rendition->media->description().subtitles_size(); };
-  return (*std::ranges::max_element(renditions, {}, count_subtitles))->media->description();
+std::vector<RenditionIndex> Presentation::ListRenditions() const {
+  std::vector<RenditionIndex> indexes;
+  for (RenditionIndex index = 0; index < renditions.size(); ++index) {
+    if (renditions[index]) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::vector<TrackLocation> Presentation::ListAudioTracks() const {
+  std::vector<TrackLocation> locations = UniteTracks(*this, ListAudioKeys);
+  for (TrackLocation& location : locations) location.track += kVideoTrack + 1;
+  return locations;
+}
+
+std::vector<const proto::SubtitleTrack*> Presentation::ListSubtitles() const {
+  std::vector<const proto::SubtitleTrack*> tracks;
+  for (const auto& [rendition, track] : UniteTracks(*this, &Rendition::subtitle_digests)) {
+    tracks.push_back(&GetMedia(rendition).description().subtitles(static_cast<int>(track)));
+  }
+  return tracks;
 }
 
 Duration Presentation::GetMaxSegmentDuration() const {
   Duration duration{};
-  for (const auto& rendition : renditions) {
-    for (const SegmentList& track : rendition->tracks) duration = std::max(duration, track.max_duration);
+  for (const RenditionIndex index : ListRenditions()) {
+    for (const SegmentList& track : renditions[index]->tracks) duration = std::max(duration, track.max_duration);
   }
   return duration;
 }
 
 Duration Presentation::GetDuration() const {
-  return std::ranges::max_element(GetAudioRendition().tracks, {}, &SegmentList::end_time)->end_time;
+  const Rendition& lowest = *renditions[SortByBitrate(*this).front()];
+  return std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;
 }
 
 }  // namespace stripecast

@@ -43,18 +43,27 @@ struct Rendition {
   std::unique_ptr<const RenditionMedia> media;
   std::vector<SegmentList> tracks;
   Duration time_offset{};
+  uint64_t mean_bits_per_second = 0;
+  std::vector<std::string> subtitle_digests;  // Of each subtitle track's label and text.
 };
 
-// The renditions of a title. Each contributes its video track; one contributes the audio tracks.
+struct TrackLocation {
+  RenditionIndex rendition = 0;
+  TrackIndex track = 0;
+};
+
+// The renditions that a playback may use. Each contributes its video track. An audio or subtitle track that several
+// have is listed once, from the one with the lowest bitrate.
 struct Presentation {
-  [[nodiscard]] const Rendition& GetAudioRendition() const { return *renditions[audio_rendition]; }
-  // Returns the description that has the most subtitle tracks.
-  [[nodiscard]] const proto::MediaDescription& GetSubtitleSource() const;
+  // Returns the indexes of the renditions that are not null.
+  [[nodiscard]] std::vector<RenditionIndex> ListRenditions() const;
+  [[nodiscard]] std::vector<TrackLocation> ListAudioTracks() const;
+  [[nodiscard]] std::vector<const proto::SubtitleTrack*> ListSubtitles() const;
+  [[nodiscard]] const RenditionMedia& GetMedia(RenditionIndex index) const { return *renditions[index]->media; }
   [[nodiscard]] Duration GetDuration() const;
   [[nodiscard]] Duration GetMaxSegmentDuration() const;
 
-  std::vector<std::shared_ptr<const Rendition>> renditions;
-  RenditionIndex audio_rendition = 0;
+  std::vector<std::shared_ptr<const Rendition>> renditions;  // Null for a rendition that is not listed; not all are.
 };
 
 }  // namespace stripecast

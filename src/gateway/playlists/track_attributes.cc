@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
+
+#include "media/mp4/sample_entry.h"
 
 namespace stripecast {
 namespace {
@@ -33,13 +36,41 @@ std::string SanitizeName(const std::string& text) {
   return normalizer.normalize(name, status).toUTF8String(sanitized);
 }
 
-void AppendChoice(uint32_t index, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
+void AppendChoice(TrackLocation location, const proto::TrackLabel& label, std::vector<TrackChoice>& choices) {
   std::string name = SanitizeName(label.name());
   if (name.empty()) name = label.language().empty() ? fmt::format("Track {}", choices.size() + 1) : label.language();
   while (std::ranges::count(choices, name, &TrackChoice::name) > 0) name += fmt::format(" {}", choices.size() + 1);
-  const std::string language = ConvertToLanguageTag(label.language());
-  const bool is_first_of_language = std::ranges::count(choices, language, &TrackChoice::language) == 0;
-  choices.push_back({.index = index, .name = name, .language = language, .is_autoselected = is_first_of_language});
+  choices.push_back({.location = location,
+                     .name = name,
+                     .language = ConvertToLanguageTag(label.language()),
+                     .roles = {label.roles().begin(), label.roles().end()},
+                     .is_default = label.is_default()});
+}
+
+// A player selects by language and accessibility preferences, and never selects a commentary by itself.
+void MarkAutoselected(std::vector<TrackChoice>& choices) {
+  std::set<std::tuple<std::string, bool, bool, bool>> purposes;
+  const auto add_purpose = [&](const TrackChoice& choice) {
+    return purposes
+        .emplace(choice.language, choice.HasRole(proto::TRACK_ROLE_FORCED),
+                 choice.HasRole(proto::TRACK_ROLE_HEARING_IMPAIRED),
+                 choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED))
+        .second;
+  };
+  for (TrackChoice& choice : choices) choice.is_autoselected = choice.is_default && add_purpose(choice);
+  for (TrackChoice& choice : choices) {
+    choice.is_autoselected |= !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) && add_purpose(choice);
+  }
+}
+
+double GetMeanFrameRate(const RenditionMedia& media) {
+  const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
+  const auto& counts = track.sample_counts();
+  const auto first_unit = std::ranges::find_if(counts, [](uint32_t count) { return count > 0; }) - counts.begin();
+  const int64_t ticks =
+      std::max<int64_t>(1, track.end_decode_time() - track.decode_times(static_cast<int>(first_unit)));
+  return std::accumulate(counts.begin(), counts.end(), 0.0) * media.GetMovieTrack(kVideoTrack).timescale /
+         static_cast<double>(ticks);
 }
 
 ProtectionSystem DescribeProtectionSystem(const Box& box) {
@@ -55,45 +86,69 @@ std::string FormatCueTime(int64_t time_us) {
 
 }  // namespace
 
-std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation) {
-  const RenditionMedia& media = *presentation.GetAudioRendition().media;
+std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks) {
   std::vector<TrackChoice> choices;
-  for (TrackIndex track = kVideoTrack + 1; track < media.track_count(); ++track) {
-    AppendChoice(track, media.GetTrack(track).label(), choices);
+  for (const TrackLocation& location : tracks) {
+    AppendChoice(location, presentation.GetMedia(location.rendition).GetTrack(location.track).label(), choices);
+    std::erase(choices.back().roles, proto::TRACK_ROLE_FORCED);
   }
-  const auto is_source_default = [&](const TrackChoice& choice) {
-    return media.GetTrack(choice.index).label().is_default();
-  };
-  const auto default_choice = std::ranges::max_element(choices, {}, is_source_default);
-  for (TrackChoice& choice : choices) {
-    choice.is_default = choice.index == default_choice->index;
-    if (choice.language == default_choice->language) choice.is_autoselected = choice.is_default;
-  }
+  const auto default_choice = std::ranges::max_element(choices, {}, [](const TrackChoice& choice) {
+    return std::pair(choice.is_default, !choice.HasRole(proto::TRACK_ROLE_COMMENTARY) &&
+                                            !choice.HasRole(proto::TRACK_ROLE_VISUALLY_IMPAIRED));
+  });
+  for (TrackChoice& choice : choices) choice.is_default = &choice == &*default_choice;
+  MarkAutoselected(choices);
   return choices;
 }
 
 std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation) {
   std::vector<TrackChoice> choices;
-  for (const proto::SubtitleTrack& track : presentation.GetSubtitleSource().subtitles()) {
-    AppendChoice(choices.size(), track.label(), choices);
+  for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
+    AppendChoice({.track = static_cast<TrackIndex>(choices.size())}, track->label(), choices);
   }
+  // Matroska sets the flag unless a muxer clears it, so it means nothing if several tracks have it.
+  const bool has_one_default = std::ranges::count(choices, true, &TrackChoice::is_default) == 1;
+  for (TrackChoice& choice : choices) choice.is_default &= has_one_default;
+  MarkAutoselected(choices);
   return choices;
 }
 
-double GetMeanFrameRate(const RenditionMedia& media) {
-  const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
-  const auto& counts = track.sample_counts();
-  const auto first_unit = std::ranges::find_if(counts, [](uint32_t count) { return count > 0; }) - counts.begin();
-  const int64_t ticks =
-      std::max<int64_t>(1, track.end_decode_time() - track.decode_times(static_cast<int>(first_unit)));
-  return std::accumulate(counts.begin(), counts.end(), 0.0) * media.GetMovieTrack(kVideoTrack).timescale /
-         static_cast<double>(ticks);
+Ratio Ratio::Reduce(uint64_t numerator, uint64_t denominator) {
+  if (numerator == 0 || denominator == 0) return {};
+  const uint64_t divisor = std::gcd(numerator, denominator);
+  return {numerator / divisor, denominator / divisor};
+}
+
+Ratio GetSampleAspectRatio(const RenditionMedia& media) {
+  const uint64_t spacings = ByteReader(FindEntryBox(media.GetMovieTrack(kVideoTrack), "pasp")).ReadInteger(8);
+  return Ratio::Reduce(spacings >> 32, spacings & UINT32_MAX);
+}
+
+Ratio GetFrameRateRatio(const RenditionMedia& media) {
+  constexpr double kRoundingError = 4e-4;  // Relative; less than half of that between 24 and 24000/1001.
+  const double rate = GetMeanFrameRate(media);
+  for (const int denominator : {1000, 1001}) {
+    const int64_t numerator = 1000 * std::lround(rate * denominator / 1000);
+    if (std::abs(static_cast<double>(numerator) / denominator - rate) < kRoundingError * rate) {
+      return Ratio::Reduce(numerator, denominator);
+    }
+  }
+  return Ratio::Reduce(std::lround(rate * 1000), 1000);
+}
+
+bool HasIndependentSegments(const Rendition& rendition) {
+  const proto::MediaTrack& video = rendition.media->GetTrack(kVideoTrack);
+  return video.has_frame_properties() && !video.frame_properties().has_leading_frames() &&
+         std::ranges::all_of(rendition.tracks[kVideoTrack].segments, [&](const Segment& segment) {
+           return rendition.timeline.StartsOnKeyframe(segment.first_unit);
+         });
 }
 
 double GetPeakFrameRate(const RenditionMedia& media) {
   const proto::MediaTrack& track = media.GetTrack(kVideoTrack);
   const double timescale = media.GetMovieTrack(kVideoTrack).timescale;
-  double peak_rate = GetMeanFrameRate(media);
+  const Ratio mean_rate = GetFrameRateRatio(media);
+  double peak_rate = static_cast<double>(mean_rate.numerator) / static_cast<double>(mean_rate.denominator);
   for (int unit = 0; unit + 1 < track.sample_counts_size(); ++unit) {
     const double seconds = static_cast<double>(track.decode_times(unit + 1) - track.decode_times(unit)) / timescale;
     // A unit that has less than a frame more than expected differs only by the rounding of timestamps.
@@ -133,7 +188,8 @@ std::string WriteWebVtt(const proto::SubtitleTrack& track) {
   std::string text = "WEBVTT\n";
   for (const proto::SubtitleCue& cue : track.cues()) {
     if (cue.end_us() / 1000 <= cue.start_us() / 1000) continue;  // WebVTT forbids it.
-    text += fmt::format("\n{} --> {}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()), cue.text());
+    text += fmt::format("\n{} --> {}{}{}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()),
+                        cue.settings().empty() ? "" : " ", cue.settings(), cue.text());
   }
   return text;
 }
@@ -141,7 +197,7 @@ std::string WriteWebVtt(const proto::SubtitleTrack& track) {
 uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration) {
   constexpr size_t kMaxHeaderSize = 34;  // Of the file, and of a cue.
   size_t size = kMaxHeaderSize;
-  for (const proto::SubtitleCue& cue : track.cues()) size += kMaxHeaderSize + cue.text().size();
+  for (const proto::SubtitleCue& cue : track.cues()) size += kMaxHeaderSize + cue.settings().size() + cue.text().size();
   return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) / ToSeconds(std::max(duration, 1us))));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -10,18 +11,32 @@ namespace stripecast {
 
 // An audio or subtitle track, as the viewer selects it.
 struct TrackChoice {
-  uint32_t index = 0;
-  std::string name;  // Unique in its list; valid UTF-8 without control characters.
+  [[nodiscard]] bool HasRole(proto::TrackRole role) const { return std::ranges::count(roles, role) > 0; }
+
+  TrackLocation location;  // For subtitles, `track` is an index in Presentation::ListSubtitles.
+  std::string name;        // Unique in its list; valid UTF-8 without control characters.
   std::string language;
-  bool is_default = false;       // Set for exactly one audio track.
-  bool is_autoselected = false;  // Set for one track of each language: the default, or else the first.
+  std::vector<int> roles;        // Values of proto::TrackRole.
+  bool is_default = false;       // Set for exactly one audio track, and for at most one subtitle track.
+  bool is_autoselected = false;  // Set for one track of each language and purpose: the default, or else the first.
 };
 
-std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation);
+std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks);
 std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation);
 
-double GetMeanFrameRate(const RenditionMedia& media);
+// In lowest terms.
+struct Ratio {
+  static Ratio Reduce(uint64_t numerator, uint64_t denominator);
+
+  uint64_t numerator = 1;
+  uint64_t denominator = 1;
+};
+
+Ratio GetSampleAspectRatio(const RenditionMedia& media);
+Ratio GetFrameRateRatio(const RenditionMedia& media);
 double GetPeakFrameRate(const RenditionMedia& media);
+// Returns whether every frame of each video segment is known to decode without another segment.
+bool HasIndependentSegments(const Rendition& rendition);
 
 // One `pssh` box.
 struct ProtectionSystem {

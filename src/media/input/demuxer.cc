@@ -1,9 +1,10 @@
 #include "media/input/demuxer.h"
 
-#include <absl/strings/ascii.h>
-
+#include <map>
 #include <mutex>
 #include <utility>
+
+#include "media/tracks/track_roles.h"
 
 namespace stripecast {
 namespace {
@@ -21,6 +22,18 @@ constexpr int64_t kDurationToleranceUs = 2'000'000;
 std::string GetMetadata(const AVStream& stream, const char* key) {
   const AVDictionaryEntry* entry = av_dict_get(stream.metadata, key, nullptr, 0);
   return entry == nullptr ? "" : entry->value;
+}
+
+int GetDispositions(proto::TrackRole role) {
+  static const std::map<proto::TrackRole, int> kDispositions = {
+      {proto::TRACK_ROLE_FORCED, AV_DISPOSITION_FORCED},
+      {proto::TRACK_ROLE_HEARING_IMPAIRED, AV_DISPOSITION_HEARING_IMPAIRED | AV_DISPOSITION_CAPTIONS},
+      {proto::TRACK_ROLE_VISUALLY_IMPAIRED, AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS},
+      {proto::TRACK_ROLE_COMMENTARY, AV_DISPOSITION_COMMENT},
+      {proto::TRACK_ROLE_DUB, AV_DISPOSITION_DUB},
+      {proto::TRACK_ROLE_ORIGINAL, AV_DISPOSITION_ORIGINAL},
+      {proto::TRACK_ROLE_KARAOKE, AV_DISPOSITION_KARAOKE}};
+  return kDispositions.contains(role) ? kDispositions.at(role) : 0;
 }
 
 }  // namespace
@@ -138,11 +151,13 @@ std::string FormatLibavError(int error_number) {
 
 proto::TrackLabel GetTrackLabel(const AVStream& stream) {
   proto::TrackLabel label;
-  std::string language = GetMetadata(stream, "language");
-  std::erase_if(language, [](char character) { return !absl::ascii_isalnum(character) && character != '-'; });
-  if (language != "und") label.set_language(language);
+  SetLanguage(GetMetadata(stream, "language"), label);
   label.set_name(GetMetadata(stream, "title"));
   label.set_is_default((stream.disposition & AV_DISPOSITION_DEFAULT) != 0);
+  for (const RoleNames& names :
+       ListRoleNames(stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ? TrackKind::kAudio : TrackKind::kSubtitles)) {
+    if ((stream.disposition & GetDispositions(names.role)) != 0) AddRole(names.role, label);
+  }
   return label;
 }
 

@@ -50,6 +50,7 @@ SubtitleReader::SubtitleReader(const Demuxer& demuxer) {
     avcodec_parameters_to_context(track.decoder.get(), stream->codecpar);
     track.decoder->pkt_timebase = stream->time_base;
     *track.subtitles.mutable_label() = GetTrackLabel(*stream);
+    if (demuxer.HasFormat("mov")) track.subtitles.mutable_label()->clear_is_default();
     if (avcodec_open2(track.decoder.get(), nullptr, nullptr) >= 0) tracks_.emplace(stream->index, std::move(track));
   }
 }

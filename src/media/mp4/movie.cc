@@ -49,6 +49,7 @@ MovieTrack ParseTrack(ByteSpan trak, ByteSpan movie_extends, uint32_t movie_time
       .handler = AsText(ByteReader(FindBox(trak, {"mdia", "hdlr"})).SkipBytes(8).ReadBytes(4)),
       .timescale = ReadFieldAfterTimes(FindBox(trak, {"mdia", "mdhd"})),
       .sample_table = FindBox(trak, {"mdia", "minf", "stbl"}),
+      .user_data = FindBox(trak, {"udta"}),
   };
   track.edit_offset = ReadEditOffset(FindBox(trak, {"edts", "elst"}), movie_timescale, track.timescale);
   const auto entries = ParseBoxes(ByteReader(FindBox(track.sample_table, {"stsd"})).SkipBytes(8).remainder());

@@ -34,6 +34,7 @@ struct MovieTrack {
   SampleDefaults defaults;
   ByteSpan sample_table;  // The payload of `stbl`.
   Box sample_entry;
+  ByteSpan user_data;  // The payload of `udta`.
 };
 
 // A view of a `moov` box.

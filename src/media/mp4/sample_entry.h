@@ -1,19 +1,26 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "media/mp4/movie.h"
 
 namespace stripecast {
 
-// Returns the RFC 6381 codec string of `track`, such as "avc1.64001f". For an encrypted track it names the clear codec.
-std::string GetCodecString(const MovieTrack& track);
+// Returns the payload of the box `type` in the sample entry of `track`, or no bytes.
+ByteSpan FindEntryBox(const MovieTrack& track, std::string_view type);
 
 // Returns the type that `entry` has in init segments and codec strings.
 std::string_view GetPreferredEntryType(const Box& entry);
 
 // Returns the parameter sets in the payload of an `avcC` or `hvcC` box, in the form that they have inside a sample.
 std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc);
+
+// Both arguments and the result hold H.264's profile, constraint and level bytes. Returns the higher profile with the
+// higher level.
+constexpr uint32_t CombineAvcProfiles(uint32_t first, uint32_t second) {
+  return (std::max(first, second) & ~0xffU) | std::max(first & 0xff, second & 0xff);
+}
 
 // Common Encryption signalling.
 struct TrackProtection {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/buffer.h"
@@ -20,6 +21,13 @@ struct CodecDeleter {
 // Owns an object of libavcodec.
 template <typename T>
 using CodecPointer = std::unique_ptr<T, CodecDeleter>;
+
+// `codec` must have no extradata yet.
+inline void SetExtradata(ByteSpan bytes, AVCodecContext& codec) {
+  codec.extradata = static_cast<uint8_t*>(av_mallocz(bytes.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  codec.extradata_size = static_cast<int>(bytes.size());
+  std::ranges::copy(bytes, codec.extradata);
+}
 
 // libavcodec's parser, which finds the frames in an elementary stream and reads their headers.
 class FrameParser {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/mp4/fragment_writer.h"
+#include "media/tracks/header_properties.h"
 #include "media/ts/ts_packet.h"
 
 namespace stripecast {
@@ -63,6 +64,7 @@ Result<std::unique_ptr<const RenditionMedia>> RenditionMedia::Parse(const std::s
       (description.ts_stride() != 0 && std::ranges::count(kTsStrides, description.ts_stride()) == 0)) {
     return MakeError(ErrorCode::kDataLoss, "the media description does not match the title's {} units", unit_count);
   }
+  CompleteFromHeader(*movie, description);
   media->movie_ = std::move(*movie);
   return media;
 }

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-constexpr uint32_t kMediaDescriptionVersion = 1;
+constexpr uint32_t kMediaDescriptionVersion = 2;
 
 // An index in MediaDescription::tracks.
 using TrackIndex = uint32_t;
