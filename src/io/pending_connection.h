@@ -18,6 +18,9 @@ class PendingConnection : public Connection {
   [[nodiscard]] Congestion GetCongestion() const final {
     return connection_ && *connection_ ? (*connection_)->GetCongestion() : Congestion::kNone;
   }
+  [[nodiscard]] SendStatistics GetSendStatistics() const final {
+    return connection_ && *connection_ ? (*connection_)->GetSendStatistics() : SendStatistics();
+  }
   void EnableResetOnClose() final {
     if (connection_ && *connection_) (*connection_)->EnableResetOnClose();
   }

@@ -68,7 +68,9 @@ class TcpConnection final : public Connection {
     return TransferBytes(recvmsg, socket_->descriptor(), destinations);
   }
   Result<size_t> Write(std::span<const ByteSpan> sources) override {
-    return TransferBytes(sendmsg, socket_->descriptor(), sources);
+    auto byte_count = TransferBytes(sendmsg, socket_->descriptor(), sources);
+    written_byte_count_ += byte_count.value_or(0);
+    return byte_count;
   }
 
   void WaitReadable(Callback<> on_ready) override { socket_->WaitReadable(std::move(on_ready)); }
@@ -80,6 +82,19 @@ class TcpConnection final : public Connection {
     return info.tcpi_unacked > 0 ? Congestion::kPath : Congestion::kLocal;
   }
 
+  [[nodiscard]] SendStatistics GetSendStatistics() const override {
+    const tcp_info info = GetTcpInfo(socket_->descriptor());
+    // tcpi_bytes_sent would include what the local queue has dropped. tcpi_bytes_acked may include the SYN.
+    const uint64_t sent_bytes = written_byte_count_ - std::min<uint64_t>(info.tcpi_notsent_bytes, written_byte_count_);
+    const uint64_t delivered_bytes = std::min<uint64_t>(info.tcpi_bytes_acked, sent_bytes);
+    return {.delivered_bytes = delivered_bytes,
+            .retransmitted_bytes = info.tcpi_bytes_retrans,
+            .in_flight_bytes = sent_bytes - delivered_bytes,
+            .unsent_bytes = info.tcpi_notsent_bytes,
+            .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+            .is_receiver_full = info.tcpi_snd_wnd < info.tcpi_snd_mss};
+  }
+
   void EnableResetOnClose() override {
     const linger option{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_->descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
@@ -87,6 +102,7 @@ class TcpConnection final : public Connection {
 
  private:
   std::unique_ptr<Socket> socket_;
+  uint64_t written_byte_count_ = 0;
 };
 
 }  // namespace

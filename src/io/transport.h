@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/callback.h"
 #include "base/result.h"
+#include "base/time.h"
 
 namespace stripecast {
 
@@ -15,6 +16,16 @@ enum class Congestion : uint8_t {
   kNone,
   kPath,   // Earlier bytes are in flight, so any link of the path may be the limit.
   kLocal,  // Nothing is in flight: this host's own queue has refused the packets.
+};
+
+// The progress of the bytes that were written to a connection. With TLS, the counts include its framing.
+struct SendStatistics {
+  uint64_t delivered_bytes = 0;      // Acknowledged by the peer's kernel, since the connection began.
+  uint64_t retransmitted_bytes = 0;  // Since the connection began.
+  uint64_t in_flight_bytes = 0;      // Sent, but not delivered.
+  uint64_t unsent_bytes = 0;
+  Duration min_round_trip{};
+  bool is_receiver_full = false;  // The peer's process, not the network, holds up the unsent bytes.
 };
 
 // A non-blocking byte stream: TCP, with or without TLS. It is usable at once; until it is established, Read and Write
@@ -37,6 +48,8 @@ class Connection {
   virtual void WaitWritable(Callback<> on_ready) = 0;
 
   [[nodiscard]] virtual Congestion GetCongestion() const = 0;
+  // Costs a system call, and may be a few milliseconds old.
+  [[nodiscard]] virtual SendStatistics GetSendStatistics() const = 0;
   // Makes destruction reset the connection, so that bytes that are still unacknowledged cannot arrive seconds later.
   virtual void EnableResetOnClose() = 0;
 };

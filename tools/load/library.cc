@@ -36,7 +36,7 @@ class GeneratedSource final : public UnitSource {
 };
 
 // Returns a value with mean 1 and maximum `peak_ratio`. It is uniform unless that would go below kMinLengthRatio.
-double GenerateLengthRatio(double peak_ratio, Random& random) {
+double GenerateLengthRatio(double peak_ratio, LoadRandom& random) {
   const double minimum = std::max(2 - peak_ratio, kMinLengthRatio);
   const double exponent = std::max(1.0, (peak_ratio - 1) / (1 - kMinLengthRatio));
   return std::lerp(minimum, peak_ratio, std::pow(random.GenerateUniform(), exponent));
@@ -45,7 +45,7 @@ double GenerateLengthRatio(double peak_ratio, Random& random) {
 // Each unit begins a scene with a fixed probability, so the scenes have geometric durations.
 double GenerateSceneLevel(const GeneratedTitle& title, UnitIndex unit) {
   for (;; --unit) {
-    Random random(MixHash(title.seed + 1, unit));
+    LoadRandom random(MixHash(title.seed + 1, unit));
     if (random.GenerateUniform() * title.mean_scene_s < ToSeconds(kGeneratedUnitDuration) || unit == 0) {
       return random.GenerateLogNormal(kSceneSigma);
     }
@@ -67,7 +67,7 @@ uint64_t GeneratedTitle::ComputeLength() const {
 }
 
 size_t GeneratedTitle::ComputeUnitLength(UnitIndex unit) const {
-  Random random(MixHash(~seed, unit));
+  LoadRandom random(MixHash(~seed, unit));
   const double ratio =
       mean_scene_s > 0 ? std::min(peak_ratio, GenerateSceneLevel(*this, unit) * random.GenerateLogNormal(kUnitSigma))
                        : GenerateLengthRatio(peak_ratio, random);
@@ -75,7 +75,7 @@ size_t GeneratedTitle::ComputeUnitLength(UnitIndex unit) const {
 }
 
 Buffer GeneratedTitle::GenerateUnit(UnitIndex unit) const {
-  Random random(MixHash(seed, unit));
+  LoadRandom random(MixHash(seed, unit));
   const size_t length = ComputeUnitLength(unit);
   Buffer buffer = Buffer::Allocate(length + sizeof(uint64_t));
   uint8_t* const bytes = buffer.mutable_span().data();
@@ -97,7 +97,7 @@ Library::Library(const nlohmann::json& scenario)
       mean_scene_s_(scenario.at("library").value("scene_s", 0.0)) {}
 
 GeneratedTitle Library::GetTitle(uint32_t index) const {
-  Random random(MixHash(seed_, index));
+  LoadRandom random(MixHash(seed_, index));
   const double unit_s = ToSeconds(kGeneratedUnitDuration);
   const double duration_s = std::lerp(duration_s_[0], duration_s_[1], random.GenerateUniform());
   const double bitrate_mbit = std::lerp(bitrate_mbit_[0], bitrate_mbit_[1], random.GenerateUniform());

@@ -78,7 +78,7 @@ TEST(WorkloadTest, PlansFollowTheFractionsOfTheScenario) {
 TEST(WorkloadTest, FlashCrowdAtRankOneWatchesTheMostChosenTitle) {
   const Workload workload(MakeScenario());
   const ViewerPlan& plan = workload.plans().back();
-  Random random(1);
+  LoadRandom random(1);
   int choice_count = 0;
   for (int index = 0; index < 10'000; ++index) choice_count += workload.ChooseTitle(random) == plan.title;
   EXPECT_NEAR(choice_count, 10'000 / 4.499, 150);  // 4.499 is the 50th harmonic number.

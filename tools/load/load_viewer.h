@@ -54,7 +54,7 @@ class LoadViewer final : private ViewerObserver {
   HistoryWriter& history_;
   size_t plan_index_;
   const ViewerPlan& plan_;
-  Random random_;
+  LoadRandom random_;
   size_t script_index_ = 0;
   uint32_t session_count_ = 0;
 

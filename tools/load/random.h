@@ -9,9 +9,9 @@
 namespace stripecast {
 
 // A small seeded generator whose sequence is the same on every platform.
-class Random {
+class LoadRandom {
  public:
-  explicit Random(uint64_t seed) : seed_(seed) {}
+  explicit LoadRandom(uint64_t seed) : seed_(seed) {}
 
   uint64_t GenerateBits() { return MixHash(seed_, count_++); }
   // Returns a value in [0, 1).

@@ -18,7 +18,7 @@ Workload::Workload(const nlohmann::json& scenario)
   action_rates_ = {.seek = viewers.at("seeks_per_minute").get<double>() / 60,
                    .pause = viewers.at("pauses_per_minute").get<double>() / 60,
                    .leave = 1 / viewers.at("session_mean_s").get<double>()};
-  Random random(~scenario.at("seed").get<uint64_t>());
+  LoadRandom random(~scenario.at("seed").get<uint64_t>());
   RankTitles(viewers.at("zipf_exponent"), random);
   AddViewers(viewers, {.starts_at_random_position = true}, viewers.at("count"), viewers.at("ramp_s"), random);
 
@@ -31,13 +31,13 @@ Workload::Workload(const nlohmann::json& scenario)
   for (const auto& [time, event] : events) ApplyEvent(viewers, event, time, random);
 }
 
-uint32_t Workload::ChooseTitle(Random& random) const {
+uint32_t Workload::ChooseTitle(LoadRandom& random) const {
   const auto rank =
       std::ranges::lower_bound(cumulative_weights_, random.GenerateUniform() * cumulative_weights_.back());
   return titles_by_rank_[rank - cumulative_weights_.begin()];
 }
 
-void Workload::RankTitles(double zipf_exponent, Random& random) {
+void Workload::RankTitles(double zipf_exponent, LoadRandom& random) {
   double total_weight = 0;
   for (uint32_t rank = 0; rank < library_.title_count(); ++rank) {
     cumulative_weights_.push_back(total_weight += std::pow(rank + 1, -zipf_exponent));
@@ -47,7 +47,7 @@ void Workload::RankTitles(double zipf_exponent, Random& random) {
 }
 
 void Workload::AddViewers(const nlohmann::json& viewers, const ViewerPlan& first, uint32_t count, double period_s,
-                          Random& random) {
+                          LoadRandom& random) {
   for (uint32_t index = 0; index < count; ++index) {
     ViewerPlan& plan = plans_.emplace_back(first);
     plan.seed = random.GenerateBits();
@@ -58,7 +58,8 @@ void Workload::AddViewers(const nlohmann::json& viewers, const ViewerPlan& first
   }
 }
 
-void Workload::ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time, Random& random) {
+void Workload::ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time,
+                          LoadRandom& random) {
   const std::string action = event.at("action");
   const double period_s = event.value("over_s", 0.0);
   if (action == "flash_crowd") {

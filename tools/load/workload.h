@@ -48,14 +48,14 @@ class Workload {
   [[nodiscard]] const std::vector<ViewerPlan>& plans() const { return plans_; }
 
   // Draws a title index from the Zipf distribution.
-  uint32_t ChooseTitle(Random& random) const;
+  uint32_t ChooseTitle(LoadRandom& random) const;
 
  private:
-  void RankTitles(double zipf_exponent, Random& random);
+  void RankTitles(double zipf_exponent, LoadRandom& random);
   // Adds `count` viewers like `first`, which arrive evenly over `period_s`.
   void AddViewers(const nlohmann::json& viewers, const ViewerPlan& first, uint32_t count, double period_s,
-                  Random& random);
-  void ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time, Random& random);
+                  LoadRandom& random);
+  void ApplyEvent(const nlohmann::json& viewers, const nlohmann::json& event, Duration time, LoadRandom& random);
 
   Library library_;
   Duration duration_;

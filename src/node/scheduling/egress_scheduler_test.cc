@@ -27,6 +27,7 @@ class BufferingConnection final : public Connection {
     return byte_count;
   }
   void WaitReadable(Callback<> /*on_ready*/) override {}
+  [[nodiscard]] SendStatistics GetSendStatistics() const override { return {}; }
   void EnableResetOnClose() override {}
   void WaitWritable(Callback<> /*on_ready*/) override {}
   [[nodiscard]] Congestion GetCongestion() const override {

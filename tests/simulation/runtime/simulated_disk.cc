@@ -58,6 +58,7 @@ class SimulatedDisk final : public Disk {
   // Transfers share the disk's bandwidth in submission order.
   template <typename T>
   void Submit(size_t transfer_length, Completion<T> done, auto operation) {
+    loop_.ChargeCall(transfer_length);
     const TimePoint now = loop_.world().Now();
     idle_time_ = std::max(idle_time_, now) +
                  FromSeconds(static_cast<double>(transfer_length) / (loop_.host().disk_mib_s * (1 << 20)));

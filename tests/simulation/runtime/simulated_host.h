@@ -5,7 +5,8 @@
 #include <string>
 
 #include "tests/simulation/runtime/file_system.h"
-#include "tests/simulation/runtime/simulator.h"
+#include "tests/simulation/runtime/simulated_cpu.h"
+#include "tests/simulation/runtime/simulated_link.h"
 
 namespace stripecast {
 
@@ -31,10 +32,19 @@ struct SimulatedHost {
   Duration wall_clock_error{};
 
   double link_mbit = 1000;  // In each direction.
+  QueueOptions queue;
+  bool reports_local_drops = true;  // False as under fq_codel, whose drops look like losses on the path.
+  double loss_rate = 0;             // Of the segments from and to this host.
+  SimulatedHost* router = nullptr;  // Packets for this host first cross its link, which other hosts may share.
+  size_t max_unsent_length = size_t{128} << 10;
+  size_t receive_window = size_t{512} << 10;
   // A packet's one-way delay is the sum of both hosts' delays, plus a random part of their jitters.
   Duration network_delay = 50us;
   Duration network_jitter = 50us;
   std::multiset<std::string> blocked_destinations;  // Packets from this host to these hosts are dropped.
+
+  CpuCosts cpu_costs;
+  CpuQuota* cpu_quota = nullptr;
 
   double disk_mib_s = 500;
   Duration max_disk_latency = 1ms;
@@ -43,8 +53,8 @@ struct SimulatedHost {
   SimulatedFileSystem file_system;
 
   // State of the network model.
-  TimePoint egress_idle_time;
-  TimePoint ingress_idle_time;
+  SimulatedLink egress{link_mbit, queue};
+  SimulatedLink ingress{link_mbit, queue};
   std::map<uint32_t, Callback<std::shared_ptr<SimulatedSocket>>> listeners;  // By port.
 };
 

@@ -4,6 +4,8 @@ namespace stripecast {
 namespace {
 
 constexpr WallTime kStartWallTime(1'800'000'000s);
+// Less CPU time accumulates, which saves events.
+constexpr double kMinSettledCpuSeconds = 200e-6;
 
 }  // namespace
 
@@ -57,13 +59,24 @@ void SimulatedLoop::ScheduleTasks() {
 
 void SimulatedLoop::RunTasks() {
   world_.running_host_name = host_.name;
-  while (!tasks_.empty() && !is_paused_ && !is_killed_) {
+  Duration busy_time{};
+  while (!tasks_.empty() && !is_paused_ && !is_killed_ && busy_time == Duration::zero()) {
     Callback<> task = std::move(tasks_.front());
     tasks_.pop_front();
     task();
+    busy_time = SettleCpuTime();
   }
   world_.running_host_name = {};
-  are_tasks_scheduled_ = false;
+  are_tasks_scheduled_ = busy_time > Duration::zero();
+  if (are_tasks_scheduled_) world_.Schedule(busy_time, lifetime_.Bind([this] { RunTasks(); }));
+}
+
+Duration SimulatedLoop::SettleCpuTime() {
+  if (unpaid_cpu_seconds_ < kMinSettledCpuSeconds) return {};
+  const double seconds = std::exchange(unpaid_cpu_seconds_, 0);
+  const TimePoint now = world_.Now();
+  return std::max(FromSeconds(seconds),
+                  (host_.cpu_quota == nullptr ? now : host_.cpu_quota->Charge(seconds, now)) - now);
 }
 
 }  // namespace stripecast

@@ -24,6 +24,11 @@ class SimulatedLoop final : public EventLoop {
 
   // Posts `task` after `delay` of true time.
   void PostAfter(Duration delay, Callback<> task);
+  // Charges a system call that transfers `byte_count` bytes. Later tasks wait for that time; a process has one core.
+  void ChargeCall(size_t byte_count) {
+    unpaid_cpu_seconds_ +=
+        host_.cpu_costs.seconds_per_call + (host_.cpu_costs.seconds_per_byte * static_cast<double>(byte_count));
+  }
   void SetPaused(bool is_paused);
   // No callback runs afterwards, and the process's transport and disk have no further effect.
   void Kill() { is_killed_ = true; }
@@ -36,6 +41,8 @@ class SimulatedLoop final : public EventLoop {
   void SetWakeup(TimePoint time);
   void ScheduleTasks();
   void RunTasks();
+  // Returns the time for which the calls that were charged so far keep the process from running.
+  Duration SettleCpuTime();
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
@@ -43,6 +50,7 @@ class SimulatedLoop final : public EventLoop {
   TimePoint origin_;
   WallTime wall_origin_;
   TimerQueue timers_;
+  double unpaid_cpu_seconds_ = 0;
   uint64_t wakeup_count_ = 0;
   bool are_tasks_scheduled_ = false;
   bool is_paused_ = false;

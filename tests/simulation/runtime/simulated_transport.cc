@@ -18,9 +18,11 @@ class SimulatedConnection final : public Connection {
       : loop_(loop), socket_(std::move(socket)) {}
   ~SimulatedConnection() override { socket_->Close(); }
 
-  Result<size_t> Read(std::span<const MutableByteSpan> destinations) override { return socket_->Read(destinations); }
+  Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
+    return ChargeCall(socket_->Read(destinations));
+  }
   Result<size_t> Write(std::span<const ByteSpan> sources) override {
-    return loop_.is_killed() ? 0 : socket_->Write(sources);
+    return loop_.is_killed() ? 0 : ChargeCall(socket_->Write(sources));
   }
   void WaitReadable(Callback<> on_ready) override {
     socket_->WaitReadable(StoreWaiter(on_readable_, std::move(on_ready)));
@@ -29,10 +31,16 @@ class SimulatedConnection final : public Connection {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
   [[nodiscard]] Congestion GetCongestion() const override { return socket_->GetCongestion(); }
+  [[nodiscard]] SendStatistics GetSendStatistics() const override { return socket_->GetSendStatistics(); }
   // A real network may deliver the remaining bytes even so, which is the harder case.
   void EnableResetOnClose() override {}
 
  private:
+  Result<size_t> ChargeCall(Result<size_t> byte_count) {
+    loop_.ChargeCall(byte_count.value_or(0));
+    return byte_count;
+  }
+
   // Returns the callback that posts `on_ready` to the loop.
   Callback<> StoreWaiter(Callback<>& waiter, Callback<> on_ready) {
     if (waiter) throw std::logic_error("a connection has two waits for one direction");

@@ -18,6 +18,23 @@ struct HeadendComponents {
   std::unique_ptr<Headend> headend;
 };
 
+HeadendOptions DrawHeadendOptions(uint32_t group_size, Random& random) {
+  constexpr std::array kBaselines{"full_chain", "fixed_collector", "rotating_collector"};
+  HeadendOptions options{.group_size = group_size};
+  if (random.DrawBoolean()) options.spare_delay = 5s;
+  if (random.DrawBoolean()) options.catalog.max_storage_overhead = 4;
+  if (random.DrawBoolean()) options.catalog.reclaim_delay = 10s;
+  if (random.DrawBoolean(0.2)) options.admission.reconstruction = random.DrawElement(kBaselines);
+  return options;
+}
+
+NodeOptions DrawNodeOptions(Random& random) {
+  NodeOptions options{.link_mbit = random.DrawBoolean() ? 1000.0 : 20.0};
+  if (random.DrawBoolean()) options.delivery.slice_kib = options.delivery.chain_slice_kib = 4;
+  if (random.DrawBoolean()) options.cache_mib = 0;
+  return options;
+}
+
 }  // namespace
 
 void SimulatedServer::Start() {
@@ -52,11 +69,23 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
   const uint32_t spare_count = random_.DrawInteger(0, 2);
   group_count_ = group_size <= 5 ? random_.DrawInteger(1, 2) : 1;
   spdlog::info("{} groups of {} nodes, {} spares", group_count_, group_size, spare_count);
-  StartHeadends(group_size);
-  StartNodes((group_count_ * group_size) + spare_count);
+  const HeadendOptions headend_options = DrawHeadendOptions(group_size, random_);
+  StartHeadends(random_.DrawInteger(1, 3), headend_options);
+  StartNodes((group_count_ * group_size) + spare_count, DrawNodeOptions(random_));
+  FormGroups();
+}
+
+SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan)
+    : world_(world), random_(world.random()), group_count_(plan.group_count), token_(IssueToken(keys_, Role::kAdmin)) {
+  StartHeadends(plan.headend_count, plan.headend);
+  StartNodes((group_count_ * plan.headend.group_size) + plan.spare_count, plan.node);
+  FormGroups();
+}
+
+void SimulatedCluster::FormGroups() {
   operator_client_ = CreateClient(operator_process_);
-  world.RunFor(3s);
-  RequireSuccess(world.Await<Json>([&](auto done) {
+  world_.RunFor(3s);
+  RequireSuccess(world_.Await<Json>([&](auto done) {
     operator_client_->Call({"POST", "/v1/groups", {{"count", group_count_}}}, done);
   }),
                  "Liveness: forming the groups");
@@ -129,14 +158,8 @@ void SimulatedCluster::AddServer(const std::string& name, SimulatedServer::Progr
   server.Start();
 }
 
-void SimulatedCluster::StartHeadends(uint32_t group_size) {
-  constexpr std::array kBaselines{"full_chain", "fixed_collector", "rotating_collector"};
-  HeadendOptions options{.group_size = group_size};
-  if (random_.DrawBoolean()) options.spare_delay = 5s;
-  if (random_.DrawBoolean()) options.catalog.max_storage_overhead = 4;
-  if (random_.DrawBoolean()) options.catalog.reclaim_delay = 10s;
-  if (random_.DrawBoolean(0.2)) options.admission.reconstruction = random_.DrawElement(kBaselines);
-  for (uint64_t count = random_.DrawInteger(1, 3); headend_urls_.size() < count;) {
+void SimulatedCluster::StartHeadends(uint32_t headend_count, HeadendOptions options) {
+  while (headend_urls_.size() < headend_count) {
     options.name = fmt::format("headend-{}", headend_urls_.size());
     headend_urls_.push_back(fmt::format("http://{}:7401", options.name));
     AddServer(options.name, [this, options](SimulatedProcess& process) {
@@ -147,12 +170,9 @@ void SimulatedCluster::StartHeadends(uint32_t group_size) {
   }
 }
 
-void SimulatedCluster::StartNodes(uint32_t node_count) {
-  NodeOptions options{.link_mbit = random_.DrawBoolean() ? 1000.0 : 20.0};
+void SimulatedCluster::StartNodes(uint32_t node_count, NodeOptions options) {
   for (const SimulatedServer* headend : ListServers("headend"))
     options.headends.push_back(headend->host().name + ":7400");
-  if (random_.DrawBoolean()) options.delivery.slice_kib = options.delivery.chain_slice_kib = 4;
-  if (random_.DrawBoolean()) options.cache_mib = 0;
   for (uint32_t i = 0; i < node_count; ++i) {
     options.name = options.failure_domain = fmt::format("node-{}", i);
     world_.GetHost(options.name).link_mbit = options.link_mbit;

@@ -33,11 +33,20 @@ class SimulatedServer {
   std::shared_ptr<void> components_;
 };
 
-// Production nodes and head-ends, whose numbers and settings are drawn from the seed.
+struct ClusterPlan {
+  uint32_t group_count = 1;
+  uint32_t spare_count = 0;
+  uint32_t headend_count = 1;
+  HeadendOptions headend;
+  NodeOptions node;
+};
+
+// Production nodes and head-ends.
 class SimulatedCluster {
  public:
-  // Runs the simulation until the groups are formed.
+  // Both run the simulation until the groups are formed. The first draws the numbers and settings from the seed.
   explicit SimulatedCluster(SimulatedWorld& world);
+  SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan);
 
   [[nodiscard]] SimulatedWorld& world() const { return world_; }
   [[nodiscard]] uint32_t group_count() const { return group_count_; }
@@ -64,8 +73,9 @@ class SimulatedCluster {
  private:
   void AddServer(const std::string& name, SimulatedServer::Program program);
   void ReadGroupConfigs();
-  void StartHeadends(uint32_t group_size);
-  void StartNodes(uint32_t node_count);
+  void StartHeadends(uint32_t headend_count, HeadendOptions options);
+  void StartNodes(uint32_t node_count, NodeOptions options);
+  void FormGroups();
 
   SimulatedWorld& world_;
   Random& random_;

@@ -1,15 +1,12 @@
 #include "tests/simulation/system/simulation.h"
 
-#include <spdlog/details/null_mutex.h>
-#include <spdlog/sinks/base_sink.h>
-#include <spdlog/spdlog.h>
-
 #include <list>
 
 #include "tests/simulation/system/fault_injector.h"
 #include "tests/simulation/system/fencing_check.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
+#include "tests/simulation/system/simulation_log.h"
 #include "tests/simulation/system/viewer_workload.h"
 
 namespace stripecast {
@@ -18,20 +15,6 @@ namespace {
 constexpr int kViewerCount = 4;
 constexpr Duration kFaultPeriod = 50s;
 constexpr Duration kMaxRecoveryTime = 4min;
-
-class SimulationLogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit SimulationLogSink(const SimulatedWorld& world) : world_(world) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    fmt::print(stderr, "{:9.4f} {:9} {}\n", ToSeconds(world_.Now().time_since_epoch()), world_.running_host_name,
-               message.payload);
-  }
-  void flush_() override {}
-
-  const SimulatedWorld& world_;
-};
 
 std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWorkload& library) {
   Random& random = cluster.world().random();
@@ -81,8 +64,7 @@ void RunPhases(SimulatedWorld& world) {
 
 Result<uint64_t> RunSimulation(uint64_t seed, bool is_verbose) {
   SimulatedWorld world(seed);
-  spdlog::default_logger()->sinks() = {std::make_shared<SimulationLogSink>(world)};
-  spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::off);
+  ConfigureSimulationLog(world, is_verbose);
   try {
     RunPhases(world);
   } catch (const std::exception& error) {
