@@ -4,67 +4,16 @@ import os
 import signal
 import time
 from pathlib import Path
-from typing import Any
 
 import pytest
-from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
-from selenium.webdriver.support.select import Select
 
+from tests.browser.player_page import TITLE, TWO_TONES, PlayerPage
 from tests.cluster.fixture_types import StartCluster
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_samples import AAC, H264, WITH_SUBTITLES, encode_media
 from tests.cluster.polling import wait_until
-
-TITLE = '<img src=x> "Филм" ../'
-TWO_TONES = (
-    f"-f lavfi -i sine=frequency=3000:duration=90 -map 0 -map 1 -map 2 {H264} {AAC} -s 160x90 "
-    "-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra"
-)
-# Records each rebuffering and the largest buffer, and measures the frequency of the audio that is being played.
-MONITOR_SCRIPT = """
-window.monitor = {stalls: [], maxBuffer: 0};
-let isPlaying = false;
-video.addEventListener("playing", () => { isPlaying = true; });
-video.addEventListener("seeking", () => { isPlaying = false; });
-video.addEventListener("waiting", () => { if (isPlaying && !video.seeking) monitor.stalls.push(video.currentTime); });
-video.addEventListener("timeupdate", () => {
-  const end = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
-  if (isPlaying) monitor.maxBuffer = Math.max(monitor.maxBuffer, end - video.currentTime);
-});
-window.measureFrequency = () => {
-  if (!window.analyser) {
-    const context = new AudioContext();
-    window.analyser = context.createMediaElementSource(video).connect(context.createAnalyser());
-  }
-  const levels = new Float32Array(analyser.frequencyBinCount);
-  analyser.getFloatFrequencyData(levels);
-  return levels.indexOf(Math.max(...levels)) * analyser.context.sampleRate / analyser.fftSize;
-};
-"""
-
-
-class PlayerPage:
-    """Opens the catalog and plays its first title with `engine`: "hls" or "dash"."""
-
-    def __init__(self, browser: WebDriver, cluster: LocalCluster, engine: str) -> None:
-        self.browser = browser
-        browser.get(issue_url(cluster, "--page"))
-        card = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#titles button"), "the catalog loads")[0]
-        assert card.text.startswith(TITLE)
-        browser.execute_script(f"document.getElementById('format').value = '{engine}';" + MONITOR_SCRIPT)
-        card.click()
-        self.wait_for("video.played.length > 0")
-
-    def evaluate_script(self, expression: str) -> Any:
-        return self.browser.execute_script(f"return {expression}")
-
-    def wait_for(self, condition: str) -> None:
-        wait_until(lambda: self.evaluate_script(condition), condition, timeout_s=40)
-
-    def select_option(self, menu_id: str, label: str) -> None:
-        Select(self.browser.find_element(By.ID, menu_id)).select_by_visible_text(label)
 
 
 @pytest.mark.parametrize("engine, extension", [("hls", "mp4"), ("dash", "mp4"), ("hls", "ts"), ("dash", "ts")])
@@ -78,7 +27,7 @@ def test_plays_seeks_and_switches_audio_through_node_faults(
 
     paused_pid = cluster.get_node(0, 0)["pid"]
     os.kill(paused_pid, signal.SIGSTOP)
-    page.select_option("audio", "fra")
+    page.select_option("audio", "French")
     time.sleep(4)
     os.kill(paused_pid, signal.SIGCONT)
     page.wait_for("Math.abs(measureFrequency() - 3000) < 50 && video.currentTime > 9")
@@ -125,6 +74,42 @@ def test_adapts_bitrate_and_shows_subtitles(
     page.select_option("quality", "90p")
     page.wait_for("video.videoHeight === 90")
     assert page.evaluate_script("monitor.stalls") == []
+
+
+@pytest.mark.parametrize("engine, other_engine", [("hls", "dash"), ("dash", "hls")])
+def test_choices_survive_a_rewind_and_a_resume(
+    cluster: LocalCluster, browser: WebDriver, tmp_path: Path, engine: str, other_engine: str
+) -> None:
+    (tmp_path / "cues.srt").write_text("1\n00:00:00,500 --> 00:01:29,000\nЗдраво\n")
+    arguments = TWO_TONES.replace("-map 0", "-i cues.srt -map 0") + " -map 3 -metadata:s:s language=srp"
+    encodes = [encode_media(tmp_path / f"{size}.mkv", f"{arguments} -s {size}", 90) for size in ("320x180", "160x90")]
+    cluster.run("ingest", *encodes, "--title", TITLE)
+    menus = "[audio, subtitles, quality].map((menu) => menu.selectedOptions[0]?.text).join()"
+    plays_choices = (
+        f"{menus} === 'French,Serbian,90p' && video.videoHeight === 90 && Math.abs(measureFrequency() - 3000) < 50 && "
+        "[...video.textTracks].some((track) => track.mode === 'showing' && track.activeCues[0]?.text === 'Здраво')"
+    )
+    page = PlayerPage(browser, cluster, engine)
+    page.wait_for(f"{menus} === 'English,Off,Auto (180p)' && video.currentTime > 8")
+    for menu_id, label in (("audio", "French"), ("subtitles", "Serbian"), ("quality", "90p")):
+        page.select_option(menu_id, label)
+    page.wait_for(plays_choices)
+
+    page.evaluate_script("video.currentTime = 2")
+    page.wait_for(f"video.currentTime > 3 && video.currentTime < 8 && {plays_choices}")
+    page.select_option("format", other_engine.upper())
+    page.wait_for(f"video.played.length > 0 && {plays_choices}")
+    browser.get("about:blank")
+    page = PlayerPage(browser, cluster, engine)
+    assert page.evaluate_script("video.videoHeight") == 90
+    assert wait_until(lambda: page.evaluate_script("measureFrequency()"), "audio plays") == pytest.approx(3000, abs=500)
+    page.wait_for(plays_choices)
+
+    # The browser's own menu changes the mode of a track.
+    page.evaluate_script("window.track = [...video.textTracks].find((track) => track.mode === 'showing'), null")
+    for mode, label in (("disabled", "Off"), ("showing", "Serbian")):
+        page.evaluate_script(f"track.mode = '{mode}'")
+        page.wait_for(f"{menus} === 'French,{label},90p'")
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])

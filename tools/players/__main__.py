@@ -103,16 +103,23 @@ def compare_with_nginx(options: argparse.Namespace, directory: Path, cleanup: Ex
 
 def play_through_faults(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -> tuple[bool, object]:
     cluster = start_cluster(directory, cleanup, link_mbit=50)
-    viewers = []
-    barrier = threading.Barrier(
-        len(options.players), lambda: viewers.extend(fill_group_and_inject_faults(cluster, FILM_DURATION_S - 240))
-    )
+    start_barrier, fault_event = threading.Barrier(len(options.players) + 1, timeout=300), threading.Event()
+
+    def wait_for_faults() -> None:
+        start_barrier.wait()
+        fault_event.wait()
 
     def run_player(name: str) -> Trial:
-        return run_trial(name, issue_base_url(cluster), options.downlink_mbit, lambda: barrier.wait(timeout=300))
+        return run_trial(name, issue_base_url(cluster), options.downlink_mbit, wait_for_faults)
 
     with ThreadPoolExecutor(len(options.players)) as pool:
-        report = dict(zip(options.players, pool.map(run_player, options.players)))
+        trials = pool.map(run_player, options.players)
+        try:
+            start_barrier.wait()
+            viewers = fill_group_and_inject_faults(cluster, FILM_DURATION_S // 2)
+        finally:
+            fault_event.set()
+        report = dict(zip(options.players, trials))
     stalled_viewer_count = sum(viewer.stall_count > 0 for viewer in viewers)
     print(f"{stalled_viewer_count} of the {len(viewers)} viewers that fill the group stalled")
     has_passed = stalled_viewer_count == 0

@@ -67,7 +67,7 @@ def fill_group_and_inject_faults(cluster: LocalCluster, max_start_s: int) -> lis
     viewers: list[Playback] = []
     admission_time = time.monotonic()
     for index in itertools.count():
-        viewer = cluster.play(TITLE, "--from", index * 37 % max_start_s)
+        viewer = cluster.play(TITLE, "--rendition", len(RENDITIONS) - 1, "--from", index * 37 % max_start_s)
         event = wait_until(viewer.events.copy, "the head-end answers")[0]
         if event["event"] == "admitted":
             viewers.append(viewer)

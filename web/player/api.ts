@@ -18,25 +18,38 @@ export interface Playback {
 
 export type PlayerState = "playing" | "paused" | "stopped";
 
+const REQUEST_TIMEOUT_MS = 15000;
+
+/** An error response. A request without any response throws the browser's own error. */
 export class ApiError extends Error {
   constructor(
     message: string,
     readonly status: number,
+    readonly code: string,
     readonly retryAfterSeconds: number,
   ) {
     super(message);
   }
 }
 
+export function hasStatus(error: unknown, ...statuses: number[]): boolean {
+  return error instanceof ApiError && statuses.includes(error.status);
+}
+
 const linkUrl = new URL(`../links/${encodeURIComponent(location.hash.slice(1))}/`, location.href);
 
-async function requestJson<T>(url: URL, body?: object): Promise<T> {
+async function sendRequest(url: URL, body?: object): Promise<Response> {
   // With keepalive, the last position report survives the closing of the page.
-  const response = await fetch(url, body && { method: "POST", body: JSON.stringify(body), keepalive: true });
-  if (response.ok) return (await response.json()) as T;
-  const failure = (await response.json().catch(() => ({}))) as { error?: { message: string } };
-  const message = failure.error?.message ?? `the gateway answered with status ${String(response.status)}`;
-  throw new ApiError(message, response.status, Number(response.headers.get("retry-after")));
+  const options = body && { method: "POST", body: JSON.stringify(body), keepalive: true };
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (response.ok) return response;
+  const { error } = (await response.json().catch(() => ({}))) as { error?: { code: string; message: string } };
+  const message = error?.message ?? `the gateway answered with status ${String(response.status)}`;
+  throw new ApiError(message, response.status, error?.code ?? "", Number(response.headers.get("retry-after")) || 0);
+}
+
+async function requestJson<T>(url: URL, body?: object): Promise<T> {
+  return (await (await sendRequest(url, body)).json()) as T;
 }
 
 export function listTitles(after: string): Promise<TitlePage> {
@@ -52,13 +65,16 @@ export async function startPlayback(title: string, streamId?: string): Promise<P
     );
     return { streamId: started.stream_id, positionSeconds: started.position_s, url: new URL(started.url, linkUrl) };
   } catch (error) {
-    if (streamId !== undefined && error instanceof ApiError && error.status === 404) return startPlayback(title);
+    if (streamId !== undefined && hasStatus(error, 404)) return startPlayback(title);
     throw error;
   }
 }
 
-/** Returns the id of the stream that holds the position. */
-export async function reportPosition(playback: Playback, seconds: number, state: PlayerState): Promise<string> {
-  const url = new URL("position", playback.url);
-  return (await requestJson<{ stream_id: string }>(url, { position_s: seconds, state })).stream_id;
+/** Throws the reason why the gateway does not serve `playback`, which the streaming libraries do not expose. */
+export async function checkPlayback(playback: Playback): Promise<void> {
+  await sendRequest(new URL("master.m3u8", playback.url));
+}
+
+export async function reportPosition(playback: Playback, seconds: number, state: PlayerState): Promise<void> {
+  await requestJson(new URL("position", playback.url), { position_s: seconds, state });
 }

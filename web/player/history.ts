@@ -1,15 +1,18 @@
+import type { Choices } from "./menus.js";
+
 export interface HistoryEntry {
   streamId: string;
   /** Only for the catalog's progress bars: a resume uses the position that the cluster has stored. */
   positionSeconds: number;
   hasEnded: boolean;
+  choices?: Choices;
 }
 
-/** The streams that an account has played in this browser, by title. It dispatches "change" for each update. */
-export class WatchHistory extends EventTarget {
-  constructor(private readonly account: string) {
-    super();
-  }
+/** The streams that an account has played in this browser, by title. */
+export class WatchHistory {
+  onChange?: (title: string) => void;
+
+  constructor(private readonly account: string) {}
 
   getEntry(title: string): HistoryEntry | null {
     return JSON.parse(localStorage.getItem(this.getKey(title)) ?? "null") as HistoryEntry | null;
@@ -17,7 +20,7 @@ export class WatchHistory extends EventTarget {
 
   setEntry(title: string, entry: HistoryEntry): void {
     localStorage.setItem(this.getKey(title), JSON.stringify(entry));
-    this.dispatchEvent(new Event("change"));
+    this.onChange?.(title);
   }
 
   private getKey(title: string): string {

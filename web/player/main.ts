@@ -1,23 +1,48 @@
-import { listTitles } from "./api.js";
+import { listTitles, type TitlePage } from "./api.js";
 import { CatalogView } from "./catalog_view.js";
-import { showError } from "./dom.js";
+import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
 import { WatchHistory } from "./history.js";
+import { MessageBox } from "./message_box.js";
 import { PlayerView } from "./player_view.js";
 
-async function loadPage(): Promise<void> {
-  if (location.hash === "") throw new Error("This page needs a signed URL, which `stripecast url --page` prints.");
-  let page = await listTitles("");
-  const history = new WatchHistory(page.account);
-  const player = new PlayerView(history);
-  const catalog = new CatalogView(history, (title) => void player.playTitle(title));
-  catalog.addTitles(page.titles);
-  while (page.has_more) {
-    page = await listTitles(page.titles[page.titles.length - 1].name);
-    catalog.addTitles(page.titles);
+const messageBox = new MessageBox();
+
+function showFailure(error: unknown): void {
+  messageBox.showMessage(`The catalog cannot be loaded. ${describeFailure(error)}`);
+}
+
+async function fetchTitlePage(after: string): Promise<TitlePage> {
+  for (;;) {
+    try {
+      const page = await listTitles(after);
+      messageBox.hideMessage();
+      return page;
+    } catch (error) {
+      if (!isTransient(error)) throw error;
+      showFailure(error);
+      await waitBeforeRetry(error);
+    }
   }
 }
 
-window.addEventListener("hashchange", () => {
-  location.reload();
-});
-loadPage().catch(showError);
+async function loadCatalog(): Promise<void> {
+  let page = await fetchTitlePage("");
+  const history = new WatchHistory(page.account);
+  const player = new PlayerView(history);
+  const catalog = new CatalogView(history, (title) => player.selectTitle(title));
+  const { titles } = page;
+  catalog.setTitles(titles);
+  while (page.has_more) {
+    // Sorting only when the count has doubled keeps the total work linear.
+    const nextRenderCount = 2 * titles.length;
+    while (page.has_more && titles.length < nextRenderCount) {
+      page = await fetchTitlePage(titles[titles.length - 1].name);
+      titles.push(...page.titles);
+    }
+    catalog.setTitles(titles);
+  }
+}
+
+window.addEventListener("hashchange", () => location.reload());
+if (location.hash === "") messageBox.showMessage("This page needs a signed URL, which `stripecast url --page` prints.");
+else loadCatalog().catch(showFailure);

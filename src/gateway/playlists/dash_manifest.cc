@@ -220,7 +220,8 @@ std::string FormatSubtitleSet(std::string_view base_url, const TrackChoice& choi
       "<Representation id=\"text-{0}\" "
       "bandwidth=\"256\"><BaseURL>{1}subtitles/{0}/cues.vtt</BaseURL></Representation>\n",
       choice.location.track, base_url);
-  return FormatAdaptationSet("text/vtt", FormatLanguage(choice),
+  // Without an id, dash.js gives all tracks of one language the same text track.
+  return FormatAdaptationSet("text/vtt", fmt::format(" id=\"{}\"{}", choice.location.track + 1, FormatLanguage(choice)),
                              FormatLabelAndRoles(TrackKind::kSubtitles, choice) + representation);
 }
 

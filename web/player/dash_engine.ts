@@ -1,0 +1,110 @@
+import type * as DashModule from "dashjs";
+import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
+import { UnsupportedMediaError } from "./failures.js";
+import {
+  applyChoice,
+  type Choices,
+  describeQualities,
+  describeTrack,
+  type Menu,
+  type MenuItem,
+  OFF_ITEM,
+} from "./menus.js";
+
+declare const dashjs: typeof DashModule; // index.html loads the library as a classic script.
+
+function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
+  return describeTrack(track.labels.at(0)?.text ?? String(track.id), track.lang ?? "");
+}
+
+function getMenus(player: DashModule.MediaPlayerClass, video: HTMLVideoElement): Record<string, Menu> {
+  const audioTracks = player.getTracksFor("audio");
+  const representations = player.getRepresentationsByType("video");
+  const levels = representations.map(({ height, bandwidth }) => ({ height, bitrate: bandwidth }));
+  const isAuto = player.getSettings().streaming?.abr?.autoSwitchBitrate?.video;
+  const representationId = player.getCurrentRepresentationForType("video")?.id;
+  return {
+    audio: {
+      items: audioTracks.map(describeMediaInfo),
+      selectedIndex: audioTracks.findIndex((track) => track.index === player.getCurrentTrackFor("audio")?.index),
+      selectItem: (index) => player.setCurrentTrack(audioTracks[index]),
+    },
+    subtitles: {
+      items: [OFF_ITEM, ...player.getTracksFor("text").map(describeMediaInfo)],
+      selectedIndex: player.getCurrentTextTrackIndex() + 1,
+      selectItem: (index) => player.setTextTrack(index - 1),
+    },
+    quality: {
+      items: describeQualities(levels, isAuto ? video.videoHeight : 0),
+      selectedIndex: isAuto ? 0 : representations.findIndex(({ id }) => id === representationId) + 1,
+      selectItem: (index) => {
+        player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: index === 0 } } } });
+        if (index > 0) player.setRepresentationForTypeByIndex("video", index - 1);
+      },
+    },
+  };
+}
+
+interface ParsedManifest {
+  Period: {
+    AdaptationSet: {
+      contentType: string;
+      Label?: { __text: string }[];
+      Representation: { height: number; bandwidth: number }[];
+    }[];
+  }[];
+}
+
+/** The menus exist only after the first segments have been requested. */
+function setInitialChoices(player: DashModule.MediaPlayerClass, manifest: ParsedManifest, choices: Choices): void {
+  const sets = manifest.Period[0].AdaptationSet;
+  const index = sets.findIndex((set) => set.contentType === "audio" && set.Label?.[0].__text === choices.audio);
+  if (index >= 0) player.setInitialMediaSettingsFor("audio", { index });
+  const levels = (sets.find((set) => set.contentType === "video")?.Representation ?? [])
+    .map(({ height, bandwidth }) => ({ height, bitrate: bandwidth }))
+    .sort((left, right) => left.bitrate - right.bitrate);
+  const itemIndex = describeQualities(levels, 0).findIndex((item) => item.key === choices.quality);
+  if (itemIndex <= 0) return;
+  const initialBitrate = { video: Math.ceil(levels[itemIndex - 1].bitrate / 1000) };
+  player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false }, initialBitrate } } });
+}
+
+export const attachDash: Engine = ({ video, playbackUrl, startSeconds, choices, signal, onError }) => {
+  const player = dashjs.MediaPlayer().create();
+  player.updateSettings({
+    streaming: {
+      buffer: {
+        bufferTimeDefault: BUFFER_TARGET_SECONDS,
+        bufferTimeAtTopQuality: BUFFER_TARGET_SECONDS,
+        bufferTimeAtTopQualityLongForm: BUFFER_TARGET_SECONDS,
+      },
+      lastMediaSettingsCachingInfo: { enabled: false },
+      text: { defaultEnabled: false },
+      trackSwitchMode: { audio: "neverReplace" },
+    },
+  });
+  player.on("manifestLoaded", ({ data }: DashModule.ManifestLoadedEvent) => {
+    setInitialChoices(player, data as ParsedManifest, choices);
+  });
+  // dash.js does not follow the browser's own subtitle menu.
+  const selectShowingTrack = (): void => {
+    const label = [...video.textTracks].find((track) => track.mode === "showing")?.label;
+    player.setTextTrack(player.getTracksFor("text").findIndex((track) => String(track.id) === label));
+  };
+  const initializeSubtitles = (): void => {
+    applyChoice(getMenus(player, video).subtitles, choices.subtitles);
+    video.textTracks.addEventListener("change", selectShowingTrack, { signal });
+  };
+  video.addEventListener("loadeddata", initializeSubtitles, { signal });
+  player.on("error", ({ error }: DashModule.ErrorEvent) => {
+    const isUnsupported =
+      typeof error !== "string" && error.code === dashjs.MediaPlayer.errors.MANIFEST_ERROR_ID_NOSTREAMS_CODE;
+    onError(isUnsupported ? new UnsupportedMediaError() : new Error("dash.js has failed", { cause: error }));
+  });
+  player.initialize(video, new URL("manifest.mpd", playbackUrl).href, video.autoplay, startSeconds);
+  signal.addEventListener("abort", () => {
+    player.destroy();
+    for (const track of video.textTracks) track.mode = "disabled";
+  });
+  return () => getMenus(player, video);
+};

@@ -1,0 +1,33 @@
+import { ApiError } from "./api.js";
+
+const MIN_RETRY_DELAY_SECONDS = 1;
+
+export class UnsupportedMediaError extends Error {}
+
+/** Returns whether the operation that threw `error` can succeed later without any action of the viewer. */
+export function isTransient(error: unknown): boolean {
+  if (error instanceof ApiError) return error.status >= 500 || [408, 429].includes(error.status);
+  return !(error instanceof UnsupportedMediaError);
+}
+
+/** Returns the cause and the remedy, for a viewer. */
+export function describeFailure(error: unknown): string {
+  if (error instanceof UnsupportedMediaError) return "This browser cannot decode it. Use another browser or device.";
+  if (error instanceof ApiError && error.code === "resource_exhausted") {
+    return "The service is full. Keep this page open: it tries again by itself.";
+  }
+  if (!(error instanceof ApiError) || isTransient(error)) {
+    return "The service is not responding. Check your connection and keep this page open: it tries again by itself.";
+  }
+  if (error.status === 401) return "This link has expired or is not valid. Get a new link from your provider.";
+  if (error.status === 404) return "It has been removed from the catalog. Choose another title.";
+  if (error.message.endsWith("resumed by another viewer")) return "It was resumed in another tab or on another device.";
+  if (error.status === 403) return "Your provider has revoked the access. Ask your provider for a new link.";
+  return `Report this error to your provider: ${error.message}.`;
+}
+
+/** The delay is partly random, so that the viewers of a failed server do not all return at once. */
+export function waitBeforeRetry(error: unknown): Promise<void> {
+  const seconds = Math.max(MIN_RETRY_DELAY_SECONDS, error instanceof ApiError ? error.retryAfterSeconds : 0);
+  return new Promise((resolve) => setTimeout(resolve, 1000 * (seconds + Math.random())));
+}

@@ -1,0 +1,78 @@
+import type HlsClass from "hls.js";
+import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
+import { UnsupportedMediaError } from "./failures.js";
+import { applyChoice, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
+
+declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
+
+/** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
+function getSubtitleMenu(video: HTMLVideoElement): Menu {
+  // hls.js adds track elements. Any other track is left over from dash.js, which cannot remove it.
+  const allTracks = Hls.isSupported()
+    ? [...video.querySelectorAll("track")].map(({ track }) => track)
+    : [...video.textTracks];
+  const tracks = allTracks.filter((track) => ["subtitles", "captions"].includes(track.kind));
+  return {
+    items: [OFF_ITEM, ...tracks.map((track) => describeTrack(track.label, track.language))],
+    selectedIndex: tracks.findIndex((track) => track.mode === "showing") + 1,
+    selectItem: (index) => {
+      for (const track of tracks) track.mode = track === tracks[index - 1] ? "showing" : "disabled";
+    },
+  };
+}
+
+/** For browsers without Media Source Extensions, such as Safari on older iPhones. */
+const attachNativeHls: Engine = ({ video, playbackUrl, startSeconds, signal }) => {
+  video.src = new URL(`master.m3u8#t=${String(startSeconds)}`, playbackUrl).href;
+  signal.addEventListener("abort", () => {
+    video.removeAttribute("src");
+    video.load();
+  });
+  return () => ({ subtitles: getSubtitleMenu(video) });
+};
+
+function getMenus(hls: HlsClass, { video }: EngineOptions): Record<string, Menu> {
+  return {
+    audio: {
+      items: hls.audioTracks.map((track) => describeTrack(track.name, track.lang ?? "")),
+      selectedIndex: hls.audioTrack,
+      selectItem: (index) => (hls.nextAudioTrack = index),
+    },
+    subtitles: getSubtitleMenu(video),
+    quality: {
+      items: describeQualities(hls.levels, hls.autoLevelEnabled ? video.videoHeight : 0),
+      selectedIndex: hls.manualLevel + 1,
+      selectItem: (index) => (hls.loadLevel = index - 1),
+    },
+  };
+}
+
+export const attachHls: Engine = (options) => {
+  const { video, choices, signal } = options;
+  video.addEventListener("loadeddata", () => applyChoice(getSubtitleMenu(video), choices.subtitles), { signal });
+  if (!Hls.isSupported()) return attachNativeHls(options);
+  const hls = new Hls({
+    autoStartLoad: false,
+    audioPreference: choices.audio === undefined ? undefined : { name: choices.audio },
+    maxBufferLength: BUFFER_TARGET_SECONDS,
+    maxMaxBufferLength: BUFFER_TARGET_SECONDS,
+    backBufferLength: 30,
+  });
+  hls.once(Hls.Events.MANIFEST_PARSED, () => {
+    applyChoice(getMenus(hls, options).quality, choices.quality);
+    if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;
+    hls.startLoad(options.startSeconds);
+  });
+  hls.once(Hls.Events.FRAG_BUFFERED, () => {
+    // hls.js skips to a late first keyframe only while playing. If the browser refuses, the viewer presses Play.
+    if (video.autoplay) video.play().catch(() => undefined);
+  });
+  hls.on(Hls.Events.ERROR, (_event, data) => {
+    const isUnsupported = data.details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
+    if (data.fatal) options.onError(isUnsupported ? new UnsupportedMediaError() : data.error);
+  });
+  hls.loadSource(new URL("master.m3u8", options.playbackUrl).href);
+  hls.attachMedia(video);
+  signal.addEventListener("abort", () => hls.destroy());
+  return () => getMenus(hls, options);
+};

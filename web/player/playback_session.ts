@@ -1,0 +1,190 @@
+import { checkPlayback, hasStatus, type Playback, type PlayerState, reportPosition, startPlayback } from "./api.js";
+import { attachDash } from "./dash_engine.js";
+import { getElement } from "./dom.js";
+import type { MenuSource } from "./engine.js";
+import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
+import type { WatchHistory } from "./history.js";
+import { attachHls } from "./hls_engine.js";
+import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
+import { MessageBox } from "./message_box.js";
+
+const REPORT_INTERVAL_SECONDS = 1;
+const MAX_SEGMENT_SECONDS = 12;
+/** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
+const MIN_UNDERRUN_TIMEOUT_SECONDS = 8;
+const MAX_UNDERRUN_TIMEOUT_SECONDS = 32;
+
+/** Plays one title: applies the viewer's choices, reports the position, and restarts the engine after any failure. */
+export class PlaybackSession {
+  private readonly video = getElement("video", HTMLVideoElement);
+  private readonly format = getElement("format", HTMLSelectElement);
+  private readonly messageBox = new MessageBox();
+  private readonly lifetime = new AbortController();
+  private readonly choices: Choices;
+  private engineLifetime = new AbortController();
+  /** Null until the engine has loaded a frame. Only then is the video element's state the viewer's. */
+  private getMenus: MenuSource | null = null;
+  private positionSeconds: number;
+  private savedPositionSeconds: number | null = null;
+  private isPaused = false;
+  /** The buffer may hold media of earlier choices up to this position. */
+  private outdatedUntilSeconds = 0;
+  private underrunSeconds = 0;
+  private underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
+  private isRecovering = false;
+
+  /** `onFailure` gets an error that no retry can fix. */
+  constructor(
+    readonly title: string,
+    private playback: Playback,
+    private readonly history: WatchHistory,
+    private readonly onFailure: (error: unknown) => void,
+  ) {
+    this.choices = history.getEntry(title)?.choices ?? {};
+    this.positionSeconds = playback.positionSeconds;
+    const { signal } = this.lifetime;
+    const addListener = (target: EventTarget, types: string[], listener: () => void): void => {
+      for (const type of types) target.addEventListener(type, listener, { signal });
+    };
+    addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
+    addListener(this.video, ["play", "seeked"], () => {
+      if (!this.video.paused && this.video.currentTime < this.outdatedUntilSeconds) this.restartEngine();
+    });
+    addListener(this.video, ["canplay"], () => {
+      this.underrunSeconds = 0;
+      this.underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
+      if (!this.isRecovering) this.messageBox.hideMessage();
+    });
+    addListener(this.video, ["canplay", "timeupdate", "resize"], () => this.renderMenus());
+    addListener(this.video.textTracks, ["change"], () => this.renderMenus());
+    addListener(this.video, ["error"], () => void this.recoverFrom(this.video.error));
+    addListener(this.format, ["change"], () => this.restartEngine());
+    addListener(window, ["pagehide"], () => this.reportState("stopped"));
+    for (const id of MENU_IDS) {
+      const select = getElement(id, HTMLSelectElement);
+      addListener(select, ["change"], () => this.chooseItem(id, select.selectedIndex));
+      renderMenu(id, undefined);
+    }
+    const timer = setInterval(() => this.handleTick(), 1000 * REPORT_INTERVAL_SECONDS);
+    signal.addEventListener("abort", () => clearInterval(timer));
+    this.restartEngine();
+  }
+
+  /** Ends the reservation. */
+  close(): void {
+    this.reportState("stopped");
+    this.lifetime.abort();
+    this.engineLifetime.abort();
+    this.messageBox.hideMessage();
+  }
+
+  private readVideoState(): void {
+    if (this.getMenus === null || this.video.readyState === HTMLMediaElement.HAVE_NOTHING) return;
+    this.positionSeconds = this.video.currentTime;
+    if (this.video.error === null) this.isPaused = this.video.paused; // An error also pauses the element.
+  }
+
+  private restartEngine(): void {
+    this.readVideoState();
+    this.video.defaultPlaybackRate = this.video.playbackRate;
+    this.engineLifetime.abort();
+    this.engineLifetime = new AbortController();
+    this.getMenus = null;
+    this.outdatedUntilSeconds = this.underrunSeconds = 0;
+    this.video.autoplay = !this.isPaused;
+    const { signal } = this.engineLifetime;
+    const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
+      video: this.video,
+      playbackUrl: this.playback.url,
+      startSeconds: this.positionSeconds,
+      choices: this.choices,
+      signal,
+      onError: (error) => void this.recoverFrom(error),
+    });
+    this.video.addEventListener("loadeddata", () => (this.getMenus = getMenus), { signal });
+  }
+
+  private handleTick(): void {
+    this.readVideoState();
+    if (this.isPaused) return;
+    this.reportState();
+    if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
+    this.underrunSeconds += REPORT_INTERVAL_SECONDS;
+    if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
+    this.underrunTimeoutSeconds = Math.min(2 * this.underrunTimeoutSeconds, MAX_UNDERRUN_TIMEOUT_SECONDS);
+    void this.recoverFrom(new Error(`no media for ${String(this.underrunSeconds)} s`));
+  }
+
+  /** The video keeps its buffer and its last frame until the gateway serves the playback again. */
+  private async recoverFrom(error: unknown): Promise<void> {
+    if (this.isRecovering) return;
+    this.isRecovering = true;
+    const { signal } = this.lifetime;
+    while (isTransient(error) && !signal.aborted) {
+      this.messageBox.showMessage(`“${this.title}” is interrupted. ${describeFailure(error)}`);
+      await waitBeforeRetry(error);
+      try {
+        signal.throwIfAborted();
+        await this.restorePlayback();
+        this.isRecovering = false;
+        // The request has renewed the reservation, also if the session was closed in the meantime.
+        return signal.aborted ? this.sendReport("stopped") : this.restartEngine();
+      } catch (retryError) {
+        error = retryError;
+      }
+    }
+    if (!signal.aborted) this.onFailure(error);
+  }
+
+  private async restorePlayback(): Promise<void> {
+    try {
+      await checkPlayback(this.playback);
+    } catch (error) {
+      // The playback's URL has expired, or its title was replaced or deleted.
+      if (!hasStatus(error, 401, 404)) throw error;
+      this.playback = await startPlayback(this.title, this.playback.streamId);
+    }
+  }
+
+  private chooseItem(id: MenuId, index: number): void {
+    const menu = this.getMenus?.()[id];
+    if (menu === undefined) return;
+    menu.selectItem(index);
+    this.choices[id] = menu.items[index].key;
+    this.saveEntry();
+    const { buffered } = this.video;
+    if (id !== "subtitles" && buffered.length > 0) {
+      this.outdatedUntilSeconds = buffered.end(buffered.length - 1) + MAX_SEGMENT_SECONDS;
+    }
+  }
+
+  private renderMenus(): void {
+    const menus = this.getMenus?.();
+    if (menus) for (const id of MENU_IDS) renderMenu(id, menus[id]);
+  }
+
+  private saveEntry(): void {
+    const { positionSeconds, choices } = this;
+    this.history.setEntry(this.title, {
+      streamId: this.playback.streamId,
+      positionSeconds,
+      hasEnded: this.video.ended,
+      choices,
+    });
+    this.savedPositionSeconds = positionSeconds;
+  }
+
+  private reportState(state?: PlayerState): void {
+    this.readVideoState();
+    // A tab that has stayed paused must not overwrite the entry of one that has played since.
+    if (this.positionSeconds !== this.savedPositionSeconds) this.saveEntry();
+    this.sendReport(state ?? (this.video.ended ? "stopped" : this.isPaused ? "paused" : "playing"));
+  }
+
+  private sendReport(state: PlayerState): void {
+    // A failed report needs no retry, because the next one replaces it.
+    reportPosition(this.playback, this.positionSeconds, state).catch((error: unknown) => {
+      if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.onFailure(error);
+    });
+  }
+}
