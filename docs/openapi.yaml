@@ -561,7 +561,7 @@ components:
         group: {type: [integer, "null"]}
         slot: {type: [integer, "null"]}
         state:
-          enum: [active, rebuilding, suspected, down, spare, replaced, orphaned]
+          enum: [active, rebuilding, suspected, disk_failed, down, spare, replaced, orphaned]
           description: See failure-handling.md.
         pid: {type: [integer, "null"], description: Of the last process that registered.}
         data_directory: {type: string}

@@ -4,7 +4,7 @@ groups:
   - name: stripecast
     rules:
       - alert: StripecastNodeDown
-        expr: max(sum without (state) (stripecast_cluster_nodes{state=~"down|suspected"})) > 0
+        expr: max(sum without (state) (stripecast_cluster_nodes{state=~"down|suspected|disk_failed"})) > 0
         for: 10s
         labels: { severity: warning }
         annotations:

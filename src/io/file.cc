@@ -74,8 +74,10 @@ std::unexpected<Error> MakeFileError(std::string_view operation, const std::file
   if (cause.value() == EACCES) code = ErrorCode::kPermissionDenied;
   if (cause.value() == ENOSPC || cause.value() == EDQUOT) code = ErrorCode::kResourceExhausted;
   // ext4 and XFS report a failed metadata checksum as EBADMSG, and a corrupt structure as EUCLEAN. EISDIR means that a
-  // directory has replaced the file. The others come from the block layer.
-  constexpr std::array kDataLossErrors{EBADMSG, EUCLEAN, EISDIR, EIO, ENODATA, EILSEQ, EREMOTEIO, ENXIO};
+  // directory has replaced the file. EROFS, ESTALE, ENOTCONN and ENODEV mean that the file system has stopped
+  // or lost its device. The others come from the block layer.
+  constexpr std::array kDataLossErrors{EBADMSG,   EUCLEAN, EISDIR, EIO,    ENODATA,  EILSEQ,
+                                       EREMOTEIO, ENXIO,   EROFS,  ESTALE, ENOTCONN, ENODEV};
   if (std::ranges::count(kDataLossErrors, cause.value()) > 0) code = ErrorCode::kDataLoss;
   return MakeError(code, "cannot {} \"{}\": {}", operation, path.string(), cause.message());
 }

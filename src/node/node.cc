@@ -32,18 +32,20 @@ class NodeImpl final : public Node {
     auto http_server = HttpServer::Listen(runtime_, options_.http_listen);
     if (!http_server) return ForwardError(http_server);
     http_server_ = std::move(*http_server);
-    AddMonitoringRoutes(*http_server_, runtime_, [this] { return viewer_service_ != nullptr; });
+    AddMonitoringRoutes(*http_server_, runtime_, [this] { return viewer_service_ && membership_->IsHealthy(); });
     return {};
   }
 
   void OpenMembership() {
-    Membership::Open(GetContext(), viewer_listener_->GetAddress(), http_server_->GetAddress(),
-                     lifetime_.Bind([this](Result<std::unique_ptr<Membership>> membership) {
-                       if (!membership) return on_fatal_error_(membership.error());
-                       membership_ = std::move(*membership);
-                       store_ = std::make_unique<ReplicaStore>(GetContext(), *membership_);
-                       store_->Recover(ContinueWith(&NodeImpl::OpenPositions));
-                     }));
+    Membership::Open(
+        GetContext(), viewer_listener_->GetAddress(), http_server_->GetAddress(),
+        [this](Error error) { on_fatal_error_(std::move(error)); },
+        lifetime_.Bind([this](Result<std::unique_ptr<Membership>> membership) {
+          if (!membership) return on_fatal_error_(membership.error());
+          membership_ = std::move(*membership);
+          store_ = std::make_unique<ReplicaStore>(GetContext(), *membership_);
+          store_->Recover(ContinueWith(&NodeImpl::OpenPositions));
+        }));
   }
 
  private:

@@ -40,6 +40,7 @@ struct NodeOptions {
   uint32_t reserved_memory_mib = 128;  // Made resident at the start, up to what the link sends in 0.5 s.
   Duration scrub_interval = 168h;      // Every stored piece is verified once in this period.
   int64_t process_id = 0;              // Set by the program, for status output.
+  std::string mount_point;             // Set by the program; see NodeProperties.
   DeliveryOptions delivery;
 
   void VisitFields(auto&& visit) {

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.backend import Backend
+from tests.cluster.cluster_state import get_server, wait_for_event
 from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
@@ -78,6 +79,17 @@ def test_resume_waits_until_its_epoch_is_synced(cluster: LocalCluster, make_film
         assert playback.events == []
     playback.wait_for_unit(0)
     assert playback.unit_indexes[0] == 4
+
+
+def test_idle_node_whose_syncs_fail_loses_its_slot(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    cluster.up(spares=1)
+    node = cluster.get_node(0, 1)
+    with fail_calls(cluster, "fdatasync", f"*/{node['name']}/*"):
+        health_url = f"http://{node['http_address']}/healthz"
+        wait_until(lambda: cluster.request("GET", health_url, role=None).status == 503, "the node reports its disk")
+        wait_for_event(cluster, "rebuild_completed")
+        assert get_server(cluster, node["name"])["state"] == "disk_failed"
+        cluster.run("ingest", make_film(), "--title", "film")
 
 
 def test_lack_of_descriptors_starts_no_repair(cluster: LocalCluster, make_film: MakeFilm) -> None:

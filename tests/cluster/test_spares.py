@@ -117,6 +117,20 @@ def test_healthy_node_is_replaced_and_retired(start_with_film: StartCluster, mak
     assert_survives_node_loss(cluster, make_film())
 
 
+def test_copied_disk_is_fenced_and_blocks_no_rebuild(start_with_film: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_with_film(spares=1)
+    spare = next(node for node in cluster.get_status()["nodes"] if node["state"] == "spare")
+    kill_process(spare["pid"])
+    shutil.copytree(cluster.get_node(0, 1)["data_directory"], spare["data_directory"], dirs_exist_ok=True)
+    playback = cluster.play("film")
+    playback.wait_for_unit(0)
+    destroy_node(cluster, 0, 3)
+    assert "is a copy of its disk" in cluster.run("cluster", "up", cluster.directory, "--detach", check=False).stderr
+    wait_for_event(cluster, "rebuild_completed")
+    playback.assert_ends_without_stall()
+    assert_survives_node_loss(cluster, make_film())
+
+
 def test_disk_of_another_cluster_is_refused(start_cluster: StartCluster) -> None:
     cluster, other = (start_cluster(group_size=3, spares=0, gateways=0) for _ in range(2))
     shutil.copy(

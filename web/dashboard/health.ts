@@ -17,6 +17,7 @@ const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
   replaced: "warning",
   orphaned: "warning",
   suspected: "critical",
+  disk_failed: "critical",
   down: "critical",
 };
 
@@ -70,6 +71,7 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
   for (const severity of ["critical", "warning"] as const) {
     addProblem(severity, findNodes("down", severity), "down");
     addProblem(severity, findNodes("suspected", severity), "unresponsive");
+    addProblem(severity, findNodes("disk_failed", severity), "unable to write to disk");
     addProblem(
       severity,
       findGroups((group) => group.redundancy === "degraded" && getGroupSeverity(group, status.nodes) === severity),

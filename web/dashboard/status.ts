@@ -4,7 +4,7 @@ export interface NodeStatus {
   name: string;
   group: number | null;
   slot: number | null;
-  state: "active" | "rebuilding" | "suspected" | "down" | "spare" | "replaced" | "orphaned";
+  state: "active" | "rebuilding" | "suspected" | "disk_failed" | "down" | "spare" | "replaced" | "orphaned";
   failure_domain: string;
   egress_mbit: number;
   link_load: number;

@@ -80,6 +80,19 @@ void WriteToDescriptor(int descriptor, std::string_view data, const std::filesys
   }
 }
 
+std::filesystem::path FindMountPoint(std::filesystem::path path) {
+  const auto get_device = [](const std::filesystem::path& directory) {
+    struct stat status{};
+    if (stat(directory.c_str(), &status) != 0) ThrowSystemError("cannot stat {}", directory.string());
+    return status.st_dev;
+  };
+  // The mount table would also list the bind mounts that systemd makes for a service.
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    if (get_device(path) != get_device(path.parent_path())) return path;
+  }
+  return {};
+}
+
 std::string ReadSmallFile(const std::filesystem::path& path) {
   const FileDescriptor descriptor(path, O_RDONLY);
   std::string text;

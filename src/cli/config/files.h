@@ -61,6 +61,10 @@ class AtomicFile {
 // `path` names the descriptor in errors.
 void WriteToDescriptor(int descriptor, std::string_view data, const std::filesystem::path& path);
 
+// Returns the mount point of the file system that holds the canonical `path`, or an empty path for the root file
+// system.
+std::filesystem::path FindMountPoint(std::filesystem::path path);
+
 // Refuses a file over 1 MiB.
 std::string ReadSmallFile(const std::filesystem::path& path);
 void WriteFileAtomically(const std::filesystem::path& path, std::string_view data, mode_t mode = kPublicFileMode);

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "base/heap.h"
+#include "cli/config/files.h"
 #include "cli/daemon/daemon.h"
 #include "node/node.h"
 
@@ -14,6 +15,7 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
   options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
   options.process_id = getpid();
   const auto disk = GetValueOrThrow(daemon.GetSystem().OpenDisk(options.data_directory));
+  options.mount_point = FindMountPoint(options.data_directory);
   daemon.GetSystem().SetLinkRate(options.link_mbit);
   ReserveHeapMemory(std::min(size_t{options.reserved_memory_mib} << 20,
                              static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));

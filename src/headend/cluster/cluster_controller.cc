@@ -4,7 +4,6 @@
 #include "headend/cluster/node_registry.h"
 #include "headend/cluster/ownership_policy.h"
 #include "headend/cluster/spare_policy.h"
-#include "protocol/rpc.pb.h"
 
 namespace stripecast {
 namespace {
@@ -93,16 +92,21 @@ void ClusterController::ApplyPolicies() {
 
 void ClusterController::RegisterNode(const proto::RegisterNode& request, const RpcResponder& responder) {
   if (!state_.is_metadata_available) return responder.Fail(MakeError(ErrorCode::kUnavailable, "etcd is unavailable"));
-  const auto update = PlanRegistration(state_, request.properties(), loop_.Now());
+  if (const auto mounted = CheckMountPoint(state_, request); !mounted) {
+    proto::RegistrationResult result;
+    result.set_rejection(mounted.error().message);
+    return responder.Reply(result);
+  }
+  const auto update = PlanRegistration(state_, request, loop_.Now());
   if (!update) return responder.Fail(ForwardError(update));
-  if (update->nodes.empty()) return responder.Reply(proto::Empty());
+  if (update->nodes.empty()) return responder.Reply(proto::RegistrationResult());
   store_.CommitUpdate(*update, [this, node = request.properties(), responder](const Result<>& committed) {
     if (!committed) return responder.Fail(ForwardError(committed));
     view_.RecordEvent("node_registered",
                       fmt::format("{} has registered from {}", node.name(), node.internal_address()));
     node_poller_.MarkNodeChanged(NodeId{node.node_id()});
     PropagateRecords();
-    responder.Reply(proto::Empty());
+    responder.Reply(proto::RegistrationResult());
   });
 }
 

@@ -76,7 +76,8 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
     const proto::NodeProperties& node = record.value.properties();
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
-    if (report != nullptr && report->is_spare()) spares.push_back({node, report->status().storage().total_bytes()});
+    if (report != nullptr && report->is_spare() && !report->has_failed_disk())
+      spares.push_back({node, report->status().storage().total_bytes()});
   }
   std::ranges::stable_sort(spares, {},
                            [this](const Spare& spare) { return records.nodes.at(spare.properties.name()).revision; });

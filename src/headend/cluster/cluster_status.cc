@@ -16,14 +16,16 @@ struct NodeEntry {
   int slot = 0;
 };
 
-std::string_view GetSlotState(const GroupView& group, int slot) {
+std::string_view GetSlotState(const GroupView& group, int slot, const proto::NodeReport* report) {
   if (HasSlot(group.unreachable_slots, slot)) return "down";
+  if (report != nullptr && report->has_failed_disk()) return "disk_failed";
   if (HasSlot(group.suspected_slots, slot)) return "suspected";
   return HasSlot(group.unrebuilt_slots, slot) ? "rebuilding" : "active";
 }
 
 std::string_view GetUnassignedState(const ClusterState& state, const proto::NodeReport* report) {
   if (report == nullptr) return "down";
+  if (report->has_failed_disk()) return "disk_failed";
   if (report->is_spare()) return "spare";
   return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
 }
@@ -45,7 +47,8 @@ std::vector<NodeEntry> ListNodes(const ClusterState& state, const ClusterView& v
       const proto::NodeProperties& holder = group.slots[slot].properties;
       const auto record = state.records.nodes.find(holder.name());
       const auto* properties = record == state.records.nodes.end() ? &holder : &record->second.value.properties();
-      entries.push_back({properties, GetSlotState(group, slot), &group, slot});
+      entries.push_back(
+          {properties, GetSlotState(group, slot, state.FindReport(NodeId{holder.node_id()}, now)), &group, slot});
       listed_names.insert(holder.name());
     }
   }
@@ -189,9 +192,9 @@ void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, Ti
       .Set(state.is_metadata_available ? 1 : 0);
   if (!view.IsLoaded()) return;
 
-  std::map<std::string_view, int> node_counts = {{"active", 0},   {"rebuilding", 0}, {"suspected", 0},
-                                                 {"down", 0},     {"spare", 0},      {"replaced", 0},
-                                                 {"orphaned", 0}, {"maintenance", 0}};
+  std::map<std::string_view, int> node_counts = {{"active", 0},   {"rebuilding", 0},  {"suspected", 0},
+                                                 {"down", 0},     {"spare", 0},       {"replaced", 0},
+                                                 {"orphaned", 0}, {"maintenance", 0}, {"disk_failed", 0}};
   for (const NodeEntry& entry : ListNodes(state, view, now)) {
     const bool is_down = entry.state == "down" || entry.state == "suspected";
     ++node_counts[is_down && GetRemainingMaintenance(entry, wall_time) > 0s ? "maintenance" : entry.state];

@@ -6,7 +6,13 @@ namespace stripecast {
 
 // Returns the records to write for a node that announces itself; none if they are current. Refuses a retired disk, and
 // a name or disk that another live node has.
-Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::NodeProperties& node, TimePoint now);
+Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::RegisterNode& request, TimePoint now);
+
+// Returns whether the data directory of `node` is at or below `mount_point`, but on the file system of an ancestor.
+bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point);
+
+// Fails if the node's data directory was on a file system that is no longer mounted there, unless its data was moved.
+Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& request);
 
 // Returns the update that removes a node, which no group may need, from the cluster.
 Result<ClusterUpdate> PlanNodeRetirement(const ClusterState& state, const std::string& name);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "headend/cluster/node_registry.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -94,6 +95,8 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
         std::popcount(report->connected_slots()) < GetMajority(group.config.slots_size())) {
       continue;
     }
+    // A failed disk may still be readable, which helps only while another node is down.
+    if (report->has_failed_disk() && (group.suspected_slots & group.unreachable_slots) == 0) continue;
     const bool has_more_data =
         !HasSlot(group.unreachable_slots, slot) &&
         report->status().storage().stored_bytes() > group.slots[slot].status.storage().stored_bytes();
@@ -117,8 +120,10 @@ std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, in
   if (record == state_.records.nodes.end() || record->second.value.is_retired()) return std::nullopt;
   const proto::NodeProperties& node = record->second.value.properties();
   const proto::NodeReport* report = state_.FindReport(NodeId{node.node_id()}, now_);
-  if (report == nullptr || !report->is_spare() || IsGroupMember(group.config, NodeId{node.node_id()}))
+  if (report == nullptr || !report->is_spare() || report->has_failed_disk() ||
+      IsGroupMember(group.config, NodeId{node.node_id()}) || LacksMount(node, group.config.slots(slot).mount_point())) {
     return std::nullopt;
+  }
   GroupChange change = StartSlotChange(group, slot, "disk_replaced", node.name() + " has returned with a new disk");
   change.AssignSlot(slot, node);
   return change;

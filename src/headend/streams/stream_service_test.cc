@@ -237,6 +237,47 @@ TEST_F(StreamServiceTest, TwoStaleDisksAlsoCopyFromTheLastPeer) {
   EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 
+TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
+  for (int round = 0; round < 12; ++round) {
+    std::vector<SlotIndex> quorum;
+    while (quorum.size() < 3) {
+      const auto slot = static_cast<SlotIndex>(world.random().DrawInteger(0, kGroupSize - 1));
+      if (std::ranges::count(quorum, slot) == 0) quorum.push_back(slot);
+    }
+    const SlotMask stale_slots = GetSlotBit(quorum[0]) | GetSlotBit(quorum[1]);
+    const SlotMask quorum_slots = stale_slots | GetSlotBit(quorum[2]);
+    const Admission admission = AdmitStream().value();
+    std::map<SlotIndex, SimulatedFileSystem> old_disks;
+    for (const SlotIndex slot : quorum) old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
+    ReportPosition(admission, {.generation = 1, .media_time = 2s}, quorum_slots);
+
+    nodes[0][quorum[2]].reset();
+    RestartNodes(stale_slots, [&](SlotIndex slot) { return old_disks[slot]; });
+    RestartNodes(world.random().DrawInteger(0, kAllSlots) & ~quorum_slots);
+    const Result<Admission> early_resume = ResumeStream(admission);
+    EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable) << "in round " << round;
+    nodes[0][quorum[2]].emplace(world, keys, configs[0], quorum[2]);
+    const Admission resumed = ResumeStream(admission).value();
+    EXPECT_EQ(resumed.start_time, 2s);
+    ReportPosition(resumed, {.is_closed = true});
+  }
+}
+
+TEST_F(StreamServiceTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDead) {
+  const Admission playing = AdmitStream().value();
+  const Admission idle = AdmitStream().value();
+  nodes[0][1].reset();
+  RestartNodes(0xFD);
+  SetOwner(0, 1);
+  ReportPosition(playing, {.media_time = 500s}, 0xFD);
+  EXPECT_EQ(ResumeStream(playing).value().start_time, 500s);
+  EXPECT_TRUE(AdmitStream("order-1"));
+
+  world.GetHost("node-0-1").file_system = {};
+  nodes[0][1].emplace(world, keys, configs[0], 1);
+  EXPECT_EQ(ResumeStream(idle).value().start_time, idle.start_time);
+}
+
 class GroupOfThreeTest : public StreamServiceTest {
  protected:
   GroupOfThreeTest() { group_size = 3; }

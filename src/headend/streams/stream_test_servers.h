@@ -30,6 +30,7 @@ struct TestNode : TestServer, Membership {
 
   void Start(std::function<proto::NodeStatus()>) override {}
   [[nodiscard]] NodeId GetNodeId() const override { return {}; }
+  [[nodiscard]] bool IsHealthy() const override { return true; }
   [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }

@@ -8,7 +8,6 @@
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kSilenceIntervalCount = 4;
 // The last heartbeat counts until the other peers have reported the silence too, so that suspicion has no gap.
 constexpr uint32_t kHealthExpiryIntervalCount = 7;
 
@@ -53,14 +52,18 @@ int FailureDetector::CountFailedLinks(SlotIndex slot, SlotMask own_silent_slots)
   }));
 }
 
-bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging) {
+bool FailureDetector::UpdateSuspicion(TimePoint now, bool is_own_slot_lagging, bool has_own_disk_failed) {
   const SlotMask silent_slots = GetSilentSlots();
   const int majority = GetMajority(static_cast<int>(peers_.size()));
   const SlotMask unreachable_slots =
       SelectSlots([&](SlotIndex slot) { return CountFailedLinks(slot, silent_slots) >= majority; });
   const SlotMask lagging_slots =
       SelectSlots([&](SlotIndex slot) { return slot == own_slot_ ? is_own_slot_lagging : peers_[slot].is_lagging; });
-  const SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
+  const SlotMask failed_disk_slots = SelectSlots([&](SlotIndex slot) {
+    return slot == own_slot_ ? has_own_disk_failed : peers_[slot].health && peers_[slot].health->has_failed_disk;
+  });
+  SlotMask suspected_slots = unreachable_slots != 0 ? unreachable_slots : lagging_slots;
+  if (suspected_slots == 0 && failed_disk_slots != 0) suspected_slots = GetSlotBit(std::countr_zero(failed_disk_slots));
   for (SlotIndex slot = 0; slot < peers_.size(); ++slot) {
     if (HasSlot(unreachable_slots, slot)) peers_[slot].last_unreachable_time = now;
     auto& start_time = peers_[slot].suspicion_start_time;

@@ -9,6 +9,7 @@
 namespace stripecast {
 
 constexpr Duration kHeartbeatInterval = 200ms;
+constexpr uint32_t kSilenceIntervalCount = 4;
 
 // See LagDetector.
 struct NodeLoad {
@@ -27,6 +28,7 @@ struct PeerLoad {
 struct PeerHealth {
   SlotMask silent_slots = 0;
   bool is_lagging = false;
+  bool has_failed_disk = false;
   bool is_behind_schedule = false;  // See DiskScheduler::IsBehindSchedule.
   NodeLoad load;
 };
@@ -37,7 +39,8 @@ struct PeerHealth {
 // pause of this process counts as one. A link is down if either end finds the other silent, which covers one-way
 // partitions. A slot is suspected if its links to a majority of the group are down. Only this node and the peers that
 // it hears vote, so a node that is itself partitioned suspects no one. While no slot is unreachable, lagging slots are
-// suspected instead: viewers can exclude only one, and a slow node serves them better than a dead one.
+// suspected instead: viewers can exclude only one, and a slow node serves them better than a dead one. While none lags
+// either, the first slot with a failed disk is suspected: such a disk may still be readable.
 class FailureDetector {
  public:
   FailureDetector() = default;
@@ -51,7 +54,7 @@ class FailureDetector {
   void ResetSlot(SlotIndex slot);
 
   // Applies the events so far, and returns whether the suspected slots have changed.
-  bool UpdateSuspicion(TimePoint now, bool is_own_slot_lagging);
+  bool UpdateSuspicion(TimePoint now, bool is_own_slot_lagging, bool has_own_disk_failed = false);
   [[nodiscard]] SlotMask GetSuspectedSlots() const { return suspected_slots_; }
   // Returns the slots that were unreachable, however briefly, in the last two intervals.
   [[nodiscard]] SlotMask GetRecentlyUnreachableSlots(TimePoint now) const;

@@ -2,16 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <map>
 #include <vector>
 
+#include "node/membership/disk_monitor.h"
 #include "node/membership/membership_files.h"
 #include "node/membership/registration.h"
+#include "node/membership/slot_election.h"
 #include "protocol/address.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
+
+// Peers need kSilenceIntervalCount intervals to notice that the previous process of a restarted node has ended.
+constexpr uint32_t kMaxFencedIntervalCount = 25;
 
 proto::NodeProperties MakeProperties(const NodeContext& context, const std::string& viewer_address,
                                      const std::string& http_address) {
@@ -29,6 +35,7 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
   properties.set_cache_mib(options.cache_mib);
   properties.set_process_id(options.process_id);
   properties.set_data_directory(options.data_directory);
+  properties.set_mount_point(options.mount_point);
   return properties;
 }
 
@@ -44,18 +51,24 @@ bool CopyAddresses(const auto& source, proto::SlotAssignment& slot) {
 
 class MembershipImpl final : public Membership {
  public:
-  MembershipImpl(NodeContext context, proto::NodeProperties properties, proto::GroupConfig config)
+  MembershipImpl(NodeContext context, proto::NodeProperties properties, proto::GroupConfig config,
+                 Callback<Error> on_fatal_error)
       : context_(context),
         loop_(context.runtime.loop),
         properties_(std::move(properties)),
+        on_fatal_error_(std::move(on_fatal_error)),
         writer_(loop_, context.disk),
         heartbeat_timer_(loop_.CreateTimer([this] { RunHeartbeatInterval(); })) {
+    if (const auto slot = FindSlot(config, GetNodeId())) stored_assignment_ = config.slots(static_cast<int>(*slot));
     InstallConfig(std::move(config));
+    UpdateFence();
   }
 
   void Start(std::function<proto::NodeStatus()> get_status) override {
     get_status_ = std::move(get_status);
-    registration_.emplace(context_, properties_);
+    disk_monitor_.emplace(context_, GetNodeId(), [this] { PublishChanges(false); });
+    registration_.emplace(context_, std::bind_front(&MembershipImpl::MakeRegistration, this),
+                          [this](Error error) { on_fatal_error_(std::move(error)); });
     context_.rpc_server.AddMethod<proto::PeerHeartbeat>(
         Role::kServer, lifetime_.Bind([this](const proto::PeerHeartbeat& heartbeat, const RpcResponder&) {
           HandleHeartbeat(heartbeat);
@@ -67,11 +80,12 @@ class MembershipImpl final : public Membership {
   }
 
   [[nodiscard]] NodeId GetNodeId() const override { return NodeId{properties_.node_id()}; }
-  [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return slot_; }
+  [[nodiscard]] bool IsHealthy() const override { return !IsFenced() && !HasFailedDisk(); }
+  [[nodiscard]] std::optional<SlotIndex> GetSlot() const override { return IsFenced() ? std::nullopt : slot_; }
   [[nodiscard]] const proto::GroupConfig& GetGroupConfig() const override { return config_; }
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return detector_.GetSuspectedSlots(); }
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return last_suspicion_time_; }
-  [[nodiscard]] std::string GetOwnerAddress() const override { return slot_ ? config_.owner().rpc_address() : ""; }
+  [[nodiscard]] std::string GetOwnerAddress() const override { return GetSlot() ? config_.owner().rpc_address() : ""; }
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
   void SetLoad(NodeLoad load, bool is_behind_schedule) override {
     load_ = load;
@@ -87,6 +101,30 @@ class MembershipImpl final : public Membership {
 
  private:
   [[nodiscard]] bool IsSpare() const { return !IsGroupMember(config_, GetNodeId()); }
+  [[nodiscard]] bool IsFenced() const { return !rival_address_.empty(); }
+  [[nodiscard]] bool HasFailedDisk() const { return disk_monitor_ && disk_monitor_->has_failed(); }
+
+  // Returns whether IsFenced() has changed. A disk that has started at a new address may be a copy, so its former
+  // address is the rival until a peer answers or all are silent.
+  bool UpdateFence() {
+    const bool was_fenced = IsFenced();
+    rival_address_ = slot_ ? election_.FindWinningRival(detector_.GetConnectedSlots()) : "";
+    if (slot_ && !has_heard_peer_ && detector_.GetSilentSlots() == 0 &&
+        stored_assignment_.internal_address() != properties_.internal_address()) {
+      rival_address_ = stored_assignment_.internal_address();
+    }
+    return IsFenced() != was_fenced;
+  }
+
+  [[nodiscard]] std::optional<proto::RegisterNode> MakeRegistration() const {
+    if (IsFenced()) return std::nullopt;
+    proto::RegisterNode request;
+    *request.mutable_properties() = properties_;
+    request.set_is_elected(slot_ &&
+                           std::popcount(detector_.GetConnectedSlots()) + 1 >= GetMajority(config_.slots_size()));
+    request.set_stored_mount_point(stored_assignment_.mount_point());
+    return request;
+  }
 
   // A node leaves a group only through a later configuration of that group, so no head-end can make it drop its data.
   void OfferConfig(const proto::GroupConfig& config) {
@@ -110,6 +148,7 @@ class MembershipImpl final : public Membership {
     if (previous.group_id() != config_.group_id() || previous.slots_size() != config_.slots_size() ||
         previous_slot != slot_) {
       detector_ = FailureDetector(config_.slots_size(), slot_);
+      election_ = SlotElection(properties_.internal_address());
       return;
     }
     for (int slot = 0; slot < config_.slots_size(); ++slot) {
@@ -121,9 +160,17 @@ class MembershipImpl final : public Membership {
   }
 
   void PublishChanges(bool has_config_changed) {
-    if (has_config_changed) writer_.SaveConfig(config_);
-    if (!detector_.UpdateSuspicion(loop_.Now(), is_lagging_) && !has_config_changed) return;
+    if (UpdateFence()) has_config_changed = true;
+    if (has_config_changed && !IsFenced()) SaveConfig();
+    if (!detector_.UpdateSuspicion(loop_.Now(), is_lagging_, HasFailedDisk()) && !has_config_changed) return;
     for (auto& observer : observers_) observer();
+  }
+
+  // The file names the mount point that it was written under; see RegisterNode.stored_mount_point.
+  void SaveConfig() {
+    proto::GroupConfig config = config_;
+    if (slot_) config.mutable_slots(static_cast<int>(*slot_))->set_mount_point(properties_.mount_point());
+    writer_.SaveConfig(config);
   }
 
   void RunHeartbeatInterval() {
@@ -131,6 +178,13 @@ class MembershipImpl final : public Membership {
     detector_.AdvanceInterval();
     SendHeartbeats();
     PublishChanges(false);
+    fenced_interval_count_ = IsFenced() ? fenced_interval_count_ + 1 : 0;
+    if (fenced_interval_count_ != kMaxFencedIntervalCount) return;
+    on_fatal_error_(
+        {ErrorCode::kAlreadyExists,
+         fmt::format("the process at {} holds slot {} of group {} with the same node_id {}, so "
+                     "data_directory \"{}\" is a copy of its disk; empty the directory to join as a spare",
+                     rival_address_, *slot_, config_.group(), FormatId(GetNodeId()), properties_.data_directory())});
   }
 
   [[nodiscard]] proto::PeerHeartbeat MakeHeartbeat() {
@@ -143,6 +197,8 @@ class MembershipImpl final : public Membership {
     heartbeat.set_silent_slots(detector_.GetSilentSlots());
     heartbeat.set_unreachable_slots(detector_.GetRecentlyUnreachableSlots(loop_.Now()));
     heartbeat.set_is_lagging(is_lagging_);
+    heartbeat.set_has_failed_disk(HasFailedDisk());
+    heartbeat.set_has_heard_peer(has_heard_peer_);
     heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
     heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
     heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
@@ -164,28 +220,43 @@ class MembershipImpl final : public Membership {
     if (heartbeat.group_id() != config_.group_id() || heartbeat.node_id() == properties_.node_id()) return;
     if (heartbeat.has_config()) OfferConfig(heartbeat.config());
 
-    // An answer fences a replaced node, and shows a former holder which peers it can reach.
+    // An answer fences a replaced node or a copy, and shows a former holder which peers it can reach.
     const auto sender_slot = FindSlot(config_, NodeId{heartbeat.node_id()});
     const bool is_outdated = heartbeat.config_version() < config_.version();
-    if (is_outdated || (slot_ && !sender_slot)) {
+    const std::string rival_address = sender_slot ? FindRivalAddress(*sender_slot, heartbeat) : "";
+    if (is_outdated || (slot_ && !sender_slot) || (!rival_address.empty() && heartbeat.rival_address().empty())) {
       proto::PeerHeartbeat answer = MakeHeartbeat();
+      answer.set_rival_address(rival_address);
       if (is_outdated) *answer.mutable_config() = config_;
       context_.rpc_client.Notify(heartbeat.internal_address(), answer);
     }
-    if (!sender_slot || !AdvanceSequence(*sender_slot, heartbeat)) return;
+    if (!sender_slot || !rival_address.empty() || !AdvanceSequence(*sender_slot, heartbeat)) return;
+    has_heard_peer_ = true;
+    // A sender that no peer has ever reached may be a copy that advertises the address of the slot's holder.
+    if (heartbeat.has_heard_peer() || heartbeat.silent_slots() == 0) RecordHealth(*sender_slot, heartbeat);
+    PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
+  }
 
+  // Returns an empty string if this node accepts the sender of `heartbeat` as the holder of `slot`.
+  [[nodiscard]] std::string FindRivalAddress(SlotIndex slot, const proto::PeerHeartbeat& heartbeat) const {
+    const std::string& address = config_.slots(static_cast<int>(slot)).internal_address();
+    return address == heartbeat.internal_address() || HasSlot(detector_.GetSilentSlots(), slot) ? "" : address;
+  }
+
+  void RecordHealth(SlotIndex sender_slot, const proto::PeerHeartbeat& heartbeat) {
+    election_.RecordVote(sender_slot, heartbeat.rival_address());
     // What the sender says about the other slots concerns their former holders.
     SlotMask current_slots = 0;
     for (int slot = 0; slot < config_.slots_size(); ++slot) {
       if (config_.slots(slot).epoch() <= heartbeat.config_version()) current_slots |= GetSlotBit(slot);
     }
     if (slot_ && HasSlot(heartbeat.unreachable_slots() & current_slots, *slot_)) last_suspicion_time_ = loop_.Now();
-    detector_.RecordHeartbeat(*sender_slot, {.silent_slots = heartbeat.silent_slots() & current_slots,
-                                             .is_lagging = heartbeat.is_lagging(),
-                                             .is_behind_schedule = heartbeat.is_behind_schedule(),
-                                             .load = {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
-                                                      heartbeat.egress_bytes_per_second()}});
-    PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
+    detector_.RecordHeartbeat(sender_slot, {.silent_slots = heartbeat.silent_slots() & current_slots,
+                                            .is_lagging = heartbeat.is_lagging(),
+                                            .has_failed_disk = heartbeat.has_failed_disk(),
+                                            .is_behind_schedule = heartbeat.is_behind_schedule(),
+                                            .load = {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
+                                                     heartbeat.egress_bytes_per_second()}});
   }
 
   // Returns false for an overtaken heartbeat: an abandoned connection can deliver its data long after a partition.
@@ -201,6 +272,9 @@ class MembershipImpl final : public Membership {
       return responder.Fail(MakeError(ErrorCode::kNotFound, "this is node {}, not {}", FormatId(GetNodeId()),
                                       FormatId(NodeId{poll.node_id()})));
     }
+    if (IsFenced()) {
+      return responder.Fail(MakeError(ErrorCode::kUnavailable, "the process at {} holds this slot", rival_address_));
+    }
     registration_->RecordPoll(poll.needs_registration());
     if (poll.has_config()) OfferConfig(poll.config());
     responder.Reply(MakeReport(poll.known_version()));
@@ -210,6 +284,7 @@ class MembershipImpl final : public Membership {
     proto::NodeReport report;
     report.set_node_id(properties_.node_id());
     *report.mutable_status() = get_status_();
+    report.set_has_failed_disk(HasFailedDisk());
     report.set_is_spare(IsSpare());
     if (report.is_spare()) return report;
     report.set_group(config_.group());
@@ -226,9 +301,15 @@ class MembershipImpl final : public Membership {
   NodeContext context_;
   EventLoop& loop_;
   proto::NodeProperties properties_;
-  proto::GroupConfig config_;  // A spare keeps that of its last group, to reject older versions.
-  std::optional<SlotIndex> slot_;
+  Callback<Error> on_fatal_error_;
+  proto::GroupConfig config_;                // A spare keeps that of its last group, to reject older versions.
+  std::optional<SlotIndex> slot_;            // Also while the process is fenced.
+  proto::SlotAssignment stored_assignment_;  // Of this node, as the disk had it at the start.
   FailureDetector detector_;
+  SlotElection election_{properties_.internal_address()};
+  std::string rival_address_;  // Of the process that holds `slot_`; empty if this one does.
+  uint32_t fenced_interval_count_ = 0;
+  bool has_heard_peer_ = false;
   TimePoint last_suspicion_time_ = TimePoint::min();
   NodeLoad load_;
   bool is_behind_schedule_ = false;
@@ -238,6 +319,7 @@ class MembershipImpl final : public Membership {
   std::map<SlotIndex, std::pair<uint32_t, uint64_t>> peer_sequences_;  // Of each slot's latest heartbeat.
 
   GroupConfigWriter writer_;
+  std::optional<DiskMonitor> disk_monitor_;
   std::optional<Registration> registration_;
   std::unique_ptr<Timer> heartbeat_timer_;
   std::function<proto::NodeStatus()> get_status_;
@@ -248,7 +330,7 @@ class MembershipImpl final : public Membership {
 }  // namespace
 
 void Membership::Open(NodeContext context, std::string viewer_address, std::string http_address,
-                      Completion<std::unique_ptr<Membership>> done) {
+                      Callback<Error> on_fatal_error, Completion<std::unique_ptr<Membership>> done) {
   proto::NodeProperties properties = MakeProperties(context, viewer_address, http_address);
   for (const auto& address : {properties.internal_address(), properties.viewer_address()}) {
     const auto valid = ValidateServerIdentity(properties.name(), address);
@@ -256,13 +338,15 @@ void Membership::Open(NodeContext context, std::string viewer_address, std::stri
   }
   const NodeId new_id{std::max<uint64_t>(context.runtime.loop.GenerateRandom(), 1)};
   LoadIdentity(context.disk, context.keys.cluster_id, new_id,
-               [context, properties, done = std::move(done)](const Result<NodeId>& id) mutable {
+               [context, properties, on_fatal_error = std::move(on_fatal_error),
+                done = std::move(done)](const Result<NodeId>& id) mutable {
                  if (!id) return done(ForwardError(id));
                  properties.set_node_id(std::to_underlying(*id));
-                 LoadGroupConfig(
-                     context.disk, [context, properties, done = std::move(done)](proto::GroupConfig config) mutable {
-                       done(std::make_unique<MembershipImpl>(context, std::move(properties), std::move(config)));
-                     });
+                 LoadGroupConfig(context.disk, [context, properties, on_fatal_error = std::move(on_fatal_error),
+                                                done = std::move(done)](proto::GroupConfig config) mutable {
+                   done(std::make_unique<MembershipImpl>(context, std::move(properties), std::move(config),
+                                                         std::move(on_fatal_error)));
+                 });
                });
 }
 

@@ -18,16 +18,20 @@ namespace stripecast {
 class Membership {
  public:
   // Loads or creates the disk's identity; fails for a disk of another cluster. `viewer_address` and `http_address` are
-  // the bound addresses.
+  // the bound addresses. `on_fatal_error` runs later if the process must stop, because another one holds its slot or
+  // its disk is not mounted.
   static void Open(NodeContext context, std::string viewer_address, std::string http_address,
-                   Completion<std::unique_ptr<Membership>> done);
+                   Callback<Error> on_fatal_error, Completion<std::unique_ptr<Membership>> done);
   virtual ~Membership() = default;
 
   // Starts heartbeats and reports, once the other components are ready.
   virtual void Start(std::function<proto::NodeStatus()> get_status) = 0;
 
   [[nodiscard]] virtual NodeId GetNodeId() const = 0;
-  // Returns nullopt for a spare, and for a node that has learned that it was replaced.
+  // Returns false if the disk has failed, or if another process holds this node's slot.
+  [[nodiscard]] virtual bool IsHealthy() const = 0;
+  // Returns nullopt for a spare, for a node that has learned that it was replaced, and for one that is fenced in favor
+  // of another process with the same node id.
   [[nodiscard]] virtual std::optional<SlotIndex> GetSlot() const = 0;
   // Meaningful while GetSlot() has a value.
   [[nodiscard]] virtual const proto::GroupConfig& GetGroupConfig() const = 0;

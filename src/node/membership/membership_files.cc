@@ -51,6 +51,14 @@ void LoadIdentity(Disk& disk, const std::string& cluster_id, NodeId new_id, Comp
   });
 }
 
+void CheckIdentity(Disk& disk, const std::string& cluster_id, NodeId expected_id, Completion<> done) {
+  disk.ReadFile(kIdentityPath, [cluster_id, expected_id, done = std::move(done)](const Result<Buffer>& file) mutable {
+    if (!file) return done(ForwardError(file));
+    if (ParseIdentity(AsText(file->span()), cluster_id) == expected_id) return done({});
+    done(MakeError(ErrorCode::kDataLoss, "{} no longer has node_id {}", kIdentityPath, FormatId(expected_id)));
+  });
+}
+
 void LoadGroupConfig(Disk& disk, Callback<proto::GroupConfig> done) {
   disk.ReadFile(kGroupConfigPath, [done = std::move(done)](const Result<Buffer>& file) mutable {
     if (!file && file.error().code == ErrorCode::kNotFound) return done({});

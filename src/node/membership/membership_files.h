@@ -14,6 +14,9 @@ namespace stripecast {
 // Returns the disk's node id. A disk without one is given `new_id`, durably. Fails for a disk of another cluster.
 void LoadIdentity(Disk& disk, const std::string& cluster_id, NodeId new_id, Completion<NodeId> done);
 
+// Fails unless the disk still has the identity that LoadIdentity returned.
+void CheckIdentity(Disk& disk, const std::string& cluster_id, NodeId expected_id, Completion<> done);
+
 // Returns an empty configuration if the file is missing or damaged, because a head-end sends it again.
 void LoadGroupConfig(Disk& disk, Callback<proto::GroupConfig> done);
 

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/rpc.pb.h"
-
 namespace stripecast {
 namespace {
 
@@ -14,12 +12,13 @@ constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
 
-Registration::Registration(NodeContext context, const proto::NodeProperties& properties)
+Registration::Registration(NodeContext context, RequestFactory make_request, Callback<Error> on_rejected)
     : context_(context),
+      make_request_(std::move(make_request)),
+      on_rejected_(std::move(on_rejected)),
       timer_(context.runtime.loop.CreateTimer([this] { SendRequest(); })),
       headend_index_(context.runtime.loop.GenerateRandom()),
       retry_delay_(kMinRetryDelay) {
-  *request_.mutable_properties() = properties;
   if (!context.options.headends.empty()) SendRequest();
 }
 
@@ -28,23 +27,28 @@ void Registration::RecordPoll(bool needs_registration) {
 }
 
 void Registration::SendRequest() {
+  const auto request = make_request_();
+  if (!request) return timer_->StartAfter(kMinRetryDelay);
   const auto& headends = context_.options.headends;
-  auto handle_response = [this](const Result<proto::Empty>& response) {
-    if (response) {
-      is_registered_ = true;
-      retry_delay_ = kMinRetryDelay;
-      last_error_code_.reset();
-      return timer_->StartAfter(kPollTimeout);
-    }
-    if (std::exchange(last_error_code_, response.error().code) != response.error().code) {
-      spdlog::warn("cannot register with a head-end, retrying: {}", response.error().message);
-    }
-    ++headend_index_;
-    timer_->StartAfter(retry_delay_);
-    retry_delay_ = std::min(retry_delay_ * 3 / 2, kMaxRetryDelay);
-  };
-  context_.rpc_client.Call<proto::Empty>(headends[headend_index_ % headends.size()], request_, kRequestTimeout,
-                                         lifetime_.Bind(handle_response));
+  context_.rpc_client.Call<proto::RegistrationResult>(
+      headends[headend_index_ % headends.size()], *request, kRequestTimeout,
+      lifetime_.Bind(std::bind_front(&Registration::HandleResponse, this)));
+}
+
+void Registration::HandleResponse(const Result<proto::RegistrationResult>& response) {
+  if (response) {
+    if (!response->rejection().empty()) return on_rejected_({ErrorCode::kFailedPrecondition, response->rejection()});
+    is_registered_ = true;
+    retry_delay_ = kMinRetryDelay;
+    last_error_code_.reset();
+    return timer_->StartAfter(kPollTimeout);
+  }
+  if (std::exchange(last_error_code_, response.error().code) != response.error().code) {
+    spdlog::warn("cannot register with a head-end, retrying: {}", response.error().message);
+  }
+  ++headend_index_;
+  timer_->StartAfter(retry_delay_);
+  retry_delay_ = std::min(retry_delay_ * 3 / 2, kMaxRetryDelay);
 }
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "node/node_context.h"
@@ -10,15 +11,21 @@ namespace stripecast {
 // Announces a node to the head-ends in turn: at its start, and again whenever none of them polls it.
 class Registration {
  public:
-  Registration(NodeContext context, const proto::NodeProperties& properties);
+  // Returns nullopt while the node must not register.
+  using RequestFactory = std::function<std::optional<proto::RegisterNode>()>;
+
+  // `on_rejected` runs if a head-end finds that the node must not use its data directory.
+  Registration(NodeContext context, RequestFactory make_request, Callback<Error> on_rejected);
 
   void RecordPoll(bool needs_registration);
 
  private:
   void SendRequest();
+  void HandleResponse(const Result<proto::RegistrationResult>& response);
 
   NodeContext context_;
-  proto::RegisterNode request_;
+  RequestFactory make_request_;
+  Callback<Error> on_rejected_;
   std::unique_ptr<Timer> timer_;
   uint64_t headend_index_;
   bool is_registered_ = false;

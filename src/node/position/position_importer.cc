@@ -1,5 +1,9 @@
 #include "node/position/position_importer.h"
 
+#include <bit>
+
+#include "protocol/quorum.h"
+
 namespace stripecast {
 namespace {
 
@@ -9,8 +13,8 @@ constexpr double kLinkShare = 0.02;  // For each source.
 
 }  // namespace
 
-PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_done)
-    : context_(context), store_(store), plan_(std::move(plan)), on_done_(std::move(on_done)) {
+PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_progress)
+    : context_(context), store_(store), plan_(std::move(plan)), on_progress_(std::move(on_progress)) {
   for (SlotIndex slot = 0; std::cmp_less(slot, plan_.get_source_config().slots_size()); ++slot) {
     if (HasSlot(plan_.skipped_slots, slot)) continue;
     sources_[slot].timer = context_.runtime.loop.CreateTimer([this, slot] { RequestPage(slot); });
@@ -18,11 +22,21 @@ PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Pl
   }
 }
 
+uint32_t PositionImporter::CountCopiedSources() const { return std::popcount(copied_slots_); }
+
+bool PositionImporter::IsComplete() const {
+  const uint32_t group_size = sources_.size() + std::popcount(plan_.skipped_slots);
+  return CountCopiedSources() == sources_.size() ||
+         std::cmp_greater_equal(std::popcount(current_slots_), GetReadQuorum(group_size));
+}
+
 void PositionImporter::RequestPage(SlotIndex slot) {
+  if (HasSlot(copied_slots_, slot) && IsComplete()) return;
   const proto::GroupConfig& config = plan_.get_source_config();
   proto::ScanStreams request;
   request.set_group_id(config.group_id());
   request.set_cursor(sources_[slot].cursor);
+  request.set_requires_current(HasSlot(copied_slots_, slot));
   request.set_max_age_ms(plan_.max_age / 1ms);
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
                                               kPageTimeout,
@@ -35,6 +49,7 @@ void PositionImporter::RequestPage(SlotIndex slot) {
 void PositionImporter::ImportPage(SlotIndex slot, const proto::StreamPage& page) {
   const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
+  if (!page.is_current()) sources_[slot].has_stale_page = true;
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
     if (!imported) return RetrySource(slot);
     if (cursor == 0) return FinishSource(slot);
@@ -46,7 +61,14 @@ void PositionImporter::ImportPage(SlotIndex slot, const proto::StreamPage& page)
 void PositionImporter::FinishSource(SlotIndex slot) {
   store_.log().Sync(lifetime_.Bind([this, slot](const Result<>& synced) {
     if (!synced) return RetrySource(slot);
-    if (++finished_source_count_ == plan_.required_source_count) std::exchange(on_done_, nullptr)();
+    copied_slots_ |= GetSlotBit(slot);
+    sources_[slot].cursor = 0;
+    if (std::exchange(sources_[slot].has_stale_page, false)) {
+      RetrySource(slot);  // It may catch up from a node that this one cannot reach.
+    } else {
+      current_slots_ |= GetSlotBit(slot);
+    }
+    on_progress_();
   }));
 }
 

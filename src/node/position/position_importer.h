@@ -7,25 +7,28 @@
 
 namespace stripecast {
 
-// Copies stream records from the nodes of a group into this node's store, at a small share of its link. It retries
-// each source until it has been copied completely. Destruction cancels it. Not thread-safe.
+// Copies stream records from the nodes of a group into this node's store, at a small share of its link.
+//
+// The import is complete when it has a read quorum of current sources, or else every source. A source that has not
+// caught up may have a stale disk, so it never counts toward the quorum. Destruction cancels it. Not thread-safe.
 class PositionImporter {
  public:
   struct Plan {
     std::function<const proto::GroupConfig&()> get_source_config;
     SlotMask skipped_slots = 0;
-    uint32_t required_source_count = 0;
     Duration max_age = kPositionRetention;
   };
 
-  // `on_done` runs when the records of required_source_count sources are on disk, and may destroy the importer.
-  PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_done);
+  // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.
+  PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_progress);
 
-  [[nodiscard]] uint32_t finished_source_count() const { return finished_source_count_; }
+  [[nodiscard]] uint32_t CountCopiedSources() const;
+  [[nodiscard]] bool IsComplete() const;
 
  private:
   struct Source {
     uint32_t cursor = 0;
+    bool has_stale_page = false;  // In the scan that is in progress.
     std::unique_ptr<Timer> timer;
   };
 
@@ -37,9 +40,10 @@ class PositionImporter {
   NodeContext context_;
   PositionStore& store_;
   Plan plan_;
-  Callback<> on_done_;
+  Callback<> on_progress_;
   std::map<SlotIndex, Source> sources_;
-  uint32_t finished_source_count_ = 0;
+  SlotMask copied_slots_ = 0;
+  SlotMask current_slots_ = 0;  // Those that were current throughout their copy.
   Lifetime lifetime_;
 };
 

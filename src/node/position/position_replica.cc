@@ -97,18 +97,26 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   if (!assignment_ || assignment_->first != request.group_id()) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
   }
-  store_.ScanRecords(request.cursor(), std::chrono::milliseconds(request.max_age_ms()), ReplyWithPage(responder));
+  if (request.requires_current() && !has_caught_up_) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
+  }
+  store_.ScanRecords(request.cursor(), std::chrono::milliseconds(request.max_age_ms()),
+                     [responder, is_current = has_caught_up_](Result<proto::StreamPage> page) {
+                       if (page) page->set_is_current(is_current);
+                       ReplyWithPage(responder)(std::move(page));
+                     });
 }
 
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
   const uint64_t group_id = request.source().group_id();
   PositionImporter::Plan plan{.get_source_config = [source = request.source()]() -> const auto& { return source; },
-                              .required_source_count = GetReadQuorum(request.source().slots_size()),
                               .max_age = std::chrono::milliseconds(request.max_age_ms())};
   imports_.erase(group_id);
   imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
-    imports_.erase(group_id);
+    const auto entry = imports_.find(group_id);
+    if (!entry->second.IsComplete()) return;
     responder.Reply(proto::Empty());
+    imports_.erase(entry);
   });
 }
 
@@ -133,33 +141,51 @@ void PositionReplica::StartCatchUp() {
   has_caught_up_ = false;
   confirmed_ids_.clear();
   if (!assignment_) return;
-  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
   // A write that this node has lost is on GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
-                              .skipped_slots = GetSlotBit(*membership_.GetSlot()),
-                              .required_source_count = GetReadQuorum(group_size)};
-  if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); mark.group_id() == assignment_->first) {
+                              .skipped_slots = GetSlotBit(*membership_.GetSlot())};
+  if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
     plan.max_age = mark_age + kClockSkewMargin;
   }
-  // The copies from the remaining peers continue, since one of the first may have had a stale disk too.
-  catch_up_ = std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] {
-    has_caught_up_ = true;
+  catch_up_ =
+      std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });
+}
+
+void PositionReplica::HandleCatchUpProgress() {
+  if (has_caught_up_) return;
+  has_caught_up_ = catch_up_->IsComplete();
+  if (has_caught_up_) {
     confirmed_ids_.clear();
     AdvanceCatchUpMark();
-  });
+  } else if (!HasCopiedRecords() &&
+             catch_up_->CountCopiedSources() >= GetReadQuorum(membership_.GetGroupConfig().slots_size())) {
+    // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.
+    SetCatchUpMark(WallTime());
+  }
+}
+
+bool PositionReplica::HasCopiedRecords() const {
+  const proto::CatchUpMark& mark = store_.log().catch_up_mark();
+  return assignment_ && mark.group_id() == assignment_->first &&
+         (!mark.has_slot() || mark.slot() == membership_.GetSlot());
 }
 
 bool PositionReplica::CanAnswerReads() const {
-  return store_.log().catch_up_mark().group_id() == assignment_->first &&
-         std::cmp_greater_equal(catch_up_->finished_source_count() + 2, membership_.GetGroupConfig().slots_size());
+  return HasCopiedRecords() &&
+         std::cmp_greater_equal(catch_up_->CountCopiedSources() + 2, membership_.GetGroupConfig().slots_size());
+}
+
+void PositionReplica::SetCatchUpMark(WallTime time) {
+  proto::CatchUpMark mark;
+  mark.set_group_id(assignment_->first);
+  mark.set_unix_ms(time.time_since_epoch() / 1ms);
+  mark.set_slot(*membership_.GetSlot());
+  store_.log().SetCatchUpMark(mark);
 }
 
 void PositionReplica::AdvanceCatchUpMark() {
-  proto::CatchUpMark mark;
-  mark.set_group_id(assignment_->first);
-  mark.set_unix_ms(context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms);
-  store_.log().SetCatchUpMark(mark);
+  SetCatchUpMark(context_.runtime.loop.GetWallTime());
   mark_timer_->StartAfter(kMarkInterval);
 }
 

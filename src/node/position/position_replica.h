@@ -13,8 +13,9 @@ namespace stripecast {
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
 // archived records, it therefore copies from its peers before it answers a quorum read.
 //
-// A group of three needs both peers for that, but must admit viewers after a restart with one of them dead. Its nodes
-// answer once they have copied from one peer, and mark the records that may be stale. Not thread-safe.
+// That needs every peer in a group of three, and when several nodes start together. The group must admit viewers with
+// one of them dead, so a node answers once it has copied from all peers but one, and marks the records that may be
+// stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
@@ -24,6 +25,9 @@ class PositionReplica {
   void Open(Completion<> done);
 
   [[nodiscard]] PositionStore& store() { return store_; }
+
+  // Returns whether the disk has had a copy of its peers' records since the node was given its slot.
+  [[nodiscard]] bool HasCopiedRecords() const;
 
   // Declares the record of `id` current, because its viewer has just reported its position.
   void ConfirmRecord(StreamId id) {
@@ -44,6 +48,8 @@ class PositionReplica {
   void HandleDataLoss();
   void StartCatchUp();
   [[nodiscard]] bool CanAnswerReads() const;
+  void HandleCatchUpProgress();
+  void SetCatchUpMark(WallTime time);
   void AdvanceCatchUpMark();
 
   NodeContext context_;

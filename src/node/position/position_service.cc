@@ -37,7 +37,6 @@ class PositionServiceImpl final : public PositionService {
  public:
   PositionServiceImpl(NodeContext context, Membership& membership, Completion<> on_opened)
       : loop_(context.runtime.loop),
-        membership_(membership),
         replica_(context, membership, [this](StreamId id) { EvictFencedViewers(id); }),
         log_(replica_.store().log()) {
     context.rpc_server.AddMethod<proto::PollViewers>(Role::kServer,
@@ -45,9 +44,7 @@ class PositionServiceImpl final : public PositionService {
     replica_.Open(std::move(on_opened));
   }
 
-  [[nodiscard]] bool HasCopiedRecords() const override {
-    return log_.catch_up_mark().group_id() == membership_.GetGroupConfig().group_id();
-  }
+  [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
 
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
     const StreamId stream_id{ticket.stream_id()};
@@ -168,7 +165,6 @@ class PositionServiceImpl final : public PositionService {
   }
 
   EventLoop& loop_;
-  const Membership& membership_;
   PositionReplica replica_;
   PositionLog& log_;
   std::vector<Attachment> attachments_;  // By AttachmentId.

@@ -1,6 +1,7 @@
 #include "node/reconstruction/peer_links.h"
 
 #include "layout/manifest.h"
+#include "protocol/slot_target.h"
 
 namespace stripecast {
 namespace {
@@ -26,6 +27,10 @@ void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   if (!ParseMessage(bytes, message) || !owner.membership_.GetSlot() ||
       std::cmp_greater_equal(message.sender_slot(), owner.membership_.GetGroupConfig().slots_size())) {
     return owner.CloseLink(*this, "the message is malformed or for another group");
+  }
+  if (sender_address.empty()) sender_address = message.sender_address();
+  if (sender_address != GetSlotAddress(owner.membership_.GetGroupConfig(), message.sender_slot())) {
+    return owner.CloseLink(*this, "the sender does not hold that slot");
   }
   slot = message.sender_slot();
   owner.observer_.OnPeerMessage(message, std::move(payload));
@@ -54,7 +59,12 @@ Channel& PeerLinks::GetChannel(SlotIndex slot) {
 
 void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload) {
   message.set_sender_slot(membership_.GetSlot().value_or(0));
-  GetChannel(slot).Send(message, std::move(payload));
+  Channel& channel = GetChannel(slot);
+  if (std::string& address = outgoing_links_.at(slot)->sender_address; address.empty()) {
+    address = GetSlotAddress(membership_.GetGroupConfig(), message.sender_slot());
+    message.set_sender_address(address);
+  }
+  channel.Send(message, std::move(payload));
 }
 
 void PeerLinks::DropStaleLinks() {

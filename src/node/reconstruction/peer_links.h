@@ -42,6 +42,7 @@ class PeerLinks {
     std::unique_ptr<Channel> channel;
     std::optional<SlotIndex> slot;  // Of an incoming link, known from its first message.
     std::string address;            // Empty for an incoming link.
+    std::string sender_address;     // Of the node that opened the link; empty before its first message.
     int silent_tick_count = 0;
     TimePoint last_use_time;
   };

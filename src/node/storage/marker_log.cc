@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/channel.h"
@@ -12,6 +13,10 @@ namespace {
 const std::string kPath = "markers.log";
 constexpr std::string_view kFormat = "stripecast-markers";
 constexpr size_t kMinObsoleteRecordCount = 1000;
+
+uint64_t HashMarker(const proto::ReplicaMarker& marker) {
+  return MixHash(MixHash(marker.replica().replica_id(), marker.revision()), marker.state());
+}
 
 void AppendStampRecord(const proto::CatalogStamp& stamp, std::string& records) {
   proto::ReplicaMarker record;
@@ -49,6 +54,7 @@ Task<> MarkerLog::LoadMarkers() {
       markers_[GetReplicaId(marker)] = marker;
     }
   }
+  for (const auto& [id, loaded] : markers_) digest_ ^= HashMarker(loaded);
   record_count_ = file->records.size();
   file_length_ = bytes->size();
   is_file_intact_ = file->is_intact;
@@ -67,7 +73,11 @@ bool MarkerLog::IsCommitted(ReplicaId id) const {
 }
 
 void MarkerLog::EraseOtherGroups(GroupIndex group) {
-  std::erase_if(markers_, [group](const auto& entry) { return entry.second.replica().group() != group; });
+  std::erase_if(markers_, [this, group](const auto& entry) {
+    if (entry.second.replica().group() == group) return false;
+    digest_ ^= HashMarker(entry.second);
+    return true;
+  });
 }
 
 Result<> MarkerLog::MergeStamp(const proto::CatalogStamp& stamp) {
@@ -97,6 +107,8 @@ void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
     merged.mutable_title()->mutable_renditions()->DeleteSubrange(0, merged.title().renditions_size());
   }
   AppendRecord(merged.SerializeAsString(), unwritten_records_);
+  if (present_marker != nullptr) digest_ ^= HashMarker(*present_marker);
+  digest_ ^= HashMarker(merged);
   markers_[GetReplicaId(marker)] = std::move(merged);
   ++record_count_;
 }

@@ -31,6 +31,9 @@ class MarkerLog {
   [[nodiscard]] const proto::ReplicaMarker* FindMarker(ReplicaId id) const;
   [[nodiscard]] bool IsCommitted(ReplicaId id) const;
 
+  // Two logs with the same digest have no marker to merge from each other.
+  [[nodiscard]] uint64_t digest() const { return digest_; }
+
   // The newest state of the catalog that this node has seen, with every group that any accepted stamp has listed.
   [[nodiscard]] const proto::CatalogStamp& stamp() const { return stamp_; }
   // Applies `stamp` in memory. Fails if it is of an earlier epoch than stamp() or has diverged from it.
@@ -50,6 +53,7 @@ class MarkerLog {
   EventLoop& loop_;
   Disk& disk_;
   std::map<ReplicaId, proto::ReplicaMarker> markers_;
+  uint64_t digest_ = 0;
   proto::CatalogStamp stamp_;
   std::string unwritten_records_;
   size_t record_count_ = 0;

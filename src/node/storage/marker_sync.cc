@@ -1,65 +1,114 @@
 #include "node/storage/marker_sync.h"
 
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "io/loop_tasks.h"
 #include "protocol/rpc_tasks.h"
-#include "protocol/storage.pb.h"
+#include "protocol/slot_target.h"
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kListTimeout = 10s;
-constexpr Duration kPeerTimeout = 2s;
-
-using Popularities = std::map<ReplicaId, double>;
-
-Task<Popularities> FetchOwnerMarkers(ReplicaStore& store) {
-  const std::string owner_address = store.membership().GetOwnerAddress();
-  if (owner_address.empty()) co_return MakeError(ErrorCode::kUnavailable, "the group's owner is unknown");
-  proto::ListGroupReplicasRequest request;
-  request.set_group(store.membership().GetGroupConfig().group());
-  Popularities popularities;
-  do {
-    const auto page =
-        co_await CallRpc<proto::MarkerPage>(store.context().rpc_client, owner_address, request, kListTimeout);
-    if (!page) co_return ForwardError(page);
-    for (int index = 0; index < page->markers_size(); ++index) {
-      store.marker_log().MergeMarker(page->markers(index));
-      popularities[GetReplicaId(page->markers(index))] =
-          index < page->popularities_size() ? page->popularities(index) : 0;
-    }
-    request.set_after_replica_id(page->next_after_replica_id());
-  } while (request.after_replica_id() != 0);
-  co_return popularities;
-}
-
-// A peer that does not answer is asked again by the next call.
-Task<> FetchPeerMarkers(ReplicaStore& store, const std::string& address, const proto::GetMarkersRequest& request) {
-  const auto page = co_await CallRpc<proto::MarkerPage>(store.context().rpc_client, address, request, kPeerTimeout);
-  if (!page) co_return {};
-  for (const proto::ReplicaMarker& marker : page->markers()) store.marker_log().MergeMarker(marker);
-  co_return {};
-}
+constexpr Duration kSyncInterval = 60s;
+constexpr Duration kRetryDelay = 250ms;
+constexpr int kPageSize = 1000;
 
 }  // namespace
 
-Task<Popularities> FetchGroupMarkers(ReplicaStore& store) {
-  auto popularities = co_await FetchOwnerMarkers(store);
-  if (!popularities) co_return popularities;
+proto::MarkerPage ListMarkers(const MarkerLog& log, const proto::ListMarkersRequest& request) {
+  proto::MarkerPage page;
+  *page.mutable_stamp() = log.stamp();
+  if (request.has_known_digest() && request.known_digest() == log.digest()) return page;
+  auto entry = log.markers().upper_bound(ReplicaId{request.after_replica_id()});
+  for (; entry != log.markers().end() && page.markers_size() < kPageSize; ++entry) *page.add_markers() = entry->second;
+  if (entry != log.markers().end()) page.set_next_after_replica_id(std::to_underlying(std::prev(entry)->first));
+  return page;
+}
 
-  proto::GetMarkersRequest request;
-  for (const auto& [file, size] : store.directory().file_sizes()) {
-    const auto& ids = request.replica_ids();
-    const uint64_t id = std::to_underlying(file.key.id);
-    if (!popularities->contains(file.key.id) && (ids.empty() || *ids.rbegin() != id)) request.add_replica_ids(id);
+MarkerSync::MarkerSync(ReplicaStore& store, Callback<const Popularities&> on_merged)
+    : store_(store), on_merged_(std::move(on_merged)) {
+  tasks_.AddTask(SyncWithOwner());
+  for (SlotIndex slot = 0; std::cmp_less(slot, store.membership().GetGroupConfig().slots_size()); ++slot) {
+    if (slot == store.membership().GetSlot()) continue;
+    uncopied_slots_ |= GetSlotBit(slot);
+    tasks_.AddTask(SyncWithPeer(slot));
   }
-  TaskGroup fetches;
-  for (const proto::SlotAssignment& slot : store.membership().GetGroupConfig().slots()) {
-    if (!request.replica_ids().empty()) fetches.AddTask(FetchPeerMarkers(store, slot.internal_address(), request));
-  }
-  co_await fetches.WaitForResult();
+}
 
-  const auto synced = co_await store.marker_log().SyncMarkers();
+Task<> MarkerSync::SyncWithOwner() {
+  while (true) {
+    auto popularities = co_await FetchOwnerMarkers();
+    has_asked_owner_ = true;
+    if (popularities) {
+      on_merged_(std::exchange(*popularities, {}));
+      has_owner_markers_ = true;
+    } else {
+      spdlog::debug("cannot list the group's replicas: {}", popularities.error().message);
+    }
+    co_await WaitForNextSync(popularities.has_value());
+  }
+}
+
+Task<> MarkerSync::SyncWithPeer(SlotIndex slot) {
+  while (true) {
+    const uint64_t previous_digest = store_.marker_log().digest();
+    const auto fetched = co_await FetchPeerMarkers(slot);
+    if (fetched) uncopied_slots_ &= ~GetSlotBit(slot);
+    // The owner's popularities decide where a rebuild starts.
+    if (has_asked_owner_ && store_.marker_log().digest() != previous_digest) on_merged_({});
+    // An acknowledged marker is on several peers. A node that waited for two dead ones would be a third faulty slot.
+    has_peer_markers_ |=
+        std::popcount(uncopied_slots_) <= 1 || (uncopied_slots_ & ~store_.membership().GetSuspectedSlots()) == 0;
+    co_await WaitForNextSync(fetched.has_value());
+  }
+}
+
+Task<> MarkerSync::WaitForNextSync(bool has_succeeded) {
+  if (!has_succeeded) return SleepFor(store_.loop(), kRetryDelay);
+  return SleepFor(store_.loop(), kSyncInterval + Duration(store_.loop().GenerateRandom() % kSyncInterval.count()));
+}
+
+Task<MarkerSync::Popularities> MarkerSync::FetchOwnerMarkers() {
+  const std::string owner_address = store_.membership().GetOwnerAddress();
+  if (owner_address.empty()) co_return MakeError(ErrorCode::kUnavailable, "the group's owner is unknown");
+  proto::ListGroupReplicasRequest request;
+  request.set_group(store_.membership().GetGroupConfig().group());
+  Popularities popularities;
+  do {
+    const auto page =
+        co_await CallRpc<proto::MarkerPage>(store_.context().rpc_client, owner_address, request, kListTimeout);
+    if (!page) co_return ForwardError(page);
+    for (int index = 0; index < page->markers_size(); ++index) {
+      store_.marker_log().MergeMarker(page->markers(index));
+      if (index < page->popularities_size()) {
+        popularities[GetReplicaId(page->markers(index))] = page->popularities(index);
+      }
+    }
+    request.set_after_replica_id(page->next_after_replica_id());
+  } while (request.after_replica_id() != 0);
+  const auto synced = co_await store_.marker_log().SyncMarkers();
   if (!synced) co_return ForwardError(synced);
   co_return popularities;
+}
+
+Task<> MarkerSync::FetchPeerMarkers(SlotIndex slot) {
+  MarkerLog& log = store_.marker_log();
+  const std::string address = GetSlotAddress(store_.membership().GetGroupConfig(), slot);
+  proto::ListMarkersRequest request;
+  *request.mutable_target() = GetSlotTarget(store_.membership().GetGroupConfig(), slot);
+  request.set_known_digest(log.digest());
+  do {
+    const auto page = co_await CallRpc<proto::MarkerPage>(store_.context().rpc_client, address, request, kListTimeout);
+    if (!page) co_return ForwardError(page);
+    std::ignore = log.MergeStamp(page->stamp());  // Fails if the peer is stale.
+    for (const proto::ReplicaMarker& marker : page->markers()) log.MergeMarker(marker);
+    request.clear_known_digest();
+    request.set_after_replica_id(page->next_after_replica_id());
+  } while (request.after_replica_id() != 0);
+  co_return co_await log.SyncMarkers();
 }
 
 }  // namespace stripecast

@@ -3,12 +3,41 @@
 #include <map>
 
 #include "node/storage/replica_store.h"
+#include "protocol/storage.pb.h"
 
 namespace stripecast {
 
-// Brings the store's markers up to date, and returns the popularity of each replica that the group's owner lists. For a
-// replica that the store has and the list lacks, it takes the peers' markers, since only a tombstone may delete data.
-// The node holds a slot.
-Task<std::map<ReplicaId, double>> FetchGroupMarkers(ReplicaStore& store);
+// Answers a ListMarkersRequest from `log`.
+proto::MarkerPage ListMarkers(const MarkerLog& log, const proto::ListMarkersRequest& request);
+
+// Keeps the markers of one slot assignment current. At its start and every one to two minutes, it merges those of the
+// group's owner and of every peer, tombstones included. A merge never restores an older marker, so a stale peer does no
+// harm, and the peers supply what etcd has forgotten.
+class MarkerSync {
+ public:
+  using Popularities = std::map<ReplicaId, double>;
+
+  // `on_merged` runs when the store's markers are worth acting on. Its argument is empty unless the owner has just sent
+  // it. The node must hold the same slot throughout.
+  MarkerSync(ReplicaStore& store, Callback<const Popularities&> on_merged);
+
+  // Returns whether the markers of the owner and of enough peers are on disk.
+  [[nodiscard]] bool IsComplete() const { return has_owner_markers_ && has_peer_markers_; }
+
+ private:
+  Task<> SyncWithOwner();
+  Task<> SyncWithPeer(SlotIndex slot);
+  Task<Popularities> FetchOwnerMarkers();
+  Task<> FetchPeerMarkers(SlotIndex slot);
+  Task<> WaitForNextSync(bool has_succeeded);
+
+  ReplicaStore& store_;
+  Callback<const Popularities&> on_merged_;
+  SlotMask uncopied_slots_ = 0;
+  bool has_asked_owner_ = false;
+  bool has_owner_markers_ = false;
+  bool has_peer_markers_ = false;
+  TaskGroup tasks_;
+};
 
 }  // namespace stripecast

@@ -25,8 +25,8 @@ Rebuilder::Rebuilder(ReplicaStore& store, BackgroundIo& background_io, Scrubber&
       restorer_(store, background_io, builder_, scrubber) {}
 
 void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
-  const bool is_complete = store_.HasReplica(id) && store_.GetStoredMirrorLevel(id) >= store_.GetMirrorLevel(id);
-  if (is_complete || !store_.marker_log().IsCommitted(id)) return;
+  if (!store_.marker_log().IsCommitted(id)) return;
+  if (store_.HasReplica(id) && store_.GetStoredMirrorLevel(id) >= store_.GetMirrorLevel(id)) return;
   const proto::ReplicaMarker& marker = *store_.marker_log().FindMarker(id);
   const proto::RenditionInfo& rendition = GetMarkerRendition(marker);
   const uint64_t slot_count = store_.membership().GetGroupConfig().slots_size();

@@ -16,9 +16,6 @@ namespace {
 
 constexpr Duration kStatusRefreshInterval = 1s;
 constexpr Duration kCollectionInterval = 15s;
-constexpr Duration kMarkerSyncInterval = 60s;
-constexpr Duration kMarkerSyncRetryDelay = 250ms;
-constexpr int kMarkerPageSize = 1000;
 
 class StorageServiceImpl final : public StorageService {
  public:
@@ -47,7 +44,7 @@ class StorageServiceImpl final : public StorageService {
     status.set_free_bytes(directory.space().free_bytes);
     status.set_stored_bytes(directory.stored_bytes());
     if (!slot_state_) return status;
-    if (slot_state_->has_owner_list && slot_state_->rebuilder.IsComplete()) {
+    if (slot_state_->marker_sync->IsComplete() && slot_state_->rebuilder.IsComplete()) {
       status.set_complete_epoch(slot_state_->assignment.epoch);
     }
     slot_state_->rebuilder.FillStatus(status);
@@ -73,8 +70,7 @@ class StorageServiceImpl final : public StorageService {
 
     Assignment assignment;
     Rebuilder rebuilder;
-    bool has_owner_list = false;
-    TaskGroup tasks;
+    std::optional<MarkerSync> marker_sync;
   };
 
   // Serves `Request` with `handler(request)`, which returns a Task.
@@ -132,7 +128,7 @@ class StorageServiceImpl final : public StorageService {
     AddSlotMethod<proto::ProbeReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
       return ProbeReplica(ReplicaId{request.replica_id()});
     });
-    AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request) { return ListMarkers(request); });
+    AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request) { return ServeMarkers(request); });
     AddMethod<proto::GetMarkersRequest>(Role::kServer, [this](const auto& request) { return GetMarkers(request); });
   }
 
@@ -152,7 +148,7 @@ class StorageServiceImpl final : public StorageService {
     const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
     if (slot_state_ && slot_state_->assignment == assignment) return;
     slot_state_.emplace(assignment, store_, background_io_, scrubber_);
-    slot_state_->tasks.AddTask(SyncMarkersPeriodically());
+    slot_state_->marker_sync.emplace(store_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
     collector_.CollectAllReplicas();
     for (const ReplicaKey& key : store_.directory().flagged_keys()) scrubber_.QueueScrub(key.id);
   }
@@ -195,14 +191,10 @@ class StorageServiceImpl final : public StorageService {
     co_return presence;
   }
 
-  Task<proto::MarkerPage> ListMarkers(const proto::ListMarkersRequest& request) {
-    const auto& markers = store_.marker_log().markers();
-    proto::MarkerPage page;
-    auto entry = markers.upper_bound(ReplicaId{request.after_replica_id()});
-    for (; entry != markers.end() && page.markers_size() < kMarkerPageSize; ++entry)
-      *page.add_markers() = entry->second;
-    if (entry != markers.end()) page.set_next_after_replica_id(std::to_underlying(std::prev(entry)->first));
-    co_return page;
+  Task<proto::MarkerPage> ServeMarkers(const proto::ListMarkersRequest& request) {
+    const Result<> valid = request.has_target() ? CheckTarget(request.target()) : Result<>();
+    if (!valid) co_return ForwardError(valid);
+    co_return ListMarkers(store_.marker_log(), request);
   }
 
   Task<proto::MarkerPage> GetMarkers(const proto::GetMarkersRequest& request) {
@@ -213,21 +205,11 @@ class StorageServiceImpl final : public StorageService {
     co_return page;
   }
 
-  Task<> SyncMarkersPeriodically() {
-    while (true) {
-      auto popularities = co_await FetchGroupMarkers(store_);
-      if (!popularities) {
-        spdlog::debug("cannot list the group's replicas: {}", popularities.error().message);
-        co_await SleepFor(store_.loop(), kMarkerSyncRetryDelay);
-        continue;
-      }
-      for (const auto& [id, popularity] : std::exchange(*popularities, {})) {
-        slot_state_->rebuilder.QueueMissingLayers(id, popularity);
-      }
-      slot_state_->has_owner_list = true;
-      collector_.CollectAllReplicas();
-      const Duration jitter(store_.loop().GenerateRandom() % kMarkerSyncInterval.count());
-      co_await SleepFor(store_.loop(), kMarkerSyncInterval + jitter);
+  void ApplyAllMarkers(const MarkerSync::Popularities& popularities) {
+    collector_.CollectAllReplicas();
+    for (const auto& [id, marker] : store_.marker_log().markers()) {
+      const auto popularity = popularities.find(id);
+      slot_state_->rebuilder.QueueMissingLayers(id, popularity == popularities.end() ? 0 : popularity->second);
     }
   }
 

@@ -114,12 +114,18 @@ void ControlPlane::StartNode(const std::string& name, const std::string& failure
   for (uint32_t index = 0; index < shape_.headend_count; ++index) {
     node.options.headends.push_back(fmt::format("headend-{}:1", index));
   }
+  if (configure_node) configure_node(node.options);
   const NodeContext context{node.process.runtime(), node.process.disk(), node.options, keys_,
                             *node.server,           *node.client};
-  Membership::Open(context, name + ":2", name + ":3", [this, &node](Result<std::unique_ptr<Membership>> membership) {
-    node.membership = std::move(membership).value();
-    node.membership->Start([this, &node] { return AdvanceStorageModel(*node.membership); });
-  });
+  const auto on_fatal_error = [this, &node](const Error& error) {
+    fatal_errors[node.process.host().name] = error;
+    node.process.Kill();
+  };
+  Membership::Open(context, name + ":2", name + ":3", on_fatal_error,
+                   [this, &node](Result<std::unique_ptr<Membership>> membership) {
+                     node.membership = std::move(membership).value();
+                     node.membership->Start([this, &node] { return AdvanceStorageModel(*node.membership); });
+                   });
 }
 
 void ControlPlane::StartHeadend(const std::string& name) {

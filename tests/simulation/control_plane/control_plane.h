@@ -54,7 +54,9 @@ class ControlPlane {
 
   SimulatedWorld world;
   MemoryDatabase database;
-  std::set<std::string> damaged_node_names;  // These holders report an unrecoverable piece.
+  std::set<std::string> damaged_node_names;          // These holders report an unrecoverable piece.
+  std::function<void(NodeOptions&)> configure_node;  // If set, it runs at each start of a node.
+  std::map<std::string, Error> fatal_errors;         // By the host whose node has stopped.
 
  private:
   struct NodeProcess;

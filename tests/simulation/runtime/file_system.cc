@@ -9,6 +9,10 @@ constexpr size_t kSectorLength = 512;
 
 std::string GetParent(const std::string& path) { return path.contains('/') ? path.substr(0, path.rfind('/')) : "."; }
 
+Result<> MakeReadOnlyError(const std::string& path) {
+  return MakeError(ErrorCode::kDataLoss, "cannot write \"{}\": Read-only file system", path);
+}
+
 void WriteAt(std::string& file, uint64_t offset, std::string_view data) {
   file.resize(std::max(file.size(), offset + data.size()));
   file.replace(offset, data.size(), data);
@@ -37,6 +41,7 @@ Result<ByteSpan> SimulatedFileSystem::ReadFile(const std::string& path) const {
 }
 
 Result<> SimulatedFileSystem::Write(const std::string& path, uint64_t offset, ByteSpan data) {
+  if (is_read_only_) return MakeReadOnlyError(path);
   if (!names_.contains(path)) {
     if (auto created = ChangeNames(GetParent(path), {{path, std::make_shared<Inode>()}}); !created) return created;
   }
@@ -131,6 +136,7 @@ Result<std::shared_ptr<SimulatedFileSystem::Inode>> SimulatedFileSystem::FindIno
 }
 
 Result<> SimulatedFileSystem::ChangeNames(const std::string& directory, NameMap change) {
+  if (is_read_only_) return MakeReadOnlyError(directory);
   if (const auto inode = FindInode(directory); !inode) return ForwardError(inode);
   ApplyChange(change, names_);
   unsynced_changes_[directory].push_back(std::move(change));

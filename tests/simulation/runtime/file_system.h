@@ -28,6 +28,7 @@ class SimulatedFileSystem {
   [[nodiscard]] DiskSpace GetSpace() const;
 
   void SetCapacity(uint64_t byte_count) { capacity_ = byte_count; }
+  void SetReadOnly(bool is_read_only) { is_read_only_ = is_read_only; }
   // Silently inverts one bit, also in the synced data.
   void CorruptByte(const std::string& path, uint64_t offset);
   [[nodiscard]] bool was_corrupted() const { return was_corrupted_; }
@@ -57,6 +58,7 @@ class SimulatedFileSystem {
   NameMap synced_names_ = names_;
   std::map<std::string, std::vector<NameMap>> unsynced_changes_;  // By directory.
   uint64_t capacity_ = kDefaultCapacity;
+  bool is_read_only_ = false;
   bool was_corrupted_ = false;
 };
 

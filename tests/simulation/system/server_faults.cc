@@ -64,6 +64,18 @@ Callback<> FillDisk(SimulatedWorld& /*world*/, SimulatedServer& server) {
   return [&] { files.SetCapacity(SimulatedFileSystem::kDefaultCapacity); };
 }
 
+Callback<> MakeDiskReadOnly(SimulatedWorld& /*world*/, SimulatedServer& server) {
+  server.host().file_system.SetReadOnly(true);
+  return [&] { server.host().file_system.SetReadOnly(false); };
+}
+
+// The copy takes the slot if the original fails meanwhile, and what it has acknowledged is then lost with it.
+Callback<> StartCopy(SimulatedWorld& /*world*/, SimulatedServer& server) {
+  SimulatedServer& copy = server.CreateCopy();
+  copy.Start();
+  return [&copy] { copy.Kill(); };
+}
+
 Callback<> EraseDisk(SimulatedWorld& world, SimulatedServer& server) {
   Callback<> restart = CutPower(world, server);
   server.host().file_system = {};
@@ -100,13 +112,16 @@ std::span<const ServerFault> GetTransientFaults() {
                                                               {"partition", Partition},
                                                               {"slow link", ThrottleLink},
                                                               {"slow disk", ThrottleDisk},
-                                                              {"full disk", FillDisk}});
+                                                              {"full disk", FillDisk},
+                                                              {"read-only disk", MakeDiskReadOnly}});
   return kFaults;
 }
 
 std::span<const ServerFault> GetDataFaults() {
-  static constexpr auto kFaults = std::to_array<ServerFault>(
-      {{"empty disk", EraseDisk}, {"stale disk", RestoreOldDisk}, {"corruption", CorruptReplicas}});
+  static constexpr auto kFaults = std::to_array<ServerFault>({{"empty disk", EraseDisk},
+                                                              {"stale disk", RestoreOldDisk},
+                                                              {"copied disk", StartCopy},
+                                                              {"corruption", CorruptReplicas}});
   return kFaults;
 }
 

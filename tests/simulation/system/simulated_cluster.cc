@@ -37,6 +37,12 @@ NodeOptions DrawNodeOptions(Random& random) {
 
 }  // namespace
 
+SimulatedServer& SimulatedServer::CreateCopy() {
+  copy_ = std::make_unique<SimulatedServer>(world_, host_.name + "-copy", program_);
+  copy_->host_.file_system = host_.file_system.CreateSnapshot();
+  return *copy_;
+}
+
 void SimulatedServer::Start() {
   if (!process_) components_ = program_(process_.emplace(world_, host_.name));
 }
@@ -177,10 +183,13 @@ void SimulatedCluster::StartNodes(uint32_t node_count, NodeOptions options) {
     options.name = options.failure_domain = fmt::format("node-{}", i);
     world_.GetHost(options.name).link_mbit = options.link_mbit;
     AddServer(options.name, [this, options](SimulatedProcess& process) {
-      // A node cannot initialize a full disk; its supervisor starts it again.
+      // A node stops on a full or read-only disk, and if a copy holds its slot. Its supervisor starts it again.
       const auto on_fatal_error = [this, &process, &server = servers_.at(options.name)](const Error& error) {
-        CheckInvariant(error.code == ErrorCode::kResourceExhausted, "Liveness: a node stopped: {}", error.message);
+        CheckInvariant(error.code == ErrorCode::kResourceExhausted || error.code == ErrorCode::kAlreadyExists ||
+                           error.message.contains("Read-only"),
+                       "Liveness: a node stopped: {}", error.message);
         process.Kill();
+        if (&process.host() != &server.host()) return;
         world_.Schedule(0s, [&server] { server.Kill(); });
         world_.Schedule(1s, [&server] { server.Start(); });
       };

@@ -17,6 +17,10 @@ class SimulatedServer {
   SimulatedServer(SimulatedWorld& world, const std::string& name, Program program)
       : world_(world), host_(world.GetHost(name)), program_(std::move(program)) {}
 
+  // Returns a stopped server on another host, with the same configuration and a copy of the disk. It replaces the
+  // previous copy.
+  SimulatedServer& CreateCopy();
+
   void Start();
   void Kill();
   void CutPower();
@@ -31,6 +35,7 @@ class SimulatedServer {
   Program program_;
   std::optional<SimulatedProcess> process_;
   std::shared_ptr<void> components_;
+  std::unique_ptr<SimulatedServer> copy_;
 };
 
 struct ClusterPlan {

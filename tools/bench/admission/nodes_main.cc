@@ -27,14 +27,17 @@ class StandInNode {
         server_(GetValueOrThrow(RpcServer::Listen(system.GetRuntime(), kAnyPort, keys))),
         client_(RpcClient::Create(system.GetRuntime(), [&keys] { return IssueToken(keys, Role::kServer); })),
         context_{system.GetRuntime(), *disk_, options_, keys, *server_, *client_} {
-    Membership::Open(context_, server_->GetAddress(), server_->GetAddress(), [this](auto membership) {
-      membership_ = GetValueOrThrow(std::move(membership));
-      replica_.emplace(context_, *membership_, [this](StreamId id) { stream_ids_.insert(std::to_underlying(id)); });
-      replica_->Open([this](const Result<>& opened) {
-        GetValueOrThrow(opened);
-        StartServing();
-      });
-    });
+    Membership::Open(
+        context_, server_->GetAddress(), server_->GetAddress(),
+        [](const Error& error) { throw std::runtime_error(error.message); },
+        [this](auto membership) {
+          membership_ = GetValueOrThrow(std::move(membership));
+          replica_.emplace(context_, *membership_, [this](StreamId id) { stream_ids_.insert(std::to_underlying(id)); });
+          replica_->Open([this](const Result<>& opened) {
+            GetValueOrThrow(opened);
+            StartServing();
+          });
+        });
   }
 
  private:
