@@ -16,19 +16,40 @@ bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit) {
 }
 
 UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
-  UnitPlan plan{.sender = GetStoringSlot(unit), .xor_units = {GetPrefixBegin(unit), unit + 1}};
-  if (plan.sender != schedule_.excluded_slot() || unit >= schedule_.exclusion_end_unit()) return plan;
+  const bool is_excluded = unit < schedule_.exclusion_end_unit() && GetStoringSlot(unit) == schedule_.excluded_slot();
+  return PlanRequest(unit, is_excluded, /*epoch=*/0);
+}
 
-  plan.is_reconstructed = true;
-  if (CanLookAhead(unit)) ++plan.xor_units.end;
+UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset) const {
+  UnitPlan plan{GetStoringSlot(unit), is_reconstructed, {GetPrefixBegin(unit), unit + 1}, offset, epoch};
+  if (!is_reconstructed) return plan;
+
+  if (epoch == 0 && CanLookAhead(unit)) ++plan.xor_units.end;
   if (ticket_.topology() == proto::TOPOLOGY_FIXED_COLLECTOR) {
-    plan.sender = (schedule_.excluded_slot() + 1) % map_.group_size;
+    plan.sender = (plan.sender + 1) % map_.group_size;
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.
     const auto pieces = ListInputPieces(unit, plan.xor_units, GetMirrorLevel(unit));
     plan.sender = map_.GetSlot(pieces[MixHash(~map_.seed, unit) % pieces.size()]);
   }
   return plan;
+}
+
+std::vector<UnitPlan> UnitPlanner::ListPlans(UnitIndex unit) const {
+  std::vector<UnitPlan> plans;
+  for (const proto::UnitRequest& request : schedule_.requests()) {
+    if (request.unit() != unit) continue;
+    plans.push_back(PlanRequest(unit, request.is_reconstructed(), request.epoch(), request.offset()));
+  }
+  if (plans.empty()) plans.push_back(PlanUnit(unit));
+  return plans;
+}
+
+std::optional<UnitPlan> UnitPlanner::FindPlan(UnitIndex unit, SlotIndex sender) const {
+  for (const UnitPlan& plan : ListPlans(unit)) {
+    if (plan.sender == sender) return plan;
+  }
+  return std::nullopt;
 }
 
 UnitIndex UnitPlanner::GetPrefixBegin(UnitIndex unit) const {
@@ -54,9 +75,9 @@ bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
 Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
   const Duration delay = timeline_.GetReleaseTime(unit) - playhead;
   if (IsPrefetch(unit, playhead)) return Duration::zero();
-  if (schedule_.state() == proto::Schedule::PLAYING) return delay;
-  const bool is_withheld = schedule_.state() == proto::Schedule::STARTING && unit >= schedule_.startup_end_unit();
-  return is_withheld || delay > Duration::zero() ? Duration::max() : delay;
+  const bool is_starting = schedule_.state() == proto::Schedule::STARTING || schedule_.is_ramping_up();
+  if (is_starting && unit >= schedule_.startup_end_unit()) return Duration::max();
+  return schedule_.state() != proto::Schedule::PLAYING && delay > Duration::zero() ? Duration::max() : delay;
 }
 
 std::vector<PieceId> UnitPlanner::ListInputPieces(UnitIndex unit, UnitRange xor_units, uint32_t mirror_level) const {

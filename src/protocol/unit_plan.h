@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "layout/stripe_map.h"
@@ -15,6 +16,9 @@ struct UnitPlan {
   bool is_reconstructed = false;
   // A reconstruction yields the XOR of these units, of which the viewer holds all but the planned one.
   UnitRange xor_units;
+  // See proto::UnitRequest.
+  uint32_t offset = 0;
+  uint64_t epoch = 0;
   auto operator<=>(const UnitPlan&) const = default;
 };
 
@@ -29,7 +33,13 @@ class UnitPlanner {
               const proto::Schedule& schedule)
       : ticket_(ticket), map_(map), timeline_(timeline), schedule_(schedule) {}
 
+  // Returns the plan that applies while the schedule has no request for `unit`.
   [[nodiscard]] UnitPlan PlanUnit(UnitIndex unit) const;
+  // Returns the plan of a request, whether or not the schedule has it.
+  [[nodiscard]] UnitPlan PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset = 0) const;
+  // Returns the plans in effect, oldest first: two for a hedged unit, and otherwise one.
+  [[nodiscard]] std::vector<UnitPlan> ListPlans(UnitIndex unit) const;
+  [[nodiscard]] std::optional<UnitPlan> FindPlan(UnitIndex unit, SlotIndex sender) const;
   [[nodiscard]] SlotIndex GetStoringSlot(UnitIndex unit) const { return map_.GetSlot(PieceId::ForUnit(unit)); }
 
   // Returns the first unit of the XOR that the viewer holds when `unit` is next; `unit` itself if it holds none.

@@ -4,7 +4,7 @@
 
 namespace stripecast {
 
-void FailoverPolicy::Update(SlotMask faulty_slots, bool has_reconstruction_failed, TimePoint now) {
+void FailoverPolicy::Update(SlotMask faulty_slots, TimePoint now) {
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
     if (HasSlot(faulty_slots, slot)) {
       hold_downs_[slot].RecordFailure(now);
@@ -15,7 +15,7 @@ void FailoverPolicy::Update(SlotMask faulty_slots, bool has_reconstruction_faile
   if (excluded_slot_ && HasSlot(faulty_slots, *excluded_slot_)) return;
   if (faulty_slots != 0) {
     excluded_slot_ = std::countr_zero(faulty_slots);
-  } else if (has_reconstruction_failed || now >= GetNextUpdateTime()) {
+  } else if (now >= GetNextUpdateTime()) {
     excluded_slot_.reset();
   }
 }

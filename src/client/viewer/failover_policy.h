@@ -9,11 +9,10 @@
 namespace stripecast {
 
 // Decides which slot a stream excludes. It excludes at most one, which is what admission reserved. A recovered slot
-// stays excluded through its hold-down, unless the stream needs it: when another slot fails, or a reconstruction does.
-// It does no I/O. Not thread-safe.
+// stays excluded through its hold-down, unless another slot fails. It does no I/O. Not thread-safe.
 class FailoverPolicy {
  public:
-  void Update(SlotMask faulty_slots, bool has_reconstruction_failed, TimePoint now);
+  void Update(SlotMask faulty_slots, TimePoint now);
 
   [[nodiscard]] std::optional<SlotIndex> excluded_slot() const { return excluded_slot_; }
   // Returns when Update would next change the decision without any new event.

@@ -7,10 +7,10 @@
 namespace stripecast {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 3s;
-constexpr Duration kReconnectDelay = 1s;
-// The least time between attempts while the stream lacks more slots than parity covers.
-constexpr Duration kUrgentReconnectInterval = 250ms;
+// For a subscription or a probe. The group needs 0.6 s to suspect a node, so a pause of 4 s closes no connection.
+constexpr Duration kAnswerTimeout = 4s;
+// The backoff is this much longer while the stream can do without the slot.
+constexpr int kUnneededBackoffFactor = 3;
 // TCP retransmits a lost SYN only after 1 s, which would look like a silent node. A handshake that takes this much
 // longer than twice the fastest one is therefore started again, once.
 constexpr Duration kEarlyRetryMargin = 250ms;
@@ -31,20 +31,20 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   proto::NodeMessage message;
   if (!ParseMessage(bytes, message)) return OnClosed({ErrorCode::kInternal, "malformed message"});
   const TimePoint now = channel->last_receive_time();
-  if (!payload.empty()) last_payload_time = now;
+  payload_byte_count += payload.size();
   if (state == LinkState::kConnecting) {
     state = LinkState::kAnswering;
     owner.handshake_time_ = std::min(owner.handshake_time_, now - connect_time);
   }
 
-  if (message.has_announced_delay_ms()) {
-    if (message.announced_delay_ms() > 0)
-      announced_time = now + std::chrono::milliseconds(message.announced_delay_ms());
-    if (message.is_delay_unavoidable()) unavoidable_delay_end_time = std::max(now, announced_time);
-    return;
+  if (message.has_notice()) {
+    is_group_late = message.notice().is_group_late();
+    probe_time.reset();
+    owner.StartTimer();
   }
   if (message.has_subscribed()) {
     state = LinkState::kSubscribed;
+    backoff = {};
     owner.failed_slots_ &= ~GetSlotBit(slot);
     owner.HandleView(*this, message.subscribed().view());
   } else if (message.has_view()) {
@@ -65,7 +65,9 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
 void GroupLinks::Link::CloseChannel() {
   // A subscription that arrived late would evict that of the next connection.
   if (channel && state != LinkState::kSubscribed) channel->EnableResetOnClose();
+  if (channel) payload_byte_count += channel->partial_payload_length();
   channel.reset();
+  probe_time.reset();
 }
 
 void GroupLinks::Link::OnClosed(const Error& error) {
@@ -76,7 +78,7 @@ void GroupLinks::Link::OnClosed(const Error& error) {
 GroupLinks::GroupLinks(Runtime runtime, Observer& observer)
     : runtime_(runtime),
       observer_(observer),
-      handshake_time_(kHandshakeTimeout),
+      handshake_time_(kAnswerTimeout),
       timer_(runtime.loop, [this] { OnTimerExpired(); }) {}
 
 void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots) {
@@ -101,7 +103,7 @@ void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_
 
 void GroupLinks::OpenDeferredLinks(SlotMask slots) {
   if ((slots & deferred_slots_) == 0 || is_closed_) return;
-  const bool has_no_answer = handshake_time_ == kHandshakeTimeout;
+  const bool has_no_answer = handshake_time_ == kAnswerTimeout;
   for (Link& link : links_) {
     if (HasSlot(slots & deferred_slots_, link.slot)) OpenLink(link, /*is_reconnection=*/has_no_answer);
   }
@@ -117,6 +119,7 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
     // Within one version, nodes may still disagree on the address of a peer that restarted.
     if (address == link.address || (!is_newer && link.state == LinkState::kSubscribed)) continue;
     link.address = address;
+    link.backoff = {};
     Disconnect(link.slot, "the slot has a new holder");
   }
 }
@@ -152,25 +155,40 @@ void GroupLinks::Send(SlotIndex slot, const proto::ViewerMessage& message) {
   if (links_[slot].channel) links_[slot].channel->Send(message);
 }
 
+void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
+  if (is_closed_ || is_suspended_) return;
+  OpenDeferredLinks(GetSlotBit(slot));
+  Link& link = links_[slot];
+  const TimePoint now = runtime_.loop.Now();
+  if (HasSlot(failed_slots_, slot) && link.state <= LinkState::kConnecting &&
+      now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay()) {
+    OpenLink(link, /*is_reconnection=*/true);
+  }
+  if (!link.channel || link.probe_time) return;
+  link.probe_time = now;
+  report.set_is_probe(true);
+  link.channel->Send(report);
+  StartTimer();
+}
+
 std::string GroupLinks::GetFaultReason(SlotIndex slot) const {
   return HasSlot(failed_slots_, slot) ? links_[slot].failure_reason : "suspected by its group";
 }
 
-SlotActivity GroupLinks::GetActivity(SlotIndex slot) const {
+LinkActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
-  if (HasSlot(deferred_slots_, slot)) return {.silent_since = deferral_end_time_};
-  if (!link.channel) return {.last_payload_time = link.last_payload_time};
-  const TimePoint receive_time = link.channel->last_receive_time();
-  return {.silent_since = std::max(receive_time, link.announced_time),
-          .last_payload_time = link.channel->partial_payload_length() > 0 ? receive_time : link.last_payload_time,
-          .unavoidable_delay_end_time = link.unavoidable_delay_end_time,
-          .partial_slice_length = link.channel->partial_payload_length()};
+  const size_t partial_length = link.channel ? link.channel->partial_payload_length() : 0;
+  return {.payload_byte_count = link.payload_byte_count + partial_length,
+          .partial_slice_length = partial_length,
+          .has_answered = link.state >= LinkState::kAnswering && !link.probe_time,
+          .is_group_late = link.is_group_late};
 }
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
   link.CloseChannel();
   link.state = LinkState::kConnecting;
   link.connect_time = runtime_.loop.Now();
+  link.backoff.RecordAttempt(runtime_.loop.GenerateRandom());
   link.channel = std::make_unique<Channel>(runtime_.loop, runtime_.transport.Connect(link.address));
   link.channel->SetHandler(link, kRpcLimits);
   link.channel->Send(observer_.MakeFirstMessage(is_reconnection));
@@ -195,16 +213,22 @@ void GroupLinks::UpdateSuspectedSlots() {
 }
 
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
-  if (link.state == LinkState::kSubscribed) return TimePoint::max();
+  if (link.state == LinkState::kSubscribed) {
+    if (!link.probe_time) return TimePoint::max();
+    // An answer may wait behind data, but that of a suspected node is of no use.
+    if (HasSlot(suspected_slots_, link.slot)) return *link.probe_time + kAnswerTimeout;
+    return std::max(*link.probe_time, link.channel->last_receive_time()) + kAnswerTimeout;
+  }
   if (HasSlot(deferred_slots_, link.slot)) return deferral_end_time_;
   if (link.state == LinkState::kClosed) {
     if (is_suspended_) return TimePoint::max();
-    if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + kUrgentReconnectInterval;
-    return HasSlot(suspected_slots_, link.slot) ? TimePoint::max() : link.close_time + kReconnectDelay;
+    if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + link.backoff.delay();
+    if (HasSlot(suspected_slots_, link.slot)) return TimePoint::max();
+    return link.close_time + (kUnneededBackoffFactor * link.backoff.delay());
   }
   const bool retries_early = link.state == LinkState::kConnecting && link.may_retry_early;
-  const Duration early_timeout = std::min(kHandshakeTimeout, (2 * handshake_time_) + kEarlyRetryMargin);
-  return link.channel->last_receive_time() + (retries_early ? early_timeout : kHandshakeTimeout);
+  const Duration early_timeout = std::min(kAnswerTimeout, (2 * handshake_time_) + kEarlyRetryMargin);
+  return link.channel->last_receive_time() + (retries_early ? early_timeout : kAnswerTimeout);
 }
 
 void GroupLinks::StartTimer() {
@@ -223,7 +247,7 @@ void GroupLinks::OnTimerExpired() {
         (link.state == LinkState::kConnecting && std::exchange(link.may_retry_early, false))) {
       OpenLink(link, /*is_reconnection=*/true);
     } else {
-      Disconnect(link.slot, "no answer to the subscription");
+      Disconnect(link.slot, "silent");
     }
   }
   StartTimer();

@@ -2,15 +2,25 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "client/viewer/arrival_monitor.h"
+#include "base/ids.h"
+#include "client/viewer/retry_backoff.h"
 #include "io/runtime.h"
 #include "protocol/channel.h"
 #include "protocol/pause_tolerant_timer.h"
 #include "protocol/viewer.pb.h"
 
 namespace stripecast {
+
+// What a viewer has received from one slot.
+struct LinkActivity {
+  size_t payload_byte_count = 0;    // A running total.
+  size_t partial_slice_length = 0;  // The part of it that belongs to an incomplete slice.
+  bool has_answered = false;        // The node has answered the subscription and every probe.
+  bool is_group_late = false;       // See proto::DeliveryNotice.
+};
 
 // A viewer's connections to the nodes of its group. It follows changes of the slots' holders, reconnects after
 // failures, and tells which slots are faulty: those that most nodes suspect, and those whose connection has failed and
@@ -38,8 +48,6 @@ class GroupLinks {
   void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
   // Adopts the addresses of `config` unless it is outdated.
   void UpdateConfig(const proto::GroupConfig& config);
-  // Closes the connection, which fences its node, and marks the slot as failed.
-  void Disconnect(SlotIndex slot, std::string reason);
   // While suspended, closed connections are not opened again.
   void SetSuspended(bool is_suspended);
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
@@ -49,16 +57,19 @@ class GroupLinks {
 
   // Does nothing if the slot has no connection.
   void Send(SlotIndex slot, const proto::ViewerMessage& message);
+  // Sends `report` as a probe, unless one is unanswered. It connects first if the backoff allows that. A connection
+  // that stays silent fails.
+  void Probe(SlotIndex slot, proto::ViewerMessage report);
 
   [[nodiscard]] uint32_t group_size() const { return static_cast<uint32_t>(links_.size()); }
   [[nodiscard]] uint64_t config_version() const { return config_version_; }
   // The duration of the fastest subscription so far.
   [[nodiscard]] Duration handshake_time() const { return handshake_time_; }
   [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
+  [[nodiscard]] SlotMask suspected_slots() const { return suspected_slots_; }
   [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
   [[nodiscard]] std::string GetFaultReason(SlotIndex slot) const;
-  // Leaves `owed_since` unset.
-  [[nodiscard]] SlotActivity GetActivity(SlotIndex slot) const;
+  [[nodiscard]] LinkActivity GetActivity(SlotIndex slot) const;
 
  private:
   enum class LinkState : uint8_t { kClosed, kConnecting, kAnswering, kSubscribed };
@@ -78,13 +89,16 @@ class GroupLinks {
     TimePoint connect_time;
     TimePoint close_time;
     bool may_retry_early = true;
-    TimePoint last_payload_time;
-    TimePoint announced_time;
-    TimePoint unavoidable_delay_end_time;
+    RetryBackoff backoff;
+    std::optional<TimePoint> probe_time;  // Of the unanswered probe.
+    size_t payload_byte_count = 0;        // Without the incomplete slice.
+    bool is_group_late = false;
     SlotMask suspected_slots = 0;  // As this node reports them.
     std::string failure_reason;
   };
 
+  // Closes the connection, and marks the slot as failed.
+  void Disconnect(SlotIndex slot, std::string reason);
   void OpenLink(Link& link, bool is_reconnection);
   void HandleView(Link& link, const proto::GroupView& view);
   void UpdateSuspectedSlots();

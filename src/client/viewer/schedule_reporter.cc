@@ -12,14 +12,15 @@ constexpr Duration kKeepaliveInterval = 10s;
 }  // namespace
 
 ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, const UnitAssembler& assembler,
-                                   GroupLinks& links, Callback<> on_sent)
+                                   GroupLinks& links)
     : loop_(loop),
       state_(state),
       assembler_(assembler),
       links_(links),
-      on_sent_(std::move(on_sent)),
+      keepalive_timer_(loop.CreateTimer([this] { QueueForAll(); })),
       last_quorum_slot_(loop.GenerateRandom() % kMaxGroupSize) {
   report_times_.fill(loop.Now());
+  keepalive_timer_->StartAfter(kKeepaliveInterval);
 }
 
 void ScheduleReporter::QueueForQuorum() {
@@ -40,7 +41,7 @@ void ScheduleReporter::QueueReport(SlotMask recipients) {
 }
 
 void ScheduleReporter::Flush() {
-  if (recipients_ == 0) return;
+  if (recipients_ == 0 || links_.is_closed()) return;
   const proto::ViewerMessage message = MakeReport();
   for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
     if (!HasSlot(recipients_, slot)) continue;
@@ -49,7 +50,7 @@ void ScheduleReporter::Flush() {
   }
   recipients_ = 0;
   if (links_.is_suspended()) links_.SetSuspended(message.schedule().state() == proto::Schedule::PAUSED);
-  on_sent_();
+  keepalive_timer_->StartAt(std::ranges::min(std::span(report_times_).first(links_.group_size())) + kKeepaliveInterval);
 }
 
 proto::ViewerMessage ScheduleReporter::MakeReport() const {
@@ -59,10 +60,6 @@ proto::ViewerMessage ScheduleReporter::MakeReport() const {
     if (transfer.IsComplete()) message.mutable_schedule()->add_received_units(unit);
   }
   return message;
-}
-
-TimePoint ScheduleReporter::GetKeepaliveTime() const {
-  return std::ranges::min(std::span(report_times_).first(links_.group_size())) + kKeepaliveInterval;
 }
 
 }  // namespace stripecast

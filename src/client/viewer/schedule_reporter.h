@@ -12,9 +12,8 @@ namespace stripecast {
 // Not thread-safe.
 class ScheduleReporter {
  public:
-  // The referents must outlive the reporter. `on_sent` runs after each report.
-  ScheduleReporter(EventLoop& loop, const StreamState& state, const UnitAssembler& assembler, GroupLinks& links,
-                   Callback<> on_sent);
+  // The referents must outlive the reporter.
+  ScheduleReporter(EventLoop& loop, const StreamState& state, const UnitAssembler& assembler, GroupLinks& links);
 
   void QueueForAll() { QueueReport(~SlotMask{0}); }
   void QueueForSlot(SlotIndex slot) { QueueReport(GetSlotBit(slot)); }
@@ -24,8 +23,6 @@ class ScheduleReporter {
   void Flush();
 
   [[nodiscard]] proto::ViewerMessage MakeReport() const;
-  // Returns when some node will next need a report in order to keep its connection.
-  [[nodiscard]] TimePoint GetKeepaliveTime() const;
 
  private:
   void QueueReport(SlotMask recipients);
@@ -34,7 +31,7 @@ class ScheduleReporter {
   const StreamState& state_;
   const UnitAssembler& assembler_;
   GroupLinks& links_;
-  Callback<> on_sent_;
+  std::unique_ptr<Timer> keepalive_timer_;  // A node closes a connection without reports.
   SlotMask recipients_ = 0;
   SlotIndex last_quorum_slot_;
   std::array<TimePoint, kMaxGroupSize> report_times_;

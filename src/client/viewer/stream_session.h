@@ -29,17 +29,22 @@ class StreamObserver {
   virtual void OnOpened() {}
   // Units come once each and in order, from the pre-roll of the latest seek.
   virtual void OnUnitReceived(const ReceivedUnit& /*unit*/) {}
+  // After a Seek or a stall: if playback started now, each following unit would survive one failover.
+  virtual void OnReadyToPlay() {}
   // A quorum has the position of the latest durable SetPosition on disk.
   virtual void OnPositionDurable() {}
+  // The rest of `unit` was requested from a second sender, because `late_slot` might miss its deadline.
+  virtual void OnUnitHedged(UnitIndex /*unit*/, SlotIndex /*late_slot*/) {}
   virtual void OnSlotExcluded(SlotIndex /*slot*/, std::string_view /*reason*/) {}
   virtual void OnSlotReturned(SlotIndex /*slot*/) {}
-  // `byte_count` bytes of `unit` arrived but will be sent again: after a failover, or because they were corrupt.
+  // `byte_count` bytes of `unit` arrived twice or too early, or were corrupt.
   virtual void OnBytesDiscarded(UnitIndex /*unit*/, size_t /*byte_count*/, bool /*is_corrupt*/) {}
   // The stream has ended for good: revoked, resumed elsewhere or deleted. Missing data is no error; it is retried.
   virtual void OnError(const Error& error) = 0;
 };
 
 struct SessionOptions {
+  // How long an urgent unit's sender may be silent before a hedged request, in addition to two round trips.
   Duration silence_timeout = 500ms;
   bool needs_media_description = false;
   // For adaptive tickets; see proto::Subscribe.
@@ -68,6 +73,7 @@ class StreamSession {
   // Moves the playhead to the start of `unit`, stopped, and fetches that unit, with its pre-roll if `needs_pre_roll`.
   // Nothing is sent before the first call. It does not change the stored position.
   virtual void Seek(UnitIndex unit, bool needs_pre_roll) = 0;
+  // These two are for a caller that does not wait for OnReadyToPlay.
   // Between Seek and SetPlayback: also fetches the next unit. Returns false if there is none that fits in the buffer.
   virtual bool ExtendStartup() = 0;
   // Returns the time that the unit after those received needs in order to arrive despite a failover.

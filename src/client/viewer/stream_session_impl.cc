@@ -28,54 +28,37 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
       observer_(observer),
       start_time_(grant.start_time),
       assembler_(state_.planner(), std::bind_front(&StreamSessionImpl::HandleDiscard, this)),
-      arrival_monitor_(options.silence_timeout),
       renewal_(loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this)),
       links_(runtime, *this),
-      reporter_(loop_, state_, assembler_, links_, [this] { failover_.StartTimer(); }),
-      failover_({loop_, state_, assembler_, arrival_monitor_, links_, reporter_, renewal_, observer}) {
+      reporter_(loop_, state_, assembler_, links_),
+      predictor_(state_, assembler_, links_, options.silence_timeout) {
   ApplyGrant(grant);
 }
 
-Duration StreamSessionImpl::GetFailoverBudget() const {
-  const UnitIndex unit = assembler_.next_unit();
-  const bool is_reconstructed = unit < GetTimeline().unit_count() && state_.planner().PlanUnit(unit).is_reconstructed;
-  return arrival_monitor_.GetFailoverBudget(is_reconstructed ? links_.group_size() - 1 : 1);
-}
-
 void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
-  failover_.BeginScheduleChange();
-  seek_time_ = loop_.Now();
-  state_.Seek(unit, needs_pre_roll, seek_time_);
+  state_.Seek(unit, needs_pre_roll, loop_.Now());
   assembler_.Restart(state_.schedule().first_unit());
-  seek_target_ = state_.schedule().startup_end_unit() - 1;
-  failover_.HandleSeek();
-  OpenStartupLinks();
+  reporter_.QueueForAll();
+  requester_.Reset();
+  startup_.HandleSeek();
+  hedging_.Restart();
 }
 
-bool StreamSessionImpl::ExtendStartup() {
-  failover_.BeginScheduleChange();
-  const bool is_extended = state_.ExtendStartup();
-  OpenStartupLinks();
-  return is_extended;
-}
-
-void StreamSessionImpl::OpenStartupLinks() {
-  const UnitIndex end_unit = std::min(state_.schedule().startup_end_unit() + 1, GetTimeline().unit_count());
-  for (UnitIndex unit = assembler_.next_unit(); unit < end_unit; ++unit) {
-    links_.OpenDeferredLinks(GetSlotBit(state_.planner().PlanUnit(unit).sender));
-  }
-}
+bool StreamSessionImpl::ExtendStartup() { return startup_.RequestNextUnit(); }
 
 void StreamSessionImpl::SetPlayback(Duration playhead, PlaybackState state) {
   constexpr std::array kScheduleStates{proto::Schedule::PLAYING, proto::Schedule::PAUSED, proto::Schedule::STALLED};
-  failover_.BeginScheduleChange();
   state_.SetPlayback(playhead, kScheduleStates[std::to_underlying(state)], loop_.Now());
+  reporter_.QueueForAll();
+  startup_.HandlePlaybackChange();
+  hedging_.StartTimer();
 }
 
 void StreamSessionImpl::Prefetch(UnitIndex end_unit) {
-  failover_.BeginScheduleChange();
   state_.Prefetch(end_unit);
+  reporter_.QueueForAll();
   links_.OpenDeferredLinks();
+  hedging_.StartTimer();
 }
 
 void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
@@ -92,7 +75,6 @@ void StreamSessionImpl::Close() {
   reporter_.QueueForAll();
   reporter_.Flush();
   links_.Close();
-  failover_.StartTimer();
 }
 
 proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
@@ -110,10 +92,16 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
 }
 
 Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& slice, size_t length) {
-  // The bytes of an earlier generation also count as use of the downlink, so they need the bound too.
-  arrival_monitor_.SetBitrate(slice.mean_bytes_per_second());
-  if (slice.generation() != state_.schedule().generation() || slice.unit() >= GetTimeline().unit_count()) return {};
-  return assembler_.BeginSlice(slot, slice, length, loop_.Now());
+  if (slice.generation() != state_.schedule().generation() || slice.unit() >= GetTimeline().unit_count()) {
+    assembler_.SkipSlice(slot);
+    return {};
+  }
+  if (slice.is_first()) {
+    predictor_.BeginTransfer(slot, slice, loop_.Now());
+    startup_.HandleFirstSlice(slice);
+    if (slice.needs_confirmation()) confirmation_slots_ |= GetSlotBit(slot);
+  }
+  return assembler_.BeginSlice(slot, slice, length);
 }
 
 void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& message, const Buffer& payload) {
@@ -124,13 +112,20 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
   } else if (message.has_rejection()) {
     HandleRejection(DecodeError(message.rejection()));
   } else if (message.has_unit_failure() && message.unit_failure().generation() == state_.schedule().generation()) {
-    failover_.HandleUnitFailure(slot, message.unit_failure().unit(), message.unit_failure().error().message());
+    requester_.HandleFailure(slot, message.unit_failure());
+  } else if (message.notice().deferral_ms() > 0) {
+    requester_.Defer(message.notice().deferral_ms() * 1ms);
   } else if (message.has_durable_position_generation()) {
     if (state_.AcknowledgePosition(slot, message.durable_position_generation())) observer_.OnPositionDurable();
   } else if (message.has_available_mirror_level() &&
              state_.RaiseMirrorLevel(message.available_mirror_level(), assembler_.next_unit(), loop_.Now())) {
     reporter_.QueueForAll();
   }
+}
+
+void StreamSessionImpl::OnHealthChanged() {
+  exclusion_.Update();
+  hedging_.StartTimer();
 }
 
 void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
@@ -155,14 +150,14 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   const bool is_new_group = ticket->group() != state_.ticket().group();
   state_.SetReplica(*ticket, group_size, assembler_.next_unit());
   assembler_.Restart(assembler_.next_unit());
+  requester_.Reset();
   timeline_request_count_ = 0;
-  links_.Connect(grant->group, failover_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
+  links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
                  GetTimeline().unit_count() == 0 ? grant->deferrable_slots : 0);
-  failover_.StartTimer();
+  hedging_.Restart();
 }
 
 void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
-  arrival_monitor_.set_handshake_time(links_.handshake_time());
   if (GetTimeline().unit_count() > 0 || !subscribed.has_timeline()) return;
   auto timeline = Timeline::FromProto(subscribed.timeline());
   if (!timeline) return Fail(timeline.error());
@@ -189,61 +184,55 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
 }
 
 void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload) {
-  arrival_monitor_.RecordPayload(payload.size());
   if (slice.generation() != state_.schedule().generation()) return;
-  const TimePoint now = loop_.Now();
-  const UnitAssembler::Transfer* const transfer = assembler_.FinishSlice(slice, payload, now);
-  if (transfer == nullptr) {
-    failover_.HandleUnexpectedSlice(slot, slice.unit());
-    if (!links_.is_closed()) observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
-    return;
+  if (!assembler_.FinishSlice(slot, slice, payload.size(), loop_.Now())) {
+    return observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
   }
-  if (!transfer->IsComplete()) return;
-
-  if (slice.needs_confirmation()) reporter_.QueueForSlot(slot);
-  arrival_monitor_.set_sender_backlog(std::chrono::milliseconds(slice.backlog_ms()));
-  arrival_monitor_.set_following_unit_length(slice.following_unit_length());
-  arrival_monitor_.RecordTransfer(transfer->data.size(), now - transfer->start_time);
-  state_.SetTransferMargin(arrival_monitor_.GetTransferMargin());
-  // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
-  const Duration playhead =
-      std::min(state_.GetPlayhead(now), GetTimeline().GetStartTime(std::max(seek_target_, assembler_.next_unit())));
-  if (state_.schedule().state() == proto::Schedule::STARTING) {
-    arrival_monitor_.set_startup_wait(now - seek_time_);
-  } else {
-    arrival_monitor_.RecordSlack(GetTimeline().GetStartTime(slice.unit()) - playhead);
-  }
-  if (GetTimeline().GetReleaseTime(slice.unit()) > playhead + kEarlyArrivalTolerance &&
-      !state_.planner().IsPrefetch(slice.unit(), playhead)) {
-    assembler_.Discard(slice.unit());
-  }
-  failover_.HandleUnitArrival(slot, slice.unit());
-  while (!links_.is_closed()) {
-    std::optional<ReceivedUnit> unit = assembler_.PopUnit();
-    if (!unit) break;
-    arrival_monitor_.RecordProgress(now);
-    unit->is_pre_roll = unit->index < seek_target_;
-    observer_.OnUnitReceived(*unit);
-  }
-  failover_.StartTimer();
+  if (!assembler_.HasArrived(slice.unit())) return;
+  if (HasSlot(confirmation_slots_, slot)) reporter_.QueueForSlot(slot);
+  confirmation_slots_ &= ~GetSlotBit(slot);
+  predictor_.EndTransfer(slot, loop_.Now());
+  state_.SetDownlinkRate(predictor_.GetDownlinkRate());
+  HandleUnitArrival(slice.unit());
 }
 
-void StreamSessionImpl::HandleDiscard(UnitIndex unit, const UnitAssembler::Transfer& transfer, bool is_corrupt) {
+void StreamSessionImpl::HandleUnitArrival(UnitIndex unit) {
+  requester_.HandleArrival(unit);
+  // The playhead cannot pass a missing unit, even if the caller has not yet reported the stall.
+  const Duration playhead =
+      std::min(state_.GetPlayhead(loop_.Now()),
+               GetTimeline().GetStartTime(std::max(state_.seek_target(), assembler_.next_unit())));
+  if (GetTimeline().GetReleaseTime(unit) > playhead + kEarlyArrivalTolerance &&
+      !state_.planner().IsPrefetch(unit, playhead)) {
+    assembler_.Discard(unit, DiscardCause::kEarly);
+  }
+  assembler_.DiscardLookAheadConflicts();
+  while (!links_.is_closed()) {
+    std::optional<ReceivedUnit> next = assembler_.PopUnit();
+    if (!next) break;
+    next->is_pre_roll = next->index < state_.seek_target();
+    observer_.OnUnitReceived(*next);
+  }
+  startup_.Update();
+  hedging_.StartTimer();
+}
+
+void StreamSessionImpl::HandleDiscard(const UnitAssembler::DiscardedBytes& discarded) {
   // Posted, because the assembler is in the middle of an operation.
-  loop_.Post(lifetime_.Bind([this, unit, transfer, is_corrupt, generation = state_.schedule().generation()] {
-    if (!links_.is_closed()) observer_.OnBytesDiscarded(unit, transfer.received_length, is_corrupt);
-    if (links_.is_closed() || !transfer.IsComplete() || generation != state_.schedule().generation()) return;
-    if (is_corrupt) return failover_.HandleUnitFailure(transfer.sender, unit, "a unit failed its checksum");
-    // The unit came early: a new clock epoch makes its sender adopt the playhead.
-    failover_.BeginScheduleChange();
+  loop_.Post(lifetime_.Bind([this, discarded, generation = state_.schedule().generation()] {
+    const auto [unit, byte_count, cause, was_reconstructed] = discarded;
+    if (!links_.is_closed()) observer_.OnBytesDiscarded(unit, byte_count, cause == DiscardCause::kCorrupt);
+    if (links_.is_closed() || cause == DiscardCause::kDuplicate || generation != state_.schedule().generation()) return;
+    if (cause != DiscardCause::kEarly) return requester_.QueueRetry(unit, !was_reconstructed);
+    // A new clock epoch makes the nodes adopt the playhead.
     state_.SetPlayback(state_.GetPlayhead(loop_.Now()), state_.schedule().state(), loop_.Now());
-    failover_.QueueResend(transfer.sender, unit);
+    reporter_.QueueForAll();
+    requester_.QueueRetry(unit, was_reconstructed);
   }));
 }
 
 void StreamSessionImpl::Fail(Error error) {
   links_.Close();
-  failover_.StartTimer();
   loop_.Post(lifetime_.Bind([this, error = std::move(error)] { observer_.OnError(error); }));
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "client/viewer/failover_controller.h"
+#include "client/viewer/exclusion_controller.h"
+#include "client/viewer/hedge_controller.h"
+#include "client/viewer/startup_controller.h"
 
 namespace stripecast {
 
@@ -12,7 +14,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
 
   [[nodiscard]] const Timeline& GetTimeline() const override { return state_.timeline(); }
   [[nodiscard]] const std::string& GetMediaDescription() const override { return media_description_; }
-  [[nodiscard]] Duration GetFailoverBudget() const override;
+  [[nodiscard]] Duration GetFailoverBudget() const override { return startup_.ComputeFailoverBudget(); }
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
   bool ExtendStartup() override;
   void SetPlayback(Duration playhead, PlaybackState state) override;
@@ -25,15 +27,14 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   proto::ViewerMessage MakeFirstMessage(bool is_reconnection) override;
   Buffer AllocateSlice(SlotIndex slot, const proto::UnitSlice& slice, size_t length) override;
   void OnNodeMessage(SlotIndex slot, const proto::NodeMessage& message, const Buffer& payload) override;
-  void OnHealthChanged() override { failover_.UpdateExclusion(/*has_reconstruction_failed=*/false); }
+  void OnHealthChanged() override;
 
   void ApplyGrant(const Result<StreamGrant>& grant);
-  // Connects to the senders of the startup units and of the unit after them.
-  void OpenStartupLinks();
   void HandleSubscribed(const proto::Subscribed& subscribed);
   void HandleRejection(const Error& error);
   void HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload);
-  void HandleDiscard(UnitIndex unit, const UnitAssembler::Transfer& transfer, bool is_corrupt);
+  void HandleUnitArrival(UnitIndex unit);
+  void HandleDiscard(const UnitAssembler::DiscardedBytes& discarded);
   void Fail(Error error);
 
   EventLoop& loop_;
@@ -42,17 +43,19 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   Duration start_time_;
   StreamState state_;
   UnitAssembler assembler_;
-  ArrivalMonitor arrival_monitor_;
-  FailoverPolicy failover_policy_;
   GrantRenewal renewal_;
   GroupLinks links_;
   ScheduleReporter reporter_;
-  FailoverController failover_;
+  ArrivalPredictor predictor_;
+  SessionContext context_{loop_, state_, assembler_, links_, reporter_, predictor_, observer_};
+  UnitRequester requester_{context_, [this] { hedging_.Restart(); }};
+  HedgeController hedging_{context_, requester_};
+  ExclusionController exclusion_{context_, requester_, renewal_};
+  StartupController startup_{context_, [this] { hedging_.StartTimer(); }};
+  SlotMask confirmation_slots_ = 0;  // See proto::UnitSlice::needs_confirmation.
   std::string media_description_;
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;
-  TimePoint seek_time_;
-  UnitIndex seek_target_ = 0;
   Lifetime lifetime_;
 };
 

@@ -17,6 +17,7 @@ void StreamState::SetReplica(const proto::Ticket& ticket, uint32_t group_size, U
   map_.seed = ticket.seed();
   acknowledging_slots_ = 0;
   schedule_.set_first_unit(next_unit);
+  schedule_.clear_requests();
   schedule_.set_exclusion_end_unit(0);
   schedule_.set_mirror_level(ticket.mirror_level());
   schedule_.set_mirror_change_unit(0);
@@ -29,20 +30,28 @@ void StreamState::SetTimeline(Timeline timeline) {
 
 void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   unit = std::min(unit, timeline_.unit_count() - 1);
+  seek_target_ = unit;
+  startup_request_time_ = now;
   schedule_.set_generation(schedule_.generation() + 1);
   schedule_.set_first_unit(needs_pre_roll ? timeline_.FindPreRollStart(unit) : unit);
   schedule_.set_prefetch_end_unit(0);
+  schedule_.clear_requests();
+  schedule_.set_is_ramping_up(true);
   schedule_.set_startup_end_unit(unit + 1);
   schedule_.set_mirror_change_unit(0);
   if (schedule_.exclusion_end_unit() != kMaxUnitCount) schedule_.set_exclusion_end_unit(0);
   SetPlayback(timeline_.GetStartTime(unit), proto::Schedule::STARTING, now);
 }
 
-bool StreamState::ExtendStartup() {
+bool StreamState::ExtendStartup(TimePoint now) {
   const UnitIndex unit = schedule_.startup_end_unit();
-  if (unit == timeline_.unit_count() || timeline_.GetReleaseTime(unit) > Duration(schedule_.playhead_us()))
-    return false;
+  const Duration start_time = timeline_.GetStartTime(seek_target_);
+  const bool is_at_end = unit >= timeline_.unit_count();
+  const bool fits_buffer = !is_at_end && timeline_.GetReleaseTime(unit) <= start_time;
+  if (!schedule_.is_ramping_up() || (schedule_.state() == proto::Schedule::STARTING && !fits_buffer)) return false;
   schedule_.set_startup_end_unit(unit + 1);
+  schedule_.set_is_ramping_up(!is_at_end && timeline_.GetEndTime(unit) < start_time + kViewerBuffer);
+  startup_request_time_ = now;
   return true;
 }
 
@@ -70,14 +79,28 @@ bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   return !position_.needs_acknowledgement();
 }
 
-void StreamState::ExcludeSlot(SlotIndex slot, bool is_uncertain) {
-  schedule_.set_is_exclusion_uncertain(is_uncertain);
+void StreamState::ExcludeSlot(SlotIndex slot) {
   schedule_.set_excluded_slot(slot);
   schedule_.set_exclusion_end_unit(kMaxUnitCount);
 }
 
-void StreamState::EndExclusion(bool is_immediate, TimePoint now) {
-  schedule_.set_exclusion_end_unit(is_immediate ? 0 : std::min(FindUnreleasedUnit(now), kMaxUnitCount - 1));
+void StreamState::EndExclusion(TimePoint now) {
+  schedule_.set_exclusion_end_unit(std::min(FindUnreleasedUnit(now), kMaxUnitCount - 1));
+}
+
+void StreamState::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans) {
+  auto& requests = *schedule_.mutable_requests();
+  for (auto request = requests.begin(); request != requests.end();) {
+    request = request->unit() == unit ? requests.erase(request) : request + 1;
+  }
+  for (const UnitPlan& plan : plans) {
+    proto::UnitRequest& request = *requests.Add();
+    request.set_unit(unit);
+    request.set_is_reconstructed(plan.is_reconstructed);
+    request.set_offset(plan.offset);
+    request.set_epoch(plan.epoch);
+    last_epoch_ = std::max(last_epoch_, plan.epoch);
+  }
 }
 
 bool StreamState::RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now) {
@@ -105,13 +128,17 @@ Duration StreamState::GetPlayhead(TimePoint now) const {
 TimePoint StreamState::GetReleaseTime(UnitIndex unit) const {
   if (unit >= timeline_.unit_count()) return TimePoint::max();
   const Duration delay = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us()));
-  return delay == Duration::max() ? TimePoint::max() : playhead_time_ + std::max(delay, Duration::zero());
+  return delay == Duration::max() ? TimePoint::max() : std::max(playhead_time_ + delay, startup_request_time_);
+}
+
+bool StreamState::IsAwaited(UnitIndex unit) const {
+  return schedule_.state() == proto::Schedule::STARTING ||
+         planner_.GetDeadline(unit) <= Duration(schedule_.playhead_us());
 }
 
 TimePoint StreamState::GetDeadline(UnitIndex unit) const {
   const Duration lead_time = std::max(planner_.GetDeadline(unit) - Duration(schedule_.playhead_us()), Duration::zero());
-  const bool is_waiting = lead_time == Duration::zero() || schedule_.state() == proto::Schedule::STARTING;
-  return playhead_time_ + lead_time + (is_waiting ? kMaxAcceptableWait : Duration::zero());
+  return playhead_time_ + lead_time + (IsAwaited(unit) ? kMaxAcceptableWait : Duration::zero());
 }
 
 UnitIndex StreamState::FindUnreleasedUnit(TimePoint now) const {

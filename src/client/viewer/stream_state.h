@@ -21,7 +21,8 @@ class StreamState {
 
   // See StreamSession.
   void Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now);
-  bool ExtendStartup();
+  // Releases one more unit. Returns false if a start has none that fits in the buffer.
+  bool ExtendStartup(TimePoint now);
   void SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now);
   void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
   void ClaimPosition(uint32_t term) { position_.set_generation(uint64_t{term} << 32); }
@@ -29,10 +30,18 @@ class StreamState {
   // Returns true if this acknowledgement completes a quorum for the latest durable position.
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
 
-  void SetTransferMargin(Duration margin) { schedule_.set_transfer_margin_ms(margin / 1ms); }
-  void ExcludeSlot(SlotIndex slot, bool is_uncertain = false);
-  // The excluded slot sends its own units again: all of them if `is_immediate`, otherwise those not yet released.
-  void EndExclusion(bool is_immediate, TimePoint now);
+  void SetDownlinkRate(double bytes_per_second) {
+    schedule_.set_downlink_bytes_per_second(static_cast<uint64_t>(bytes_per_second));
+  }
+  void ExcludeSlot(SlotIndex slot);
+  // The excluded slot sends those of its units that are not yet released.
+  void EndExclusion(TimePoint now);
+  // Returns a plan with an epoch that no earlier request for `unit` has used.
+  [[nodiscard]] UnitPlan PlanNewRequest(UnitIndex unit, bool is_reconstructed, uint32_t offset) const {
+    return planner_.PlanRequest(unit, is_reconstructed, last_epoch_ + 1, offset);
+  }
+  // Replaces the requests for `unit`.
+  void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
   // Uses `level` from the first stripe that is not yet released. Returns false if that changes nothing now.
   bool RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now);
 
@@ -41,9 +50,12 @@ class StreamState {
   [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
   // Returns the earliest time at which the current schedule releases `unit`, or TimePoint::max() if it never does.
   [[nodiscard]] TimePoint GetReleaseTime(UnitIndex unit) const;
+  // Returns whether a start or a stall is waiting for `unit`.
+  [[nodiscard]] bool IsAwaited(UnitIndex unit) const;
   // Returns when the viewer needs `unit`. For a start or a stall, that is when the wait becomes unacceptable.
   [[nodiscard]] TimePoint GetDeadline(UnitIndex unit) const;
 
+  [[nodiscard]] UnitIndex seek_target() const { return seek_target_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
@@ -57,7 +69,10 @@ class StreamState {
   Timeline timeline_;
   proto::Schedule schedule_;
   UnitPlanner planner_;
-  TimePoint playhead_time_;  // When the playhead was at schedule_.playhead_us().
+  TimePoint playhead_time_;         // When the playhead was at schedule_.playhead_us().
+  TimePoint startup_request_time_;  // When startup_end_unit last changed.
+  UnitIndex seek_target_ = 0;
+  uint64_t last_epoch_ = 0;
   proto::ViewerPosition position_;
   SlotMask acknowledging_slots_ = 0;
 };

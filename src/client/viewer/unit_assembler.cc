@@ -1,9 +1,21 @@
 #include "client/viewer/unit_assembler.h"
 
+#include <ranges>
+
 #include "base/xor.h"
 #include "layout/manifest.h"
 
 namespace stripecast {
+namespace {
+
+auto ListTransfers(auto& transfers, UnitIndex unit) {
+  const auto [begin, end] = transfers.equal_range(unit);
+  return std::ranges::subrange(begin, end) | std::views::values;
+}
+
+ByteSpan GetSuffix(ByteSpan bytes, size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
+
+}  // namespace
 
 void UnitAssembler::Restart(UnitIndex first_unit) {
   next_unit_ = first_unit;
@@ -11,122 +23,162 @@ void UnitAssembler::Restart(UnitIndex first_unit) {
   prefix_ = {};
 }
 
-Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now) {
+Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length) {
   const UnitIndex unit = slice.unit();
+  SkipSlice(sender);
   if (HasArrived(unit)) return {};
-  if (slice.offset() == 0) {
-    const UnitRange xor_units{slice.xor_begin(), slice.xor_end()};
-    const bool is_usable = xor_units == planner_.PlanUnit(unit).xor_units || xor_units == UnitRange{unit, unit + 1};
-    if (!IsExpectedSender(unit, sender) || !is_usable || slice.unit_length() < length ||
-        slice.unit_length() > kMaxUnitLength) {
+  if (slice.is_first()) {
+    for (Transfer& transfer : ListTransfers(transfers_, unit)) transfer.is_superseded |= transfer.sender == sender;
+    const auto other = transfers_.find(unit);
+    const bool is_decodable = (slice.xor_begin() == unit || slice.xor_begin() == planner_.GetPrefixBegin(unit)) &&
+                              (slice.xor_end() == unit + 1 || slice.xor_end() == unit + 2);
+    if (!is_decodable || slice.offset() > GetReceivedLength(unit) || slice.offset() >= slice.unit_length() ||
+        slice.unit_length() > kMaxUnitLength ||
+        (other != transfers_.end() && other->second.data.size() != slice.unit_length())) {
       return {};
     }
-    DiscardIf([&](UnitIndex index, const Transfer& other) { return index == unit && other.sender == sender; });
     transfers_.emplace(unit, Transfer{.sender = sender,
-                                      .xor_units = xor_units,
+                                      .xor_units = {slice.xor_begin(), slice.xor_end()},
                                       .expected_checksum = slice.unit_checksum(),
                                       .data = Buffer::Allocate(slice.unit_length()),
-                                      .start_time = now});
+                                      .begin = slice.offset(),
+                                      .end = slice.offset(),
+                                      .slice_offset = slice.offset()});
   }
-  const Transfer* const transfer = FindTransfer(unit, sender);
-  if (transfer == nullptr || transfer->received_length != slice.offset() ||
-      length > transfer->data.size() - slice.offset()) {
-    return {};
+  for (Transfer& transfer : ListTransfers(transfers_, unit)) {
+    if (transfer.sender != sender || transfer.is_superseded) continue;
+    if (transfer.slice_offset != slice.offset() || length > transfer.data.size() - slice.offset()) break;
+    transfer.is_receiving = true;
+    return transfer.data.Slice(slice.offset(), length);
   }
-  return transfer->data.Slice(slice.offset(), length);
+  return {};
 }
 
-const UnitAssembler::Transfer* UnitAssembler::FinishSlice(const proto::UnitSlice& slice, const Buffer& payload,
-                                                          TimePoint now) {
-  const auto [begin, end] = transfers_.equal_range(slice.unit());
-  const auto entry = std::find_if(begin, end, [&](const auto& candidate) {
-    return payload.span().data() == candidate.second.data.span().subspan(candidate.second.received_length).data();
-  });
-  if (entry == end) return nullptr;
-  Transfer& transfer = entry->second;
-  if (transfer.xor_units.end - transfer.xor_units.begin == 1) {
-    transfer.received_checksum = ComputeChecksum(payload.span(), transfer.received_checksum);
+void UnitAssembler::SkipSlice(SlotIndex sender) {
+  // An earlier connection may have closed in the middle of a slice.
+  for (auto& [unit, transfer] : transfers_) transfer.is_receiving &= transfer.sender != sender;
+}
+
+void UnitAssembler::RecordPartialSlice(SlotIndex sender, size_t length) {
+  for (auto& [unit, transfer] : transfers_) {
+    if (transfer.sender != sender || !transfer.is_receiving) continue;
+    transfer.end = std::max(transfer.end, transfer.slice_offset + length);
   }
-  transfer.received_length += payload.size();
-  transfer.arrival_time = now;
-  if (transfer.IsComplete()) {
-    DiscardIf([&](UnitIndex unit, const Transfer& other) { return unit == slice.unit() && &other != &transfer; });
+}
+
+bool UnitAssembler::FinishSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now) {
+  for (Transfer& transfer : ListTransfers(transfers_, slice.unit())) {
+    if (transfer.sender != sender || !std::exchange(transfer.is_receiving, false)) continue;
+    if (HasArrived(slice.unit())) break;
+    if (transfer.xor_units.end - transfer.xor_units.begin == 1) {
+      transfer.received_checksum =
+          ComputeChecksum(transfer.data.span().subspan(transfer.slice_offset, length), transfer.received_checksum);
+    }
+    transfer.slice_offset += length;
+    transfer.end = transfer.slice_offset;
+    transfer.arrival_time = now;
+    return true;
   }
-  return &transfer;
+  return false;
 }
 
 std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
-  if (!HasArrived(next_unit_)) return std::nullopt;
-  Transfer& transfer = transfers_.find(next_unit_)->second;
-  const bool needs_prefix = transfer.xor_units.begin < next_unit_;
-  const bool needs_next_unit = transfer.xor_units.end > next_unit_ + 1;
-  if (needs_next_unit) {
-    if (!HasArrived(next_unit_ + 1)) return std::nullopt;
-    const Transfer& following = transfers_.find(next_unit_ + 1)->second;
-    // After a change of the excluded slot, each of the two payloads may need the other unit.
-    if (following.xor_units != UnitRange{next_unit_ + 1, next_unit_ + 2}) {
-      const bool is_planned = planner_.PlanUnit(next_unit_).xor_units == transfer.xor_units;
-      Discard(is_planned ? next_unit_ + 1 : next_unit_);
-      return std::nullopt;
-    }
-    XorBytes(transfer.data.span(), following.data.span(), transfer.data.mutable_span());
-    transfer.arrival_time = std::max(transfer.arrival_time, following.arrival_time);
-  }
-  if (needs_prefix) XorBytes(transfer.data.span(), prefix_.span(), transfer.data.mutable_span());
-
-  ReceivedUnit unit{
-      .index = next_unit_,
-      .data = transfer.data,
-      .checksum = needs_prefix || needs_next_unit ? ComputeChecksum(transfer.data.span()) : transfer.received_checksum,
-      .arrival_time = transfer.arrival_time,
-      .is_reconstructed = transfer.sender != planner_.GetStoringSlot(next_unit_)};
-  if (unit.checksum != transfer.expected_checksum) {
-    if (needs_next_unit) Discard(next_unit_ + 1, /*is_corrupt=*/true);
-    Discard(next_unit_, /*is_corrupt=*/true);
+  const bool needs_next_unit = GetXorUnits(next_unit_).end > next_unit_ + 1;
+  if (!HasArrived(next_unit_) ||
+      (needs_next_unit && (!HasArrived(next_unit_ + 1) || HasLookAheadConflict(next_unit_)))) {
     return std::nullopt;
   }
+  ReceivedUnit unit{.index = next_unit_, .is_reconstructed = IsReconstructed(next_unit_)};
+  const Transfer following = needs_next_unit ? MergeTransfers(next_unit_ + 1, {}) : Transfer{};
+  const Transfer& transfer = MergeTransfers(next_unit_, following.data.span());
+  if (transfer.received_checksum != transfer.expected_checksum) {
+    if (needs_next_unit) Discard(next_unit_ + 1, DiscardCause::kCorrupt);
+    Discard(next_unit_, DiscardCause::kCorrupt);
+    return std::nullopt;
+  }
+  unit.data = transfer.data;
+  unit.checksum = transfer.received_checksum;
+  unit.arrival_time = std::max(transfer.arrival_time, following.arrival_time);
   transfers_.erase(next_unit_++);
   AddToPrefix(unit.index, unit.data);
   return unit;
 }
 
-void UnitAssembler::Discard(UnitIndex unit, bool is_corrupt) {
-  DiscardIf([unit](UnitIndex index, const Transfer& /*transfer*/) { return index == unit; }, is_corrupt);
+void UnitAssembler::Discard(UnitIndex unit, DiscardCause cause) {
+  on_discard_({unit, CountReceivedBytes(unit), cause, IsReconstructed(unit)});
+  transfers_.erase(unit);
 }
 
-void UnitAssembler::DiscardAbandonedTransfers(SlotMask failed_slots) {
-  DiscardIf([&](UnitIndex unit, const Transfer& transfer) {
-    if (transfer.IsComplete()) return ConflictsWithPlan(unit, transfer.xor_units);
-    return HasSlot(failed_slots, transfer.sender) || !IsExpectedSender(unit, transfer.sender);
-  });
+void UnitAssembler::DiscardLookAheadConflicts() {
+  for (auto entry = transfers_.begin(); entry != transfers_.end();) {
+    const UnitIndex unit = entry->first;
+    entry = transfers_.upper_bound(unit);
+    if (HasLookAheadConflict(unit)) Discard(unit, DiscardCause::kLookAheadConflict);
+  }
 }
 
-const UnitAssembler::Transfer* UnitAssembler::FindTransfer(UnitIndex unit, SlotIndex sender) const {
-  const auto [begin, end] = transfers_.equal_range(unit);
-  const auto entry = std::find_if(begin, end, [&](const auto& candidate) { return candidate.second.sender == sender; });
-  return entry == end ? nullptr : &entry->second;
+uint32_t UnitAssembler::GetReceivedLength(UnitIndex unit) const {
+  size_t length = 0;
+  for (const Transfer& transfer : ListTransfers(transfers_, unit)) length = std::max(length, transfer.end);
+  return static_cast<uint32_t>(length);
 }
 
 bool UnitAssembler::HasArrived(UnitIndex unit) const {
-  const auto entry = transfers_.find(unit);
-  return unit < next_unit_ || (entry != transfers_.end() && entry->second.IsComplete());
+  return unit < next_unit_ || std::ranges::any_of(ListTransfers(transfers_, unit), &Transfer::IsComplete);
 }
 
-bool UnitAssembler::IsExpectedSender(UnitIndex unit, SlotIndex sender) const {
-  return sender == planner_.GetStoringSlot(unit) || sender == planner_.PlanUnit(unit).sender;
+UnitRange UnitAssembler::GetXorUnits(UnitIndex unit) const {
+  UnitRange range{unit, unit + 1};
+  for (const Transfer& transfer : ListTransfers(transfers_, unit)) {
+    range = {std::min(range.begin, transfer.xor_units.begin), std::max(range.end, transfer.xor_units.end)};
+  }
+  return range;
 }
 
-bool UnitAssembler::ConflictsWithPlan(UnitIndex unit, UnitRange xor_units) const {
-  if (xor_units.end > unit + 1 && !HasArrived(unit + 1) && planner_.PlanUnit(unit).xor_units != xor_units) return true;
-  return xor_units.begin < unit && !HasArrived(unit - 1) && planner_.PlanUnit(unit - 1).xor_units.end > unit;
+size_t UnitAssembler::CountReceivedBytes(UnitIndex unit) const {
+  size_t byte_count = 0;
+  for (const Transfer& transfer : ListTransfers(transfers_, unit)) byte_count += transfer.end - transfer.begin;
+  return byte_count;
 }
 
-void UnitAssembler::DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt) {
-  std::erase_if(transfers_, [&](const auto& entry) {
-    const bool is_discarded = predicate(entry.first, entry.second);
-    if (is_discarded) on_discard_(entry.first, entry.second, is_corrupt);
-    return is_discarded;
+bool UnitAssembler::IsReconstructed(UnitIndex unit) const {
+  return std::ranges::any_of(ListTransfers(transfers_, unit), [&](const Transfer& transfer) {
+    return transfer.sender != planner_.GetStoringSlot(unit);
   });
+}
+
+bool UnitAssembler::HasLookAheadConflict(UnitIndex unit) const {
+  if (GetXorUnits(unit).end == unit + 1) return false;
+  if (GetXorUnits(unit + 1) != UnitRange{unit + 1, unit + 2}) return true;
+  return !HasArrived(unit + 1) && (planner_.PlanUnit(unit).xor_units.end == unit + 1 ||
+                                   std::ranges::any_of(planner_.ListPlans(unit + 1), &UnitPlan::is_reconstructed));
+}
+
+UnitAssembler::Transfer& UnitAssembler::MergeTransfers(UnitIndex unit, ByteSpan following) {
+  const auto transfers = ListTransfers(transfers_, unit);
+  Transfer merged = *std::ranges::find_if(transfers, &Transfer::IsComplete);
+  if (merged.begin > 0 || merged.xor_units != UnitRange{unit, unit + 1}) {
+    size_t undecoded_length = merged.end;
+    const auto decode_range = [&](const Transfer& transfer) {
+      if (transfer.begin >= undecoded_length || transfer.end < undecoded_length) return;
+      const MutableByteSpan output = merged.data.mutable_span().first(undecoded_length).subspan(transfer.begin);
+      XorBytes(transfer.data.span().subspan(transfer.begin),
+               transfer.xor_units.begin < unit ? GetSuffix(prefix_.span(), transfer.begin) : ByteSpan(), output);
+      if (transfer.xor_units.end > unit + 1) XorBytes(output, GetSuffix(following, transfer.begin), output);
+      undecoded_length = transfer.begin;
+    };
+    decode_range(merged);
+    std::ranges::for_each(transfers | std::views::reverse, decode_range);
+    merged.begin = 0;
+    merged.xor_units = {unit, unit + 1};
+    merged.received_checksum = ComputeChecksum(merged.data.span());
+  }
+  if (const size_t byte_count = CountReceivedBytes(unit); byte_count > merged.end) {
+    on_discard_({unit, byte_count - merged.end, DiscardCause::kDuplicate});
+  }
+  const auto [first, end] = transfers_.equal_range(unit);
+  transfers_.erase(std::next(first), end);
+  return first->second = std::move(merged);
 }
 
 void UnitAssembler::AddToPrefix(UnitIndex unit, const Buffer& data) {

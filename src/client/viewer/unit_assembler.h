@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
@@ -9,66 +8,84 @@
 
 namespace stripecast {
 
+enum class DiscardCause : uint8_t { kDuplicate, kCorrupt, kEarly, kLookAheadConflict };
+
 // Turns slices into verified units, in order.
 //
 // It keeps the XOR of the units of the current segment that it has already produced. A reconstruction then needs only
-// the segment's remaining pieces, and the viewer acts as the last hop. A unit that an excluded slot still sends is
-// accepted beside its reconstruction, and the first complete transfer is kept. It does no I/O. Not thread-safe.
+// the segment's remaining pieces, and the viewer acts as the last hop. A unit may consist of overlapping ranges from
+// several senders, so no byte is lost when its sender changes. It does no I/O. Not thread-safe.
 class UnitAssembler {
  public:
-  // The part of a unit that has arrived from one sender.
+  // The range [begin, end) of a unit that has arrived from one sender. Earlier transfers cover the bytes before it.
   struct Transfer {
-    [[nodiscard]] bool IsComplete() const { return received_length == data.size(); }
+    [[nodiscard]] bool IsComplete() const { return end == data.size(); }
 
     SlotIndex sender = 0;
     UnitRange xor_units;
     Checksum expected_checksum = 0;
-    Buffer data;
-    size_t received_length = 0;
+    Buffer data;  // As long as the unit.
+    size_t begin = 0;
+    size_t end = 0;
+    size_t slice_offset = 0;         // Of the slice that is arriving, or of the next one.
+    bool is_receiving = false;       // The sender's connection is writing a slice to `data`.
+    bool is_superseded = false;      // The sender has started another transfer of the unit.
     Checksum received_checksum = 0;  // Computed only if xor_units is a single unit.
-    TimePoint start_time;
     TimePoint arrival_time;
   };
 
-  // Reports bytes that arrived but are of no use.
-  using DiscardHandler = Callback<UnitIndex, const Transfer&, bool /*is_corrupt*/>;
+  // Bytes that arrived but are of no use. Unless they are duplicates, nothing is left of the unit.
+  struct DiscardedBytes {
+    UnitIndex unit = 0;
+    size_t byte_count = 0;
+    DiscardCause cause = DiscardCause::kDuplicate;
+    bool was_reconstructed = false;
+  };
 
   // `planner` must outlive the assembler.
-  UnitAssembler(const UnitPlanner& planner, DiscardHandler on_discard)
+  UnitAssembler(const UnitPlanner& planner, Callback<const DiscardedBytes&> on_discard)
       : planner_(planner), on_discard_(std::move(on_discard)) {}
 
   // Forgets everything, and continues with `first_unit`.
   void Restart(UnitIndex first_unit);
 
-  // Returns the memory for the `length` bytes of `slice`, or an empty buffer if the slice is not expected.
-  Buffer BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now);
-  // Records that `payload` is filled. Returns the unit's transfer if `payload` came from BeginSlice and still belongs
-  // to it.
-  const Transfer* FinishSlice(const proto::UnitSlice& slice, const Buffer& payload, TimePoint now);
+  // Returns the memory for the `length` bytes of `slice`, or an empty buffer if the slice is of no use.
+  Buffer BeginSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length);
+  // Takes the place of BeginSlice for a slice that does not belong to this stream position.
+  void SkipSlice(SlotIndex sender);
+  // Records that the first `length` bytes of the incomplete slice of `sender`, if it has one, are filled.
+  void RecordPartialSlice(SlotIndex sender, size_t length);
+  // Records that the slice is filled. Returns false if it is of no use.
+  bool FinishSlice(SlotIndex sender, const proto::UnitSlice& slice, size_t length, TimePoint now);
 
   // Returns the next unit, if it is complete and correct.
   std::optional<ReceivedUnit> PopUnit();
 
-  void Discard(UnitIndex unit, bool is_corrupt = false);
-  // Discards the incomplete transfers whose sender is in `failed_slots` or may no longer send the unit, and the
-  // complete ones that depend on a unit whose plan has changed.
-  void DiscardAbandonedTransfers(SlotMask failed_slots);
+  void Discard(UnitIndex unit, DiscardCause cause);
+  // Discards each unit whose reconstruction needs the next unit, if that one needs it in turn or is no longer due
+  // early.
+  void DiscardLookAheadConflicts();
 
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
   [[nodiscard]] const std::multimap<UnitIndex, Transfer>& transfers() const { return transfers_; }
-  [[nodiscard]] const Transfer* FindTransfer(UnitIndex unit, SlotIndex sender) const;
+  [[nodiscard]] uint32_t GetReceivedLength(UnitIndex unit) const;
   [[nodiscard]] bool HasArrived(UnitIndex unit) const;
 
  private:
-  [[nodiscard]] bool IsExpectedSender(UnitIndex unit, SlotIndex sender) const;
-  [[nodiscard]] bool ConflictsWithPlan(UnitIndex unit, UnitRange xor_units) const;
-  void DiscardIf(const std::function<bool(UnitIndex, const Transfer&)>& predicate, bool is_corrupt = false);
+  // Returns the units whose XOR is in any transfer of `unit`.
+  [[nodiscard]] UnitRange GetXorUnits(UnitIndex unit) const;
+  [[nodiscard]] size_t CountReceivedBytes(UnitIndex unit) const;
+  [[nodiscard]] bool IsReconstructed(UnitIndex unit) const;
+  [[nodiscard]] bool HasLookAheadConflict(UnitIndex unit) const;
+  // Joins and decodes the transfers of `unit` in the buffer of the complete one, which replaces them. `following` is
+  // the next unit, if a transfer needs it.
+  Transfer& MergeTransfers(UnitIndex unit, ByteSpan following);
   void AddToPrefix(UnitIndex unit, const Buffer& data);
 
   const UnitPlanner& planner_;
-  DiscardHandler on_discard_;
+  Callback<const DiscardedBytes&> on_discard_;
   UnitIndex next_unit_ = 0;
-  std::multimap<UnitIndex, Transfer> transfers_;  // A complete transfer is the only one of its unit.
+  std::multimap<UnitIndex, Transfer> transfers_;  // Those of one unit are in the order of their first slices.
   Buffer prefix_;                                 // The XOR of units [planner_.GetPrefixBegin(next_unit_), next_unit_).
 };
 

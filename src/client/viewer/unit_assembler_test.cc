@@ -33,7 +33,11 @@ class StreamFixture {
   }
 
   void SendUnit(UnitIndex unit, bool is_corrupt = false) {
-    const UnitPlan plan = state.planner().PlanUnit(unit);
+    SendRange(unit, state.planner().PlanUnit(unit), units[unit].size(), is_corrupt);
+  }
+
+  // Sends slices of up to 50 bytes from `plan.offset` on, and stops at `end`, which may be within a slice.
+  void SendRange(UnitIndex unit, const UnitPlan& plan, size_t end, bool is_corrupt = false) {
     Buffer payload = Buffer::CopyFrom(units[unit].span());
     if (plan.is_reconstructed) {
       std::ranges::fill(payload.mutable_span(), 0);
@@ -52,19 +56,27 @@ class StreamFixture {
     slice.set_unit_checksum(ComputeChecksum(units[unit].span()));
     slice.set_xor_begin(plan.is_reconstructed ? plan.xor_units.begin : unit);
     slice.set_xor_end(plan.is_reconstructed ? plan.xor_units.end : unit + 1);
-    for (const size_t length : {size_t{1}, payload.size() - 1}) {
-      Buffer destination = assembler.BeginSlice(plan.sender, slice, length, {});
-      std::ranges::copy(payload.span().subspan(slice.offset(), length), destination.mutable_span().begin());
-      assembler.FinishSlice(slice, destination, {});
-      slice.set_offset(length);
+    for (size_t offset = plan.offset; offset < end; offset += 50) {
+      const size_t length = std::min<size_t>(50, payload.size() - offset);
+      const size_t sent_length = std::min(length, end - offset);
+      slice.set_offset(offset);
+      slice.set_is_first(offset == plan.offset);
+      Buffer destination = assembler.BeginSlice(plan.sender, slice, length);
+      if (destination.empty()) return;
+      std::ranges::copy(payload.span().subspan(offset, sent_length), destination.mutable_span().begin());
+      if (sent_length < length) return assembler.RecordPartialSlice(plan.sender, sent_length);
+      assembler.FinishSlice(plan.sender, slice, length, {});
     }
+    assembler.DiscardLookAheadConflicts();
   }
 
   std::vector<Buffer> units;
   std::vector<UnitIndex> corrupt_units;
   StreamState state;
-  UnitAssembler assembler{state.planner(), [this](UnitIndex unit, const auto& /*transfer*/, bool is_corrupt) {
-                            if (is_corrupt) corrupt_units.push_back(unit);
+  size_t discarded_byte_count = 0;
+  UnitAssembler assembler{state.planner(), [this](const UnitAssembler::DiscardedBytes& discarded) {
+                            discarded_byte_count += discarded.byte_count;
+                            if (discarded.cause == DiscardCause::kCorrupt) corrupt_units.push_back(discarded.unit);
                           }};
 
  private:
@@ -118,27 +130,52 @@ TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextIsReconstructedToo) 
   }
 }
 
-TEST(UnitAssemblerTest, RequestsAReconstructedUnitAgainIfTheUnitBeforeItNowLooksAhead) {
-  for (const bool is_noticed_at_exclusion : {false, true}) {
-    proto::Ticket ticket;
-    ticket.set_has_prefix_xor(true);
-    ticket.set_has_look_ahead(true);
-    StreamFixture stream(ticket, 8, 0);
-    stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(3));
-    for (const UnitIndex unit : {0, 1, 3}) {
-      stream.SendUnit(unit);
-      stream.assembler.PopUnit();
-    }
-    stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(2));
-    if (is_noticed_at_exclusion) stream.assembler.DiscardAbandonedTransfers(0);
-    EXPECT_EQ(stream.assembler.HasArrived(3), !is_noticed_at_exclusion);
-    stream.SendUnit(2);
-    EXPECT_FALSE(stream.assembler.PopUnit());
-    ASSERT_FALSE(stream.assembler.HasArrived(3));
-    stream.SendUnit(3);
-    EXPECT_TRUE(stream.assembler.PopUnit());
-    EXPECT_TRUE(stream.assembler.PopUnit());
+TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextHasArrivedAndNeedsIt) {
+  proto::Ticket ticket;
+  ticket.set_has_prefix_xor(true);
+  ticket.set_has_look_ahead(true);
+  StreamFixture stream(ticket, 8, 0);
+  stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(3));
+  for (const UnitIndex unit : {0, 1, 4, 3}) {
+    stream.SendUnit(unit);
+    stream.assembler.PopUnit();
   }
+  stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(2));
+  stream.SendUnit(2);
+  EXPECT_FALSE(stream.assembler.PopUnit());
+  ASSERT_FALSE(stream.assembler.HasArrived(2));
+  stream.SendRange(2, stream.state.PlanNewRequest(2, /*is_reconstructed=*/true, 0), stream.units[2].size());
+  EXPECT_TRUE(stream.assembler.PopUnit());
+  EXPECT_TRUE(stream.assembler.PopUnit());
+}
+
+TEST(UnitAssemblerTest, JoinsOverlappingStoredAndReconstructedRangesAndCountsOnlyTheOverlap) {
+  EXPECT_TRUE(rc::check([](uint64_t seed, bool has_prefix_xor) {
+    proto::Ticket ticket;
+    ticket.set_seed(seed);
+    ticket.set_has_prefix_xor(has_prefix_xor);
+    StreamFixture stream(ticket, *rc::gen::inRange(3U, 13U), 0);
+    std::mt19937_64 random(seed);
+    size_t overlap_length = 0;
+    for (UnitIndex unit = 0; unit < kUnitCount; ++unit) {
+      while (!stream.assembler.HasArrived(unit)) {
+        const uint32_t received_length = stream.assembler.GetReceivedLength(unit);
+        const uint32_t offset = random() % (received_length + 1);
+        const size_t end = std::min<size_t>(offset + 1 + (random() % 120), stream.units[unit].size());
+        stream.SendRange(unit, stream.state.PlanNewRequest(unit, random() % 2 == 0, offset), end);
+        overlap_length += std::min<size_t>(end, received_length) - offset;
+      }
+      const ReceivedUnit received = stream.assembler.PopUnit().value_or(ReceivedUnit{});
+      RC_ASSERT(std::ranges::equal(received.data.span(), stream.units[unit].span()));
+    }
+    RC_ASSERT(stream.discarded_byte_count == overlap_length);
+  }));
+}
+
+TEST(UnitAssemblerTest, RejectsASuffixThatLeavesAGap) {
+  StreamFixture stream({}, 8, 0);
+  stream.SendRange(0, stream.state.PlanNewRequest(0, /*is_reconstructed=*/false, 1), stream.units[0].size());
+  EXPECT_EQ(stream.assembler.GetReceivedLength(0), 0);
 }
 
 TEST(UnitAssemblerTest, DiscardsACorruptUnitAndAcceptsItsRetransmission) {

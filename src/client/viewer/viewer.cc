@@ -67,6 +67,10 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     buffered_units_.push_back(unit);
     if (!retains_data_) buffered_units_.back().data = {};
     observer_.OnUnitReceived(unit);
+  }
+
+  void OnReadyToPlay() override {
+    is_ready_ = true;
     if (phase_ == Phase::kBetweenUnits) ContinueBetweenUnits();
     if (phase_ == Phase::kStarting) TryFinishStartup();
   }
@@ -77,6 +81,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     if (phase_ == Phase::kStarting) TryFinishStartup();
   }
 
+  void OnUnitHedged(UnitIndex unit, SlotIndex late_slot) override { observer_.OnUnitHedged(unit, late_slot); }
   void OnSlotExcluded(SlotIndex slot, std::string_view reason) override { observer_.OnSlotExcluded(slot, reason); }
   void OnSlotReturned(SlotIndex slot) override { observer_.OnSlotReturned(slot); }
   void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override {
@@ -94,25 +99,20 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     unit_end_timer_->Cancel();
     buffered_units_.clear();
     next_unit_ = GetTimeline().FindUnit(playhead_);
-    startup_end_unit_ = next_unit_ + 1;
+    is_ready_ = false;
     playhead_ = GetTimeline().GetStartTime(next_unit_);
     session_->Seek(next_unit_, /*needs_pre_roll=*/true);
     session_->SetPosition(next_unit_, !is_position_durable_);
   }
 
   void TryFinishStartup() {
-    if (buffered_units_.empty() || buffered_units_.back().index + 1 < startup_end_unit_) return;
-    const Duration buffered_duration = GetTimeline().GetStartTime(startup_end_unit_) - playhead_;
-    if (buffered_duration < session_->GetFailoverBudget() && session_->ExtendStartup()) {
-      ++startup_end_unit_;
-    } else if (is_position_durable_) {
-      phase_ = Phase::kBetweenUnits;
-      ContinueBetweenUnits();
-    }
+    if (!is_ready_ || !is_position_durable_) return;
+    phase_ = Phase::kBetweenUnits;
+    ContinueBetweenUnits();
   }
 
   void ContinueBetweenUnits() {
-    if (is_paused_ || buffered_units_.empty()) {
+    if (is_paused_ || !is_ready_) {
       return session_->SetPlayback(playhead_, is_paused_ ? PlaybackState::kPaused : PlaybackState::kStalled);
     }
     unit_end_timer_->StartAfter(Duration::zero());
@@ -137,6 +137,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     if (buffered_units_.empty() ||
         (phase_ == Phase::kInUnit && buffered_units_.front().arrival_time > GetUnitEndTime())) {
       phase_ = Phase::kBetweenUnits;
+      is_ready_ = false;
       playhead_ = GetTimeline().GetStartTime(next_unit_);
       ContinueBetweenUnits();
       return observer_.OnStall(next_unit_);
@@ -162,11 +163,11 @@ class ViewerImpl final : public Viewer, private StreamObserver {
   bool retains_data_;
   Phase phase_ = Phase::kOpening;
   bool is_paused_ = false;
+  bool is_ready_ = false;            // See OnReadyToPlay.
   bool is_position_durable_ = true;  // A head-end stores the first position before it issues a grant.
   Duration playhead_;                // While a unit plays, its value at playhead_time_.
   TimePoint playhead_time_;
   UnitIndex next_unit_ = 0;  // The next unit to show.
-  UnitIndex startup_end_unit_ = 0;
   std::deque<ReceivedUnit> buffered_units_;
   std::unique_ptr<Timer> unit_end_timer_;
   std::unique_ptr<StreamSession> session_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "node/delivery/exclusion_counter.h"
 #include "node/delivery/load_monitor.h"
 #include "node/delivery/stream_rate_limiter.h"
 #include "node/position/position_service.h"
@@ -17,7 +16,6 @@ struct DeliveryContext {
   DataPath& data_path;
   LoadMonitor& load_monitor;
   StreamRateLimiter& rate_limiter;
-  ExclusionCounter& exclusion_counter;
 };
 
 }  // namespace stripecast

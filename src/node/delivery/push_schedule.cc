@@ -15,9 +15,9 @@ constexpr Duration kStartDelay = 100ms;
 constexpr Duration kStallDelay = 5s;
 // After this wait, the units that a start buffers beyond its first get the priority that they would have in playback.
 constexpr Duration kLongStartupWait = 1s;
-constexpr Duration kMaxTransferMargin = 1s;
-// A unit is large if it has more bytes than this time at the mean bitrate.
-constexpr double kLargeUnitSeconds = 2.4;
+// A downlink that is slower than real time earns no earlier deadline.
+constexpr Duration kMaxTransferMargin = 2250ms;
+constexpr Duration kMaxFastTransferTime = 500ms;
 
 }  // namespace
 
@@ -51,11 +51,11 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
   for (UnitIndex unit = std::max(first_unit, schedule_.next_unit()); unit < timeline_.unit_count(); ++unit) {
     const Duration delay = planner_.GetReleaseDelay(unit, playhead);
     if (delay == Duration::max()) break;
-    const UnitPlan plan = planner_.PlanUnit(unit);
-    if (plan.sender != own_slot_ || IsReceived(unit)) continue;
+    const std::optional<UnitPlan> plan = planner_.FindPlan(unit, own_slot_);
+    if (!plan || IsReceived(unit)) continue;
 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
-    Push push{.unit = unit, .plan = plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
+    Push push{.unit = unit, .plan = *plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
     push.media_deadline = planner_.GetDeadline(unit);
     push.is_prefetch = planner_.IsPrefetch(unit, playhead);
     if (schedule_.state() == proto::Schedule::STARTING &&
@@ -65,7 +65,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
       // After an outage, the units of all stalled viewers together would stall those that still play.
       push.priority = {WorkClass::kStartup, now + kStallDelay};
     } else {
-      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - GetTransferMargin()};
+      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - GetTransferMargin(unit)};
     }
     return push;
   }
@@ -73,29 +73,20 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
 }
 
 bool PushSchedule::IsExpected(const Push& push) const {
-  // A viewer that excludes this slot without closing the connection accepts whichever copy arrives first.
-  return !IsReceived(push.unit) && (!push.plan.is_reconstructed || planner_.PlanUnit(push.unit) == push.plan);
+  return !IsReceived(push.unit) && planner_.FindPlan(push.unit, own_slot_) == push.plan;
 }
 
 bool PushSchedule::IsOverdue(UnitIndex unit) const {
   return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
 }
 
-std::optional<SlotIndex> PushSchedule::GetExcludedSlot() const {
-  if (schedule_.exclusion_end_unit() < kMaxUnitCount || schedule_.excluded_slot() >= replica_.map.group_size) {
-    return std::nullopt;
-  }
-  return schedule_.excluded_slot();
+Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {
+  const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
+  if (bytes_per_second == 0) return Duration::zero();
+  return std::min(FromSeconds(replica_.manifest.unit_lengths[unit] / bytes_per_second), kMaxTransferMargin);
 }
 
-Duration PushSchedule::GetTransferMargin() const {
-  return std::min<Duration>(schedule_.transfer_margin_ms() * 1ms, kMaxTransferMargin);
-}
-
-bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const {
-  return GetTransferMargin() == kMaxTransferMargin ||
-         replica_.manifest.unit_lengths[unit] > replica_.bytes_per_second * kLargeUnitSeconds;
-}
+bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const { return GetTransferMargin(unit) > kMaxFastTransferTime; }
 
 Duration PushSchedule::GetPlayhead(TimePoint now) const {
   return schedule_.state() == proto::Schedule::PLAYING ? playhead_ + (now - update_time_) : playhead_;

@@ -16,7 +16,6 @@ struct Push {
   Priority priority;
   Duration media_deadline{};  // See UnitPlanner::GetDeadline.
   bool is_prefetch = false;   // See UnitPlanner::IsPrefetch.
-  bool is_demoted = false;    // See StreamPusher::HasScatteredExclusion.
 };
 
 // Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.
@@ -36,10 +35,8 @@ class PushSchedule {
   [[nodiscard]] bool IsExpected(const Push& push) const;
   // Returns whether the viewer has stalled at `unit`.
   [[nodiscard]] bool IsOverdue(UnitIndex unit) const;
-  // Returns the slot whose exclusion has no end yet.
-  [[nodiscard]] std::optional<SlotIndex> GetExcludedSlot() const;
-  // Returns the time that the viewer allows for the transfer of a unit, which is limited to 1 s.
-  [[nodiscard]] Duration GetTransferMargin() const;
+  // Returns the time that the viewer's downlink needs for `unit`, which must leave that much earlier.
+  [[nodiscard]] Duration GetTransferMargin(UnitIndex unit) const;
   // Returns whether the viewer's downlink may explain a slow transfer of `unit`, which is then no sign of a slow node.
   [[nodiscard]] bool IsLimitedByDownlink(UnitIndex unit) const;
 

@@ -48,16 +48,27 @@ TEST_F(PushScheduleTest, APauseStopsPushes) {
   EXPECT_FALSE(schedule_.FindPush(0, kStart + 1h));
 }
 
-TEST_F(PushScheduleTest, AnExcludedSlotOnlyFinishesTheUnitThatIsStillMissing) {
+TEST_F(PushScheduleTest, AnExclusionFencesThePush) {
   const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
   message_.set_excluded_slot(push.plan.sender);
   message_.set_exclusion_end_unit(kMaxUnitCount);
   ASSERT_TRUE(schedule_.Update(message_, kStart));
   EXPECT_FALSE(schedule_.FindPush(0, kStart));
+  EXPECT_FALSE(schedule_.IsExpected(push));
+}
+
+TEST_F(PushScheduleTest, APushLastsWhileItsEpochIsListed) {
+  const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
+  proto::UnitRequest& request = *message_.add_requests();
+  request.set_unit(kOwnUnit);
+  ASSERT_TRUE(schedule_.Update(message_, kStart));
   EXPECT_TRUE(schedule_.IsExpected(push));
-  message_.add_received_units(kOwnUnit);
+
+  request.set_epoch(1);
+  request.set_offset(40);
   ASSERT_TRUE(schedule_.Update(message_, kStart));
   EXPECT_FALSE(schedule_.IsExpected(push));
+  EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).plan.offset, 40);
 }
 
 TEST_F(PushScheduleTest, TheSecondUnitOfAStartIsScheduledAfterALongWait) {
@@ -79,14 +90,12 @@ TEST_F(PushScheduleTest, OnlyTheUnitOfAStallIsOverdue) {
   EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.work_class, WorkClass::kStartup);
 }
 
-TEST_F(PushScheduleTest, OnlyALargeUnitOrASlowViewerIsLimitedByTheDownlink) {
-  replica_.bytes_per_second = 25;
-  EXPECT_TRUE(schedule_.IsLimitedByDownlink(kOwnUnit));
-  replica_.bytes_per_second = 50;
-  for (const uint32_t margin_ms : {0, 500, 5000}) {
-    message_.set_transfer_margin_ms(margin_ms);
+TEST_F(PushScheduleTest, ASlowDownlinkAdvancesTheDeadlineByALimitedTime) {
+  for (const auto& [bytes_per_second, margin] : {std::pair(1000, 100ms), {100, 1000ms}, {1, 2250ms}}) {
+    message_.set_downlink_bytes_per_second(bytes_per_second);
     ASSERT_TRUE(schedule_.Update(message_, kStart));
-    EXPECT_EQ(schedule_.IsLimitedByDownlink(kOwnUnit), margin_ms == 5000);
+    EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.deadline, kStart + 10s - margin);
+    EXPECT_EQ(schedule_.IsLimitedByDownlink(kOwnUnit), margin > 100ms);
   }
 }
 

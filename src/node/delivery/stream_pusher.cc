@@ -9,10 +9,6 @@ namespace {
 constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
 constexpr size_t kMaxDeliveryCount = 256;
 
-// From this long before a deadline, silence is noticed as early as possible.
-constexpr Duration kCriticalSlack = 2s;
-constexpr Duration kMaxAnnouncedDelay = 600ms;
-
 StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, const Push& push) {
   const double bytes_per_second = stream.context.data_path.disk_scheduler().GetMaxBytesPerSecond();
   return {.stream = StreamId{stream.ticket.stream_id()},
@@ -22,18 +18,10 @@ StreamRateLimiter::Request MakeRateRequest(const UnitDelivery::Stream& stream, c
           .service_time = FromSeconds(stream.replica->manifest.unit_lengths[push.unit] / bytes_per_second),
           .generation = stream.schedule.schedule().generation(),
           .unit = push.unit,
-          .is_uncertain_failover = push.plan.is_reconstructed && stream.schedule.schedule().is_exclusion_uncertain(),
           .is_playing = stream.schedule.schedule().state() == proto::Schedule::PLAYING};
 }
 
 }  // namespace
-
-void AnnounceDelay(Channel& channel, Duration delay, bool is_delay_unavoidable) {
-  proto::NodeMessage message;
-  message.set_is_delay_unavoidable(is_delay_unavoidable);
-  message.set_announced_delay_ms(delay / 1ms);
-  if (!channel.IsBlocked()) channel.Send(message);
-}
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
                            SlotIndex own_slot, Channel& channel)
@@ -44,16 +32,9 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (message.schedule().generation() != schedule_.schedule().generation()) deliveries_.clear();
-  const bool has_previous_schedule = schedule_.schedule().generation() != 0;
-  const std::optional<SlotIndex> previous_slot = schedule_.GetExcludedSlot();
   // The first message may have waited seconds for the manifest, during which the playhead has advanced.
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
-  if (const auto slot = schedule_.GetExcludedSlot(); slot && slot != previous_slot && has_previous_schedule) {
-    exclusion_time_ = loop_.Now();
-    stream_.context.exclusion_counter.RecordExclusion(StreamId{stream_.ticket.stream_id()}, *slot, exclusion_time_);
-  }
-  for (const UnitIndex unit : message.resend_units()) deliveries_.erase(unit);
   std::erase_if(deliveries_, [this](const auto& entry) {
     return !schedule_.IsExpected(entry.second.push()) || entry.second.HasOutdatedPriority();
   });
@@ -62,33 +43,13 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   return {};
 }
 
-bool StreamPusher::HasScatteredExclusion() const {
-  const std::optional<SlotIndex> slot = schedule_.GetExcludedSlot();
-  return slot && schedule_.schedule().is_exclusion_uncertain() &&
-         loop_.Now() - exclusion_time_ < ExclusionCounter::kWindow &&
-         !HasSlot(stream_.context.membership.GetSuspectedSlots(), *slot) &&
-         stream_.context.exclusion_counter.IsScattered(*slot, loop_.Now());
-}
-
 void StreamPusher::OnTimerExpired() {
   const TimePoint now = loop_.Now();
   stream_.context.data_path.disk_scheduler().RecordTimerDelay(now - timer_.expiry_time());
-  if (now >= announcement_time_) {
-    Duration delay = kMaxAnnouncedDelay;
-    for (auto& [unit, delivery] : deliveries_) {
-      if (delivery.is_finished()) continue;
-      delivery.CheckLateness();
-      delay = std::clamp(delivery.push().priority.deadline - kCriticalSlack - now, Duration::zero(), delay);
-    }
-    if (stream_.channel.IsBlocked()) delay = Duration::zero();
-    AnnounceDelay(stream_.channel, delay, is_rate_limited_ || stream_.context.load_monitor.is_group_overloaded());
-    stream_.context.data_path.egress().RecordControlPacket(now);
-    announcement_time_ = now + delay + kAnnouncementInterval;
+  if (now >= lateness_check_time_) {
+    for (auto& [unit, delivery] : deliveries_) delivery.CheckLateness();
+    lateness_check_time_ = TimePoint::max();
   }
-  // These start again with their usual priority.
-  std::erase_if(deliveries_, [this](const auto& entry) {
-    return entry.second.push().is_demoted && entry.second.is_reconstructing() && !HasScatteredExclusion();
-  });
   StartPushes();
 }
 
@@ -114,14 +75,13 @@ void StreamPusher::StartPushes() {
       next_push_time = now + delay;
       break;
     }
-    push->is_demoted = push->plan.is_reconstructed && HasScatteredExclusion();
     deliveries_.try_emplace(push->unit, stream_, *push, [this] { StartPushes(); });
     ++unfinished_count;
   }
 
-  const bool owes_unit = unfinished_count > 0 || is_rate_limited_;
-  announcement_time_ = owes_unit ? std::min(announcement_time_, now + kAnnouncementInterval) : TimePoint::max();
-  timer_.StartAt(std::min(next_push_time, announcement_time_));
+  lateness_check_time_ =
+      unfinished_count > 0 ? std::min(lateness_check_time_, now + LoadMonitor::kLateThreshold) : TimePoint::max();
+  timer_.StartAt(std::min(next_push_time, lateness_check_time_));
 }
 
 }  // namespace stripecast

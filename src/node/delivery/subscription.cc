@@ -10,6 +10,8 @@ constexpr Duration kHandshakeTimeout = 10s;
 // A viewer writes to each of its nodes at least every 10 s. Pushes stop when its messages do.
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kActivationRetryInterval = 1s;
+// Keeps the viewer from reconnecting while the manifest loads.
+constexpr Duration kLoadingNoticeInterval = 200ms;
 constexpr double kMaxMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 500;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
@@ -62,6 +64,7 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   proto::ViewerMessage message;
   if (!ParseMessage(bytes, message)) return Reject({ErrorCode::kInvalidArgument, "malformed message"});
   idle_timer_->StartAt(now + kIdleTimeout);
+  if (message.is_probe() && is_authenticated_) SendNotice();
   if (pusher_) return ApplyMessage(message);
 
   deferred_message_ = std::move(message);
@@ -100,7 +103,7 @@ void Subscription::TryActivate() {
     if (const auto claimed = owner_.ClaimStream(*this); !claimed) return Reject(claimed.error());
   }
   is_loading_ = true;
-  activation_timer_->StartAfter(kAnnouncementInterval);
+  activation_timer_->StartAfter(kLoadingNoticeInterval);
   context_.store.LoadReplica(ReplicaId{ticket_.replica_id()},
                              lifetime_.Bind([this, own_slot = *slot](Result<ReplicaHandle> replica) {
                                is_loading_ = false;
@@ -119,8 +122,16 @@ void Subscription::HandleActivationError(const Error& error) {
 
 void Subscription::OnActivationTimerExpired() {
   if (!is_loading_) return TryActivate();
-  AnnounceDelay(channel_, Duration::zero());
-  activation_timer_->StartAfter(kAnnouncementInterval);
+  SendNotice();
+  activation_timer_->StartAfter(kLoadingNoticeInterval);
+}
+
+void Subscription::SendNotice() {
+  proto::NodeMessage message;
+  message.mutable_notice()->set_is_group_late(context_.load_monitor.is_group_overloaded() ||
+                                              (pusher_ && pusher_->is_rate_limited()));
+  channel_.Send(message);
+  context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }
 
 void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {

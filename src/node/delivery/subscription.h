@@ -43,6 +43,7 @@ class Subscription final : private Channel::Handler {
   void HandleActivationError(const Error& error);
   void Activate(const ReplicaHandle& replica, SlotIndex own_slot);
   void OnActivationTimerExpired();
+  void SendNotice();
   void ApplyMessage(const proto::ViewerMessage& message);
   void RecordPosition(const proto::ViewerMessage& message);
   void End();

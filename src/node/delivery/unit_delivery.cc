@@ -1,7 +1,5 @@
 #include "node/delivery/unit_delivery.h"
 
-#include <ranges>
-
 #include "protocol/error_info.h"
 
 namespace stripecast {
@@ -28,7 +26,7 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
                                                  if (!data && is_outcome_pending_)
                                                    stream_.context.load_monitor.RecordReadFailure();
                                                  if (!data) return Reconstruct(mirror_level);
-                                                 StartTransfer(std::move(data->buffer), {push_.unit, push_.unit + 1});
+                                                 StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
                                                });
 }
 
@@ -64,18 +62,19 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
-       .priority = push_.is_demoted ? Priority{WorkClass::kIdle, start_time_} : push_.priority,
+       .priority = push_.priority,
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
       lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
         chain_id_.reset();
-        if (data) return StartTransfer(std::move(data->buffer), push_.plan.xor_units);
+        if (data) return StartTransfer(data->buffer, push_.plan.xor_units);
         // Mirror layers only save traffic: the stripe itself may still be whole.
         if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
 
         proto::NodeMessage message;
         message.mutable_unit_failure()->set_generation(stream_.schedule.schedule().generation());
         message.mutable_unit_failure()->set_unit(push_.unit);
+        message.mutable_unit_failure()->set_epoch(push_.plan.epoch);
         EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
         stream_.channel.Send(message);
         stream_.context.rate_limiter.Refund(StreamId{stream_.ticket.stream_id()},
@@ -85,29 +84,32 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
       }));
 }
 
-void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
-  data_ = std::move(data);
+void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
+  const size_t offset = std::min<size_t>(push_.plan.offset, data.size() - 1);
+  data_ = data.Slice(offset, data.size() - offset);
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
   slice.set_generation(stream_.schedule.schedule().generation());
   slice.set_unit(push_.unit);
-  slice.set_unit_length(data_.size());
+  slice.set_offset(offset);
+  slice.set_is_first(true);
+  slice.set_unit_length(data.size());
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
   if (push_.priority.work_class == WorkClass::kStartup ||
       stream_.schedule.schedule().state() == proto::Schedule::STARTING) {
     slice.set_backlog_ms(stream_.context.load_monitor.EstimateStartupBacklog() / 1ms);
-    slice.set_mean_bytes_per_second(static_cast<float>(stream_.replica->bytes_per_second));
-    for (const uint32_t length :
-         stream_.replica->manifest.unit_lengths | std::views::drop(push_.unit + 1) | std::views::take(2)) {
-      slice.set_following_unit_length(std::max(slice.following_unit_length(), length));
-    }
+  }
+  const Manifest& manifest = stream_.replica->manifest;
+  const UnitIndex last_unit = manifest.timeline.FindUnit(manifest.timeline.GetEndTime(push_.unit) + kViewerBuffer);
+  for (UnitIndex unit = push_.unit + 1; unit <= last_unit; ++unit) {
+    slice.add_following_unit_lengths(manifest.unit_lengths[unit]);
   }
 
   EgressScheduler& egress = stream_.context.data_path.egress();
   const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
   std::optional<SocketBacklog::Path> path;
-  if (MeasuresOwnLink()) path = {.max_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin())};
+  if (MeasuresOwnLink()) path = {.max_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin(push_.unit))};
   transfer_.emplace(egress, EgressScheduler::TransferOptions{
                                 .priority = push_.priority,
                                 .channel = &stream_.channel,
@@ -119,11 +121,16 @@ void UnitDelivery::StartTransfer(Buffer data, UnitRange xor_units) {
 }
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
-  slice_message_.mutable_slice()->set_offset(offset);
+  proto::UnitSlice& slice = *slice_message_.mutable_slice();
   if (offset == 0 && MeasuresOwnLink()) {
-    slice_message_.mutable_slice()->set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
+    slice.set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
   }
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));
+  proto::UnitSlice next_slice;
+  next_slice.set_generation(slice.generation());
+  next_slice.set_unit(slice.unit());
+  next_slice.set_offset(slice.offset() + length);
+  slice = std::move(next_slice);
   if (offset + length < data_.size()) return;
   if (push_.priority.work_class == WorkClass::kScheduled) {
     stream_.context.load_monitor.RecordSlack(push_.priority.deadline - stream_.context.node.runtime.loop.Now());

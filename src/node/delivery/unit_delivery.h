@@ -35,14 +35,13 @@ class UnitDelivery {
   void DeferOverdueTransfer();
 
   [[nodiscard]] const Push& push() const { return push_; }
-  [[nodiscard]] bool is_reconstructing() const { return chain_id_.has_value(); }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
   // Returns whether a delay of this transfer is evidence about the node's link.
   [[nodiscard]] bool MeasuresOwnLink() const;
   void Reconstruct(uint32_t mirror_level);
-  void StartTransfer(Buffer data, UnitRange xor_units);
+  void StartTransfer(const Buffer& data, UnitRange xor_units);
   void SendSlice(size_t offset, size_t length);
   void Finish();
 

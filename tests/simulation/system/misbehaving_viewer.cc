@@ -7,7 +7,7 @@
 namespace stripecast {
 namespace {
 
-// Sets one field of `message`, all of whose fields are integers, to a small value or one near a power of two.
+// Sets one field of `message`, if it is an integer, to a small value or one near a power of two.
 void MutateField(google::protobuf::Message& message, Random& random) {
   constexpr std::array<uint64_t, 4> kBoundaries{0, 1ULL << 31, 1ULL << 32, 1ULL << 63};
   const uint64_t value = random.DrawBoolean(0.2)
@@ -53,7 +53,12 @@ void MisbehavingViewer::Subscribe() {
 void MisbehavingViewer::SendMessage() {
   MutateField(*message_.mutable_schedule(), random_);
   MutateField(*message_.mutable_position(), random_);
-  if (random_.DrawBoolean(0.2)) message_.add_resend_units(random_.DrawInteger(0, 60) - 1);
+  if (random_.DrawBoolean(0.2)) {
+    proto::UnitRequest& request = *message_.mutable_schedule()->add_requests();
+    request.set_unit(random_.DrawInteger(0, 4) - 1);
+    MutateField(request, random_);
+  }
+  message_.set_is_probe(random_.DrawBoolean());
   for (const auto& channel : channels_) channel->Send(message_);
   message_.clear_subscribe();
   if (random_.DrawBoolean(0.1)) Subscribe();

@@ -11,7 +11,6 @@ constexpr Duration kMaxBufferedDuration = 6s + 50ms;  // With tolerance for cloc
 constexpr Duration kMaxWaitTime = 8s;
 constexpr Duration kMinExclusionInterval = 8s;
 constexpr Duration kMaxTimeInFlight = 5s;
-constexpr Duration kLateSlack = 1200ms;
 
 }  // namespace
 
@@ -33,7 +32,6 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
   resume_units_.insert(unit);
   play_time_.reset();
   received_units_.clear();
-  handover_end_time_ = {};
   wait_time_ = {};
   schedule_change_time_ = loop_.Now();
 }
@@ -47,7 +45,6 @@ void PlaybackChecker::RecordPause(bool is_paused) {
 
 void PlaybackChecker::OnUnitReceived(const ReceivedUnit& unit) {
   spdlog::debug("received unit {}{}", unit.index, unit.is_reconstructed ? ", reconstructed" : "");
-  DetectLateHandover(unit.index);
   received_units_.insert(unit.index);
   const Duration played_time =
       std::min(loop_.Now() - play_time_.value_or(loop_.Now()), title_.units[position_].duration);
@@ -79,6 +76,11 @@ void PlaybackChecker::OnPositionDurable() {
   if (!is_fencing_expected_ && !has_played()) resume_units_ = {position_};
 }
 
+void PlaybackChecker::OnUnitHedged(UnitIndex unit, SlotIndex late_slot) {
+  spdlog::info("hedged unit {} of slot {}", unit, late_slot);
+  schedule_change_time_ = loop_.Now();
+}
+
 void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
   spdlog::info("excluded slot {}: {}", slot, reason);
   schedule_change_time_ = loop_.Now();
@@ -98,14 +100,12 @@ void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
 void PlaybackChecker::OnSlotReturned(SlotIndex slot) {
   spdlog::info("slot {} returned", slot);
   last_return_ = {slot, loop_.Now()};
-  handover_end_time_ = title_.start_times[position_ + 1] + kMaxBufferedDuration;
   schedule_change_time_ = loop_.Now();
 }
 
 void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
   spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
-  DetectLateHandover(unit);
   // A node that has not heard of a pause keeps pushing units, and the viewer drops those beyond its buffer.
   const bool may_be_early = has_paused_ && !received_units_.contains(unit);
   CheckInvariant(may_be_early || MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
@@ -123,15 +123,6 @@ void PlaybackChecker::OnError(const Error& error) {
   CheckInvariant(is_fencing_expected_ || (title_.is_deleted && error.code == ErrorCode::kNotFound),
                  "Continuity: the stream failed: {}", error.message);
   has_ended_ = true;
-}
-
-// If a reconstruction from before a slot's return is late, the viewer gives that unit to the slot too, with no event.
-void PlaybackChecker::DetectLateHandover(UnitIndex unit) {
-  if (!play_time_ || received_units_.contains(unit) || title_.start_times.at(unit) >= handover_end_time_) return;
-  const TimePoint deadline = *play_time_ + title_.start_times[unit] - title_.start_times[position_];
-  if (deadline - loop_.Now() >= kLateSlack) return;
-  schedule_change_time_ = loop_.Now();
-  handover_end_time_ = {};
 }
 
 void PlaybackChecker::CheckProgress() {

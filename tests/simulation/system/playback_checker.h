@@ -31,6 +31,7 @@ class PlaybackChecker final : public ViewerObserver {
   void OnUnitPlaying(const ReceivedUnit& unit) override;
   void OnStall(UnitIndex unit) override;
   void OnPositionDurable() override;
+  void OnUnitHedged(UnitIndex unit, SlotIndex late_slot) override;
   void OnSlotExcluded(SlotIndex slot, std::string_view reason) override;
   void OnSlotReturned(SlotIndex slot) override;
   void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override;
@@ -38,7 +39,6 @@ class PlaybackChecker final : public ViewerObserver {
   void OnError(const Error& error) override;
 
   // Call when bytes of `unit` arrive.
-  void DetectLateHandover(UnitIndex unit);
   void CheckProgress();
   [[nodiscard]] bool MayStall() const { return is_fencing_expected_ || is_in_outage_(); }
 
@@ -53,7 +53,6 @@ class PlaybackChecker final : public ViewerObserver {
   std::set<UnitIndex> received_units_;
   std::map<SlotIndex, TimePoint> exclusion_times_;
   std::pair<SlotIndex, TimePoint> last_return_;
-  Duration handover_end_time_{};  // The media time up to which units may have been released before that return.
   TimePoint schedule_change_time_;
   bool is_paused_ = false;
   bool has_paused_ = false;

@@ -16,12 +16,18 @@ struct EventCounter final : ViewerObserver {
   void OnUnitPlaying(const ReceivedUnit& /*unit*/) override { ++played_count; }
   void OnStall(UnitIndex /*unit*/) override { ++stall_count; }
   void OnSlotExcluded(SlotIndex /*slot*/, std::string_view reason) override { exclusion_reasons.emplace_back(reason); }
+  void OnUnitHedged(UnitIndex /*unit*/, SlotIndex /*late_slot*/) override { ++hedge_count; }
+  void OnBytesDiscarded(UnitIndex /*unit*/, size_t byte_count, bool /*is_corrupt*/) override {
+    discarded_byte_count += byte_count;
+  }
   void OnEnded() override {}
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
 
   int received_count = 0;
   int played_count = 0;
   int stall_count = 0;
+  int hedge_count = 0;
+  size_t discarded_byte_count = 0;
   std::vector<std::string> exclusion_reasons;
 };
 

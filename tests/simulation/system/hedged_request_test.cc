@@ -3,9 +3,9 @@
 namespace stripecast {
 namespace {
 
-using LastResortTest = SingleViewerFixture;
+using HedgedRequestTest = SingleViewerFixture;
 
-TEST_F(LastResortTest, ALateSenderStillDeliversWhenTheReconstructionIsLater) {
+TEST_F(HedgedRequestTest, ALateSenderStillDeliversWhenTheReconstructionIsLater) {
   const auto viewer = StartPlayback(size_t{1} << 17, process_.loop());
   world_.RunFor(1s);
   const int punctual_count = events_.received_count;
@@ -13,7 +13,8 @@ TEST_F(LastResortTest, ALateSenderStillDeliversWhenTheReconstructionIsLater) {
   for (const SimulatedServer* node : cluster_.ListServers("node")) node->host().disk_mib_s = 0.125 / 3.3;
 
   ASSERT_TRUE(world_.RunUntil([&] { return events_.played_count > punctual_count || events_.stall_count > 0; }));
-  EXPECT_EQ(events_.exclusion_reasons, std::vector<std::string>{"too slow"});
+  EXPECT_EQ(events_.hedge_count, 1);
+  EXPECT_TRUE(events_.exclusion_reasons.empty());
   EXPECT_EQ(events_.stall_count, 0);
 }
 

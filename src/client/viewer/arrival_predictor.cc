@@ -1,0 +1,71 @@
+#include "client/viewer/arrival_predictor.h"
+
+namespace stripecast {
+namespace {
+
+// Until the downlink is measured, a unit is assumed to take this multiple of its duration, so that the first unit of a
+// slow viewer is not mistaken for that of a slow node.
+constexpr double kInitialTransferTimeRatio = 2;
+
+}  // namespace
+
+void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now) {
+  transfer_starts_[sender] = {now, CountPayloadBytes()};
+  unit_lengths_.erase(unit_lengths_.begin(), unit_lengths_.lower_bound(assembler_.next_unit()));
+  UnitIndex unit = first_slice.unit();
+  unit_lengths_[unit] = first_slice.unit_length();
+  for (const uint32_t length : first_slice.following_unit_lengths()) unit_lengths_[++unit] = length;
+}
+
+void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
+  const TransferStart& start = transfer_starts_[sender];
+  downlink_.AddSample(CountPayloadBytes() - start.payload_byte_count, now - start.time);
+}
+
+void ArrivalPredictor::RecordPartialSlices() const {
+  if (assembler_.transfers().empty()) return;
+  for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
+    assembler_.RecordPartialSlice(slot, links_.GetActivity(slot).partial_slice_length);
+  }
+}
+
+std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const {
+  RecordPartialSlices();
+  const Timeline& timeline = state_.timeline();
+  const Duration playhead = state_.GetPlayhead(now);
+  std::vector<MissingUnit> units;
+  int unreleased_count = 0;
+  for (UnitIndex index = assembler_.next_unit(); index < timeline.unit_count() && unreleased_count < 2; ++index) {
+    if (assembler_.HasArrived(index)) continue;
+    MissingUnit& unit = units.emplace_back(MissingUnit{
+        .index = index,
+        .has_begun = assembler_.transfers().contains(index),
+        .is_withheld = state_.schedule().is_ramping_up() && index >= state_.schedule().startup_end_unit() &&
+                       timeline.GetStartTime(index) < timeline.GetStartTime(state_.seek_target()) + kViewerBuffer,
+        .time_to_release = std::max(timeline.GetReleaseTime(index) - playhead, Duration::zero()),
+        .time_to_deadline = state_.planner().GetDeadline(index) - playhead});
+    if (unit.time_to_release > Duration::zero()) ++unreleased_count;
+
+    const auto entry = unit_lengths_.find(index);
+    if (entry == unit_lengths_.end() || entry->second <= assembler_.GetReceivedLength(index)) continue;
+    const double initial_rate = entry->second / (kInitialTransferTimeRatio * ToSeconds(timeline.GetDuration(index)));
+    unit.missing_length = entry->second - assembler_.GetReceivedLength(index);
+    unit.transfer_time = FromSeconds(static_cast<double>(unit.missing_length) /
+                                     (GetDownlinkRate() > 0 ? GetDownlinkRate() : initial_rate));
+  }
+  return units;
+}
+
+Duration ArrivalPredictor::GetProbeTimeout() const {
+  // A handshake takes two or three round trips, or longer if the nodes were busy.
+  return (silence_timeout_ + std::min(links_.handshake_time(), silence_timeout_)) / 2;
+}
+
+size_t ArrivalPredictor::CountPayloadBytes() const {
+  size_t byte_count = 0;
+  for (SlotIndex slot = 0; slot < links_.group_size(); ++slot)
+    byte_count += links_.GetActivity(slot).payload_byte_count;
+  return byte_count;
+}
+
+}  // namespace stripecast

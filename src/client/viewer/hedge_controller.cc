@@ -1,0 +1,154 @@
+#include "client/viewer/hedge_controller.h"
+
+namespace stripecast {
+namespace {
+
+// Rounds are longer once a deadline has passed, so that stalled viewers send few probes.
+constexpr Duration kOverdueRoundDuration = 1s;
+
+}  // namespace
+
+void HedgeController::StartTimer() {
+  if (round_) return timer_.StartAt(round_->end_time);
+  TimePoint probe_time = TimePoint::max();
+  for (const ExpectedUnit& unit : ListExpectedUnits()) probe_time = std::min(probe_time, unit.probe_time);
+  // A unit that arrives at the predicted rate stays equally far from its probe time.
+  timer_.StartAt(std::max({probe_time, session_.loop.Now() + kMinPredictionInterval, requester_.deferral_end_time()}));
+}
+
+void HedgeController::Restart() {
+  round_.reset();
+  StartTimer();
+}
+
+std::vector<HedgeController::ExpectedUnit> HedgeController::ListExpectedUnits() const {
+  const TimePoint now = session_.loop.Now();
+  const StreamState& state = session_.state;
+  const Duration probe_timeout = session_.predictor.GetProbeTimeout();
+  std::vector<MissingUnit> missing_units = session_.predictor.ListMissingUnits(now);
+  std::vector<ExpectedUnit> units;
+  for (size_t i = 0; i < missing_units.size(); ++i) {
+    MissingUnit& unit = missing_units[i];
+    TimePoint due_time = state.GetReleaseTime(unit.index);
+    if (due_time == TimePoint::max() || requester_.IsRetryQueued(unit.index)) continue;
+    // A prefetched unit is not due until it fits in the buffer.
+    if (unit.time_to_release > Duration::zero()) {
+      if (state.schedule().state() != proto::Schedule::PLAYING) break;
+      due_time = now + unit.time_to_release;
+    }
+    TimePoint probe_time = due_time + probe_timeout;
+    if (!state.IsAwaited(unit.index)) {
+      unit.time_to_deadline = state.GetDeadline(unit.index) - now;  // It also runs out during a pause.
+      const Duration interruption = ComputeTolerableInterruption(missing_units, i, kGuardedSlack + probe_timeout);
+      probe_time = std::max(probe_time, now + unit.time_to_release + interruption);
+    }
+    units.push_back({unit.index, unit.missing_length, PredictCompletion(missing_units, i), due_time, probe_time});
+  }
+  return units;
+}
+
+void HedgeController::OnTimerExpired() {
+  if (session_.links.is_closed()) return;
+  const std::optional<Round> round = std::exchange(round_, std::nullopt);
+  if (session_.loop.Now() >= requester_.deferral_end_time()) {
+    const std::vector<ExpectedUnit> units = ListExpectedUnits();
+    if (round) FinishRound(*round, units);
+    BeginRound(units);
+  }
+  StartTimer();
+}
+
+void HedgeController::BeginRound(std::span<const ExpectedUnit> units) {
+  const TimePoint now = session_.loop.Now();
+  if (std::ranges::none_of(units, [now](const ExpectedUnit& unit) { return unit.probe_time <= now; })) return;
+  const bool is_overdue = now > session_.state.GetDeadline(units.front().index);
+  Round round{now, now + (is_overdue ? kOverdueRoundDuration : session_.predictor.GetProbeTimeout())};
+  for (const ExpectedUnit& unit : units) {
+    if (unit.due_time > now) break;
+    for (const UnitPlan& plan : session_.state.planner().ListPlans(unit.index)) {
+      round.probed_slots |= GetSlotBit(plan.sender);
+      const std::optional<UnitPlan> hedge = requester_.PlanSuffix(unit.index, !plan.is_reconstructed);
+      if (hedge && unit.probe_time <= now) round.probed_slots |= GetSlotBit(hedge->sender);
+    }
+  }
+  const proto::ViewerMessage report = session_.reporter.MakeReport();
+  for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
+    if (HasSlot(round.probed_slots, slot)) session_.links.Probe(slot, report);
+    round.payload_byte_counts[slot] = session_.links.GetActivity(slot).payload_byte_count;
+  }
+  round_ = round;
+}
+
+void HedgeController::FinishRound(const Round& round, std::span<const ExpectedUnit> units) {
+  hedged_units_.erase(hedged_units_.begin(), hedged_units_.lower_bound({session_.state.schedule().generation(),
+                                                                        session_.assembler.next_unit()}));
+  const SlotMask unresponsive_slots = FindUnresponsiveSlots(round, units);
+  for (const ExpectedUnit& unit : units) {
+    if (unit.due_time <= round.start_time && unit.probe_time <= session_.loop.Now()) {
+      UpdateRequests(round, unit, unresponsive_slots);
+    }
+  }
+}
+
+size_t HedgeController::CountPayloadBytes(const Round& round, SlotIndex slot) const {
+  return session_.links.GetActivity(slot).payload_byte_count - round.payload_byte_counts[slot];
+}
+
+TransferEvidence HedgeController::CollectEvidence(const Round& round, const ExpectedUnit& unit,
+                                                  SlotIndex sender) const {
+  const TimePoint now = session_.loop.Now();
+  const LinkActivity activity = session_.links.GetActivity(sender);
+  TransferEvidence evidence{.time_to_deadline = session_.state.GetDeadline(unit.index) - now,
+                            .downlink_time = unit.downlink_time,
+                            .has_answered = activity.has_answered,
+                            .is_group_late = activity.is_group_late};
+  // A sender that has an equal share of the downlink could use all of it.
+  size_t byte_count = 0;
+  for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
+    byte_count += std::min(CountPayloadBytes(round, slot), CountPayloadBytes(round, sender));
+  }
+  if (byte_count > 0) {
+    evidence.sender_time = FromSeconds(ToSeconds(now - round.start_time) * static_cast<double>(unit.missing_length) /
+                                       static_cast<double>(byte_count));
+  }
+  return evidence;
+}
+
+SlotMask HedgeController::FindUnresponsiveSlots(const Round& round, std::span<const ExpectedUnit> units) const {
+  SlotMask slots = 0;
+  for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
+    if (!session_.links.GetActivity(slot).has_answered && CountPayloadBytes(round, slot) == 0)
+      slots |= GetSlotBit(slot);
+  }
+  for (const ExpectedUnit& unit : units) {
+    for (const UnitPlan& plan : session_.state.planner().ListPlans(unit.index)) {
+      const SenderState state = ClassifySender(CollectEvidence(round, unit, plan.sender));
+      if (unit.due_time <= round.start_time && state == SenderState::kUnresponsive) slots |= GetSlotBit(plan.sender);
+    }
+  }
+  return slots & round.probed_slots;
+}
+
+void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& unit, SlotMask unresponsive_slots) {
+  const std::vector<UnitPlan> plans = session_.state.planner().ListPlans(unit.index);
+  const UnitPlan& original = plans.front();
+  const TransferEvidence evidence = CollectEvidence(round, unit, original.sender);
+  if (plans.size() > 1) {
+    const HedgeOutcome outcome = DecideHedgeOutcome(evidence, CollectEvidence(round, unit, plans.back().sender));
+    if (outcome == HedgeOutcome::kUndecided) return;
+    return requester_.SetRequests(unit.index, {outcome == HedgeOutcome::kHedgeWins ? plans.back() : original});
+  }
+
+  const std::pair key(session_.state.schedule().generation(), unit.index);
+  const bool is_path_suspect = (unresponsive_slots & ~GetSlotBit(original.sender)) != 0;
+  const std::optional<UnitPlan> hedge = requester_.PlanSuffix(unit.index, !original.is_reconstructed);
+  if (!hedge || !ShouldHedge(evidence, is_path_suspect, hedged_units_.contains(key))) return;
+  hedged_units_.insert(key);
+  requester_.SetRequests(unit.index, {original, *hedge});
+  // Posted, because the observer may seek.
+  session_.loop.Post(lifetime_.Bind([this, index = unit.index, late_slot = original.sender] {
+    if (!session_.links.is_closed()) session_.observer.OnUnitHedged(index, late_slot);
+  }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,37 @@
+#include "client/viewer/hedge_policy.h"
+
+#include <algorithm>
+
+#include "client/viewer/arrival_model.h"
+
+namespace stripecast {
+namespace {
+
+// Below kGuardedSlack, so that a burst of seeks causes no hedged request.
+constexpr Duration kMinSlack = 1200ms;
+// The downlink may be slower than its estimate by this factor.
+constexpr double kDownlinkTolerance = 1.5;
+
+}  // namespace
+
+SenderState ClassifySender(const TransferEvidence& evidence) {
+  const Duration hedge_time = kChainTime + FromSeconds(kDownlinkTolerance * ToSeconds(evidence.downlink_time));
+  if (evidence.sender_time <= std::max(evidence.time_to_deadline - kMinSlack, hedge_time)) return SenderState::kOnTime;
+  return evidence.has_answered ? SenderState::kLate : SenderState::kUnresponsive;
+}
+
+bool ShouldHedge(const TransferEvidence& evidence, bool is_path_suspect, bool was_hedged) {
+  const SenderState state = ClassifySender(evidence);
+  if (state == SenderState::kOnTime || is_path_suspect) return false;
+  // After a false alarm, the remaining sender may still fail outright.
+  if (state == SenderState::kUnresponsive) return !was_hedged || evidence.sender_time == Duration::max();
+  return !was_hedged && !evidence.is_group_late && evidence.time_to_deadline - evidence.downlink_time < kMinSlack;
+}
+
+HedgeOutcome DecideHedgeOutcome(const TransferEvidence& original, const TransferEvidence& hedge) {
+  if (ClassifySender(original) == SenderState::kOnTime) return HedgeOutcome::kOriginalWins;
+  if (hedge.sender_time == Duration::max()) return HedgeOutcome::kUndecided;
+  return hedge.sender_time < original.sender_time ? HedgeOutcome::kHedgeWins : HedgeOutcome::kOriginalWins;
+}
+
+}  // namespace stripecast

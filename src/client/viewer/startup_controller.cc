@@ -1,0 +1,94 @@
+#include "client/viewer/startup_controller.h"
+
+namespace stripecast {
+namespace {
+
+// The next unit's node may have a longer queue than the one that the viewer has seen.
+constexpr int kQueueDelayFactor = 2;
+// A longer wait is in the queue for starts, which the units of a playing stream overtake.
+constexpr Duration kMaxFirstByteDelay = 1s;
+
+}  // namespace
+
+StartupController::StartupController(const SessionContext& session, Callback<> on_request)
+    : session_(session), on_request_(std::move(on_request)), timer_(session.loop.CreateTimer([this] { Update(); })) {}
+
+void StartupController::HandleSeek() {
+  is_waiting_ = true;
+  seek_time_ = session_.loop.Now();
+  OpenLinks();
+}
+
+void StartupController::HandlePlaybackChange() {
+  is_waiting_ = session_.state.schedule().state() == proto::Schedule::STALLED;
+  const std::optional<Duration> delay = RequestUnits(kMaxUnitCount + 1);
+  if (is_waiting_ || delay) timer_->StartAfter(is_waiting_ ? Duration::zero() : *delay);
+}
+
+void StartupController::HandleFirstSlice(const proto::UnitSlice& slice) {
+  if (const auto seek_time = std::exchange(seek_time_, std::nullopt)) {
+    first_byte_delay_ = std::min(session_.loop.Now() - *seek_time, kMaxFirstByteDelay);
+  }
+  sender_backlog_ = slice.backlog_ms() * 1ms;
+}
+
+void StartupController::Update() {
+  const bool is_starting = session_.state.schedule().state() == proto::Schedule::STARTING;
+  if (session_.links.is_closed() || (is_waiting_ && GetBufferedDuration() <= Duration::zero())) return;
+  const StartupDecision decision = is_waiting_ ? MakeDecision() : StartupDecision{};
+  std::optional<Duration> delay = RequestUnits(is_starting ? decision.required_end_unit : kMaxUnitCount + 1);
+  // The deficit of a unit that would share the downlink falls twice as fast as time passes.
+  if (decision.deficit > Duration::zero()) delay = std::min(delay.value_or(Duration::max()), decision.deficit / 2);
+  if (delay) timer_->StartAfter(std::max(*delay, kMinPredictionInterval));
+  if (decision.deficit == Duration::zero() && std::exchange(is_waiting_, false)) session_.observer.OnReadyToPlay();
+}
+
+bool StartupController::RequestNextUnit() {
+  const proto::Schedule& schedule = session_.state.schedule();
+  const UnitIndex unit = schedule.startup_end_unit();
+  if (!session_.state.ExtendStartup(session_.loop.Now())) return false;
+  if (schedule.is_ramping_up() || schedule.state() == proto::Schedule::STARTING) {
+    session_.reporter.QueueForSlot(session_.state.planner().PlanUnit(unit).sender);
+  } else {
+    session_.reporter.QueueForAll();
+  }
+  if (schedule.state() == proto::Schedule::STARTING) OpenLinks();
+  on_request_();
+  return true;
+}
+
+Duration StartupController::ComputeFailoverBudget() const { return GetBufferedDuration() + MakeDecision().deficit; }
+
+Duration StartupController::GetBufferedDuration() const {
+  return session_.state.timeline().GetStartTime(session_.assembler.next_unit()) -
+         session_.state.GetPlayhead(session_.loop.Now());
+}
+
+StartupDecision StartupController::MakeDecision() const {
+  return DecideStartup(session_.predictor.ListMissingUnits(session_.loop.Now()), session_.predictor.GetProbeTimeout(),
+                       kQueueDelayFactor * std::max(first_byte_delay_, sender_backlog_));
+}
+
+std::optional<Duration> StartupController::RequestUnits(UnitIndex end_unit) {
+  const proto::Schedule& schedule = session_.state.schedule();
+  while (schedule.is_ramping_up() && schedule.startup_end_unit() < end_unit) {
+    // The request is early by about the time that its first byte takes.
+    Duration delay = -session_.predictor.GetProbeTimeout() / 2;
+    for (const MissingUnit& unit : session_.predictor.ListMissingUnits(session_.loop.Now())) {
+      if (unit.index < schedule.startup_end_unit()) delay += unit.transfer_time;
+    }
+    if (delay > Duration::zero()) return delay;
+    if (!RequestNextUnit()) break;
+  }
+  return std::nullopt;
+}
+
+void StartupController::OpenLinks() {
+  const StreamState& state = session_.state;
+  const UnitIndex end_unit = std::min(state.schedule().startup_end_unit() + 1, state.timeline().unit_count());
+  for (UnitIndex unit = session_.assembler.next_unit(); unit < end_unit; ++unit) {
+    session_.links.OpenDeferredLinks(GetSlotBit(state.planner().PlanUnit(unit).sender));
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,102 @@
+#include "client/viewer/unit_requester.h"
+
+namespace stripecast {
+
+UnitRequester::UnitRequester(const SessionContext& session, Callback<> on_redirect)
+    : session_(session),
+      on_redirect_(std::move(on_redirect)),
+      retry_timer_(session.loop.CreateTimer([this] { SendRetries(); })) {}
+
+std::optional<UnitPlan> UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const {
+  const UnitPlan plan =
+      session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit));
+  const SlotMask storing_slot = GetSlotBit(session_.state.planner().GetStoringSlot(unit));
+  if ((session_.links.suspected_slots() & (is_reconstructed ? ~storing_slot : storing_slot)) != 0) return std::nullopt;
+  return plan;
+}
+
+void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans) {
+  for (const UnitPlan& plan : session_.state.planner().ListPlans(unit)) session_.reporter.QueueForSlot(plan.sender);
+  for (const UnitPlan& plan : plans) session_.reporter.QueueForSlot(plan.sender);
+  session_.state.SetRequests(unit, plans);
+  session_.assembler.DiscardLookAheadConflicts();
+}
+
+void UnitRequester::ExcludeSlot(SlotIndex slot) {
+  const UnitPlanner& planner = session_.state.planner();
+  std::map<UnitIndex, std::vector<UnitPlan>> previous_plans;
+  for (const auto& [unit, transfer] : session_.assembler.transfers()) previous_plans[unit] = planner.ListPlans(unit);
+  for (const proto::UnitRequest& request : session_.state.schedule().requests()) {
+    previous_plans[request.unit()] = planner.ListPlans(request.unit());
+  }
+  for (const auto& [unit, retry] : std::exchange(retries_, {})) {
+    if (retry.is_queued) previous_plans[unit].clear();
+  }
+
+  session_.predictor.RecordPartialSlices();
+  session_.state.ExcludeSlot(slot);
+  for (auto& [unit, plans] : previous_plans) {
+    if (session_.assembler.HasArrived(unit)) continue;
+    const UnitPlan suffix = PlanDefaultSuffix(unit);
+    const auto kept = std::ranges::find(plans, suffix.is_reconstructed, &UnitPlan::is_reconstructed);
+    session_.state.SetRequests(unit, {kept == plans.end() ? suffix : *kept});
+  }
+  session_.assembler.DiscardLookAheadConflicts();
+  session_.reporter.QueueForAll();
+  on_redirect_();
+}
+
+void UnitRequester::QueueRetry(UnitIndex unit, bool prefers_reconstruction) {
+  Retry& retry = retries_[unit];
+  retry.is_queued = true;
+  retry.prefers_reconstruction = prefers_reconstruction;
+  SendRetries();
+}
+
+void UnitRequester::HandleFailure(SlotIndex sender, const proto::UnitFailure& failure) {
+  const UnitIndex unit = failure.unit();
+  if (unit >= session_.state.timeline().unit_count() || session_.assembler.HasArrived(unit)) return;
+  const std::optional<UnitPlan> failed_plan = session_.state.planner().FindPlan(unit, sender);
+  if (!failed_plan || failed_plan->epoch != failure.epoch()) return;
+  std::vector<UnitPlan> plans = session_.state.planner().ListPlans(unit);
+  std::erase(plans, *failed_plan);
+  if (plans.empty()) return QueueRetry(unit, !failed_plan->is_reconstructed);
+  SetRequests(unit, plans);
+}
+
+void UnitRequester::HandleArrival(UnitIndex unit) {
+  retries_.erase(retries_.begin(), retries_.lower_bound(session_.assembler.next_unit()));
+  if (!session_.state.schedule().requests().empty()) SetRequests(unit, {});
+}
+
+bool UnitRequester::IsRetryQueued(UnitIndex unit) const {
+  const auto entry = retries_.find(unit);
+  return entry != retries_.end() && entry->second.is_queued;
+}
+
+UnitPlan UnitRequester::PlanDefaultSuffix(UnitIndex unit) const {
+  return session_.state.PlanNewRequest(unit, session_.state.planner().PlanUnit(unit).is_reconstructed,
+                                       session_.assembler.GetReceivedLength(unit));
+}
+
+void UnitRequester::SendRetries() {
+  const TimePoint now = session_.loop.Now();
+  TimePoint next_time = TimePoint::max();
+  for (auto& [unit, retry] : retries_) {
+    if (!retry.is_queued || session_.assembler.HasArrived(unit)) continue;
+    if (const TimePoint retry_time = std::max(retry.earliest_time, deferral_end_time_); retry_time > now) {
+      next_time = std::min(next_time, retry_time);
+      continue;
+    }
+    retry.is_queued = false;
+    retry.backoff.RecordAttempt(session_.loop.GenerateRandom());
+    retry.earliest_time = now + retry.backoff.delay();
+    const std::optional<UnitPlan> preferred = PlanSuffix(unit, retry.prefers_reconstruction);
+    const bool is_usable = preferred && !HasSlot(session_.links.failed_slots(), preferred->sender);
+    SetRequests(unit, {is_usable ? *preferred : PlanDefaultSuffix(unit)});
+    on_redirect_();
+  }
+  if (next_time != TimePoint::max()) retry_timer_->StartAt(next_time);
+}
+
+}  // namespace stripecast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "client/viewer/session_context.h"
+
+namespace stripecast {
+
+// Changes who sends a single unit. Every new request asks only for the bytes that are still missing. A unit that fails
+// is requested from its other source at once, and after that with backoff. Not thread-safe.
+class UnitRequester {
+ public:
+  // `on_redirect` runs after a retry or an exclusion has changed a sender.
+  UnitRequester(const SessionContext& session, Callback<> on_redirect);
+
+  // Returns a new request for the missing suffix of `unit`, or nullopt if that source is known to be unavailable.
+  [[nodiscard]] std::optional<UnitPlan> PlanSuffix(UnitIndex unit, bool is_reconstructed) const;
+  // Makes `plans` the requests for `unit`, and tells their senders and the previous ones, which fences those.
+  void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
+  // Excludes `slot`. The transfers that this ends continue from their other source.
+  void ExcludeSlot(SlotIndex slot);
+  void QueueRetry(UnitIndex unit, bool prefers_reconstruction);
+  // See proto::DeliveryNotice::deferral_ms.
+  void Defer(Duration duration) { deferral_end_time_ = session_.loop.Now() + duration; }
+
+  void HandleFailure(SlotIndex sender, const proto::UnitFailure& failure);
+  void HandleArrival(UnitIndex unit);
+  // Call when the schedule has dropped all requests.
+  void Reset() { retries_.clear(); }
+
+  [[nodiscard]] bool IsRetryQueued(UnitIndex unit) const;
+  [[nodiscard]] TimePoint deferral_end_time() const { return deferral_end_time_; }
+
+ private:
+  struct Retry {
+    bool is_queued = false;
+    bool prefers_reconstruction = false;
+    TimePoint earliest_time;
+    RetryBackoff backoff;
+  };
+
+  [[nodiscard]] UnitPlan PlanDefaultSuffix(UnitIndex unit) const;
+  void SendRetries();
+
+  const SessionContext& session_;
+  Callback<> on_redirect_;
+  std::map<UnitIndex, Retry> retries_;
+  TimePoint deferral_end_time_;
+  std::unique_ptr<Timer> retry_timer_;
+};
+
+}  // namespace stripecast
