@@ -8,6 +8,7 @@ install(TARGETS stripecast stripecast-node stripecast-headend stripecast-gateway
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME stripecast.conf)
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripecast.conf)
+install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME stripecast.conf)
 install(DIRECTORY packaging/config packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)

@@ -88,3 +88,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
           description: Check its service and its log.
+      - alert: StripecastCertificateExpiring
+        expr: stripecast_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days"
+          description: No viewer can connect after that. Replace the files; the daemon loads them without a restart.

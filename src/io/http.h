@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,7 +13,9 @@
 namespace stripecast {
 
 constexpr size_t kMaxHttpHeaderLength = size_t{32} << 10;
-constexpr size_t kMaxHttpRequestBodyLength = size_t{8} << 20;
+constexpr size_t kMaxHttpRequestBodyLength = size_t{1} << 20;
+// The limit for a request without a valid credential.
+constexpr size_t kMaxAnonymousBodyLength = size_t{8} << 10;
 constexpr size_t kMaxHttpResponseBodyLength = size_t{512} << 20;
 // A server closes further connections at once.
 constexpr size_t kMaxHttpConnectionCount = 16384;
@@ -29,6 +32,8 @@ struct HttpRequest {
   StringMap headers;   // Names are lowercase.
   std::string body;
   StringMap parameters;  // Set by the server: the route's {placeholders} and the query parameters, decoded.
+  // Set by the server: becomes true if the connection ends before the response. Any thread may read it.
+  std::shared_ptr<const std::atomic<bool>> is_aborted;
 };
 
 struct HttpResponse {
@@ -41,6 +46,7 @@ struct HttpResponse {
 // Sends the response. It may be called at once or later, also after the connection or the server is gone.
 using HttpResponder = Callback<HttpResponse>;
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
+using HttpAuthenticator = std::function<bool(const HttpRequest&)>;
 
 // An HTTP/1.1 server with keep-alive on a Transport.
 class HttpServer {
@@ -50,6 +56,9 @@ class HttpServer {
   // `pattern` is a path whose segments may be placeholders, such as "/v1/titles/{name}". The first matching route
   // wins. A GET route also serves HEAD.
   virtual void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler) = 0;
+  // `has_credential` sees a request without its body and parameters, and lifts the limits on anonymous bodies and
+  // connections. Handlers still authorize each request.
+  virtual void SetAuthenticator(HttpAuthenticator has_credential) = 0;
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 
@@ -59,7 +68,7 @@ class HttpClient {
  public:
   static std::unique_ptr<HttpClient> Create(Runtime runtime);
   virtual ~HttpClient() = default;
-  // `server` is "host:port", with or without a scheme; the Transport decides on TLS.
+  // `server` is "host:port", with or without a scheme; the Transport decides on TLS unless it is "https".
   virtual void Send(const std::string& server, HttpRequest request, Duration timeout,
                     Completion<HttpResponse> done) = 0;
 };

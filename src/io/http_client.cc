@@ -8,9 +8,11 @@ namespace {
 
 constexpr size_t kMaxConnectionsPerServer = 512;
 
+bool IsHttps(std::string_view server) { return server.starts_with("https://"); }
+
 // Returns the "host:port" of `server`, which may have a scheme and a trailing slash.
 std::string GetServerAddress(std::string_view server) {
-  const bool is_https = server.starts_with("https://");
+  const bool is_https = IsHttps(server);
   if (const size_t index = server.find("://"); index != std::string_view::npos) server.remove_prefix(index + 3);
   if (server.ends_with('/')) server.remove_suffix(1);
   if (server.contains(':') && !server.ends_with(']')) return std::string(server);
@@ -32,9 +34,10 @@ bool IsReusable(Connection& connection) {
 // The requests to one server and the connections that carry them. Requests beyond kMaxConnectionsPerServer wait.
 class ServerPool {
  public:
-  ServerPool(Runtime runtime, std::string address)
+  ServerPool(Runtime runtime, std::string address, bool is_https)
       : runtime_(runtime),
         address_(std::move(address)),
+        is_https_(is_https),
         idle_timer_(runtime.loop.CreateTimer([this] { idle_connections_.clear(); })) {}
 
   void Send(HttpRequest request, Duration timeout, Completion<HttpResponse> done) {
@@ -81,9 +84,11 @@ class ServerPool {
       exchange.http = std::move(idle_connections_.back());
       idle_connections_.pop_back();
     } else {
-      exchange.http = std::make_unique<HttpConnection>(runtime_.transport.Connect(address_));
+      exchange.http = std::make_unique<HttpConnection>(is_https_ ? runtime_.transport.ConnectWithTls(address_)
+                                                                 : runtime_.transport.Connect(address_));
     }
     exchange.parser = std::make_unique<HttpParser<false>>();
+    exchange.parser->eager(true);
     exchange.parser->body_limit(kMaxHttpResponseBodyLength);
     exchange.parser->skip(exchange.head.starts_with("HEAD "));
     exchange.http->SetOutput(exchange.head, {exchange.body});
@@ -127,6 +132,7 @@ class ServerPool {
 
   Runtime runtime_;
   std::string address_;
+  bool is_https_;
   std::map<uint64_t, Exchange> exchanges_;
   std::set<uint64_t> queued_ids_;
   uint64_t last_id_ = 0;
@@ -140,8 +146,8 @@ class HttpClientImpl final : public HttpClient {
   explicit HttpClientImpl(Runtime runtime) : runtime_(runtime) {}
 
   void Send(const std::string& server, HttpRequest request, Duration timeout, Completion<HttpResponse> done) override {
-    const std::string address = GetServerAddress(server);
-    pools_.try_emplace(address, runtime_, address).first->second.Send(std::move(request), timeout, std::move(done));
+    ServerPool& pool = pools_.try_emplace(server, runtime_, GetServerAddress(server), IsHttps(server)).first->second;
+    pool.Send(std::move(request), timeout, std::move(done));
   }
 
  private:

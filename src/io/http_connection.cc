@@ -15,10 +15,15 @@ constexpr size_t kMaxWriteBufferCount = 16;
 
 bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
 
+template <bool kIsRequest>
+bool IsComplete(const HttpParser<kIsRequest>& parser) {
+  return parser.eager() ? parser.is_done() : parser.is_header_done();
+}
+
 // Returns the part of `input` that `parser` has not consumed.
 template <bool kIsRequest>
 Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_view input) {
-  while (!input.empty() && !parser.is_done()) {
+  while (!input.empty() && !IsComplete(parser)) {
     boost::beast::error_code error;
     input.remove_prefix(parser.put(boost::asio::buffer(input), error));
     if (error == http::error::need_more) break;
@@ -29,7 +34,7 @@ Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_
     }
   }
   // The parser does not limit the length of a chunk header or trailer.
-  if (!parser.is_done() && input.size() > kMaxHttpHeaderLength) {
+  if (!IsComplete(parser) && input.size() > kMaxHttpHeaderLength) {
     return MakeError(ErrorCode::kResourceExhausted, "invalid HTTP message: header limit exceeded");
   }
   return input;
@@ -46,7 +51,7 @@ Result<bool> HttpConnection::ReadMessage(HttpParser<kIsRequest>& parser) {
     const auto remainder = ParseInput(parser, input_.empty() ? received : std::string_view(input_.append(received)));
     if (!remainder) return ForwardError(remainder);
     input_ = std::string(*remainder);
-    if (parser.is_done()) return true;
+    if (IsComplete(parser)) return true;
     if (!received.empty() && received.size() < storage.size()) return false;
 
     const auto count = connection_->Read(std::array{MutableByteSpan(storage)});
@@ -59,6 +64,14 @@ Result<bool> HttpConnection::ReadMessage(HttpParser<kIsRequest>& parser) {
 
 template Result<bool> HttpConnection::ReadMessage(HttpParser<true>& parser);
 template Result<bool> HttpConnection::ReadMessage(HttpParser<false>& parser);
+
+Result<bool> HttpConnection::ReadAhead() {
+  std::array<uint8_t, kMaxHttpHeaderLength> storage;  // NOLINT(*-member-init): filled by Read.
+  const auto count = connection_->Read(std::array{MutableByteSpan(storage)});
+  if (!count) return ForwardError(count);
+  input_ += AsText(ByteSpan(storage).first(*count));
+  return input_.size() < kMaxHttpHeaderLength;
+}
 
 void HttpConnection::SetOutput(std::string_view head, std::vector<Buffer> body_parts) {
   output_ = std::move(body_parts);

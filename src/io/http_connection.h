@@ -17,9 +17,13 @@ class HttpConnection {
   explicit HttpConnection(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
   // Feeds the available input to `parser`, and returns whether the message is complete. A malformed message is
-  // kInvalidArgument, and one over the parser's limits is kResourceExhausted.
+  // kInvalidArgument, and one over the parser's limits is kResourceExhausted. A parser that is not eager stops after
+  // the header, which then counts as complete.
   template <bool kIsRequest>
   Result<bool> ReadMessage(HttpParser<kIsRequest>& parser);
+
+  // Buffers the input that follows the current message, and returns whether there is room for more.
+  Result<bool> ReadAhead();
 
   // Sets the next message to write. `head` comes from FormatHttpHead. `body_parts` are not copied.
   void SetOutput(std::string_view head, std::vector<Buffer> body_parts);

@@ -15,9 +15,12 @@ void AddMonitoringRoutes(HttpServer& server, Runtime runtime, std::function<bool
   server.AddRoute("GET", "/metrics", [runtime](const HttpRequest&, HttpResponder respond) {
     respond(MakePlainTextResponse(200, prometheus::TextSerializer().Serialize(runtime.metrics.Collect())));
   });
-  server.AddRoute("GET", "/healthz", [is_ready = std::move(is_ready)](const HttpRequest&, HttpResponder respond) {
-    respond(is_ready() ? MakePlainTextResponse(200, "ok\n") : MakePlainTextResponse(503, "not ready\n"));
-  });
+  server.AddRoute(
+      "GET", "/healthz", [runtime, is_ready = std::move(is_ready)](const HttpRequest&, HttpResponder respond) {
+        if (runtime.transport.HasExpiredCertificate())
+          return respond(MakePlainTextResponse(503, "the TLS certificate has expired\n"));
+        respond(is_ready() ? MakePlainTextResponse(200, "ok\n") : MakePlainTextResponse(503, "not ready\n"));
+      });
 }
 
 }  // namespace stripecast

@@ -11,15 +11,23 @@ namespace http = boost::beast::http;
 
 // Closing a socket with unread input resets the connection, so a client gets this long to read a rejection.
 constexpr Duration kRejectionLingerTime = 1s;
+// A handler gets this long to respond to a client whose input has ended.
+constexpr Duration kHalfCloseTimeout = 5s;
 
 // Serves the requests of one connection, one at a time.
 class ServerSession {
  public:
   // `destroy` must destroy the session. It is called only from the session's timer.
-  ServerSession(EventLoop& loop, const HttpRouter& router, std::unique_ptr<Connection> connection, Callback<> destroy)
-      : loop_(loop), router_(router), http_(std::move(connection)), close_timer_(loop.CreateTimer(std::move(destroy))) {
+  ServerSession(EventLoop& loop, const HttpRouter& router, const HttpAuthenticator& has_credential,
+                std::unique_ptr<Connection> connection, Callback<> destroy)
+      : loop_(loop),
+        router_(router),
+        has_credential_(has_credential),
+        http_(std::move(connection)),
+        close_timer_(loop.CreateTimer(std::move(destroy))) {
     WaitForRequest();
   }
+  ~ServerSession() { AbortRequest(); }
 
  private:
   void WaitForRequest() {
@@ -28,18 +36,55 @@ class ServerSession {
     is_head_request_ = false;
     close_timer_->StartAfter(kHttpIdleTimeout);
     if (http_.has_buffered_input()) return loop_.Post(lifetime_.Bind([this] { ReadRequest(); }));
-    http_.connection().WaitReadable([this] { ReadRequest(); });
+    WaitForInput(&ServerSession::ReadRequest);
+  }
+
+  // Replaces the previous call's `on_input`.
+  void WaitForInput(void (ServerSession::*on_input)()) {
+    on_input_ = on_input;
+    if (std::exchange(is_waiting_for_input_, true)) return;
+    http_.connection().WaitReadable([this] {
+      is_waiting_for_input_ = false;
+      if (on_input_ != nullptr) std::invoke(std::exchange(on_input_, nullptr), this);
+    });
+  }
+
+  void DetectAbort() {
+    const auto has_room = http_.ReadAhead();
+    if (!has_room) return AbortRequest();  // A client that has only ended its output still gets a response.
+    if (*has_room) WaitForInput(&ServerSession::DetectAbort);
+  }
+
+  void AbortRequest() {
+    if (!is_aborted_) return;
+    *is_aborted_ = true;
+    close_timer_->StartAfter(kHalfCloseTimeout);
+  }
+
+  // Runs between the header and the body, so that no memory is allocated for an anonymous body.
+  void AuthenticateRequest() {
+    const auto& message = parser_->get();
+    const bool is_long = parser_->content_length().value_or(0) > kMaxAnonymousBodyLength;
+    if (!is_authenticated_ || is_long || parser_->chunked()) {
+      is_authenticated_ = has_credential_({message.method_string(), message.target(), ToHeaderMap(message)});
+      if (is_authenticated_) http_.connection().MarkAuthenticated();
+    }
+    if (!is_authenticated_ && is_long)
+      return RejectRequest({ErrorCode::kResourceExhausted, "the request has no valid credential"});
+    if (!is_authenticated_) parser_->body_limit(kMaxAnonymousBodyLength);
+    parser_->eager(true);
+    ReadRequest();
   }
 
   void ReadRequest() {
     const auto is_complete = http_.ReadMessage(*parser_);
     if (!is_complete) return RejectRequest(is_complete.error());
-    if (*is_complete) return DispatchRequest(parser_->release());
+    if (*is_complete) return parser_->eager() ? DispatchRequest(parser_->release()) : AuthenticateRequest();
     if (parser_->is_header_done() && parser_->get().erase(http::field::expect) > 0) {
       http_.SetOutput("HTTP/1.1 100 Continue\r\n\r\n", {});
       return WriteOutput([this] { ReadRequest(); });
     }
-    http_.connection().WaitReadable([this] { ReadRequest(); });
+    WaitForInput(&ServerSession::ReadRequest);
   }
 
   void RejectRequest(const Error& error) {
@@ -47,21 +92,26 @@ class ServerSession {
     close_delay_ = kRejectionLingerTime;
     if (error.code == ErrorCode::kInvalidArgument)
       return SendResponse(MakeProtocolErrorResponse(400, "invalid_argument", error.message));
-    SendResponse(
-        MakeProtocolErrorResponse(413, "invalid_argument",
-                                  fmt::format("{}; the limits are {} bytes of headers and {} bytes of body",
-                                              error.message, kMaxHttpHeaderLength, kMaxHttpRequestBodyLength)));
+    SendResponse(MakeProtocolErrorResponse(
+        413, "invalid_argument",
+        fmt::format("{}; the limits are {} bytes of headers and {} bytes of body, or {} without a credential",
+                    error.message, kMaxHttpHeaderLength, kMaxHttpRequestBodyLength, kMaxAnonymousBodyLength)));
   }
 
   void DispatchRequest(http::request<http::string_body> message) {
     if (!message.keep_alive()) close_delay_ = Duration::zero();
     is_head_request_ = message.method() == http::verb::head;
     close_timer_->StartAfter(kHttpHandlerTimeout);
-    router_.Dispatch({message.method_string(), message.target(), ToHeaderMap(message), std::move(message.body())},
-                     lifetime_.Bind([this](HttpResponse response) { SendResponse(std::move(response)); }));
+    is_aborted_ = std::make_shared<std::atomic<bool>>(false);
+    WaitForInput(&ServerSession::DetectAbort);
+    router_.Dispatch(
+        {message.method_string(), message.target(), ToHeaderMap(message), std::move(message.body()), {}, is_aborted_},
+        lifetime_.Bind([this](HttpResponse response) { SendResponse(std::move(response)); }));
   }
 
   void SendResponse(HttpResponse response) {
+    is_aborted_.reset();
+    on_input_ = nullptr;
     response.headers["connection"] = close_delay_ ? "close" : "keep-alive";
     const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
     response.body_parts.insert(response.body_parts.begin(), std::move(response.body));
@@ -86,7 +136,12 @@ class ServerSession {
 
   EventLoop& loop_;
   const HttpRouter& router_;
+  const HttpAuthenticator& has_credential_;
   HttpConnection http_;
+  void (ServerSession::*on_input_)() = nullptr;
+  bool is_waiting_for_input_ = false;
+  bool is_authenticated_ = false;
+  std::shared_ptr<std::atomic<bool>> is_aborted_;  // Set while a handler has not responded.
   std::unique_ptr<HttpParser<true>> parser_;
   bool is_head_request_ = false;
   std::optional<Duration> close_delay_;  // Set if the connection ends after the current response.
@@ -100,7 +155,8 @@ class HttpServerImpl final : public HttpServer {
     auto listener = runtime.transport.Listen(address, [this, runtime](std::unique_ptr<Connection> connection) {
       if (sessions_.size() >= kMaxHttpConnectionCount) return;
       const uint64_t id = ++last_session_id_;
-      sessions_.try_emplace(id, runtime.loop, router_, std::move(connection), [this, id] { sessions_.erase(id); });
+      sessions_.try_emplace(id, runtime.loop, router_, has_credential_, std::move(connection),
+                            [this, id] { sessions_.erase(id); });
     });
     if (!listener) return ForwardError(listener);
     listener_ = std::move(*listener);
@@ -111,10 +167,13 @@ class HttpServerImpl final : public HttpServer {
     router_.AddRoute(method, pattern, std::move(handler));
   }
 
+  void SetAuthenticator(HttpAuthenticator has_credential) override { has_credential_ = std::move(has_credential); }
+
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
  private:
   HttpRouter router_;
+  HttpAuthenticator has_credential_ = [](const HttpRequest&) { return false; };
   std::map<uint64_t, ServerSession> sessions_;
   uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;

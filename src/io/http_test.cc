@@ -17,14 +17,17 @@ class HttpTest : public SystemRuntimeTest {
   void Start(const std::string& address = "127.0.0.1:0") {
     server_.reset();
     server_ = HttpServer::Listen(runtime(), address).value();
+    server_->SetAuthenticator([](const HttpRequest& request) { return request.headers.contains("authorization"); });
     server_->AddRoute("POST", "/echo", [](const HttpRequest& request, HttpResponder respond) {
       respond({.body = Buffer::CopyFrom(AsBytes(request.body))});
     });
     server_->AddRoute("GET", "/titles/{name}", [](HttpRequest request, HttpResponder respond) {
       respond({200, {{"x-query", request.parameters["q"]}}, Buffer::CopyFrom(AsBytes(request.parameters["name"]))});
     });
-    server_->AddRoute("GET", "/",
-                      [this](const HttpRequest&, HttpResponder respond) { responder_ = std::move(respond); });
+    server_->AddRoute("GET", "/", [this](const HttpRequest& request, HttpResponder respond) {
+      is_aborted_ = request.is_aborted;
+      responder_ = std::move(respond);
+    });
     if (!client_) client_ = HttpClient::Create(runtime());
     address_ = server_->GetAddress();
   }
@@ -50,7 +53,8 @@ class HttpTest : public SystemRuntimeTest {
   void ExpectEcho(size_t length) {
     std::string body(length, 0);
     for (size_t i = 0; i < length; ++i) body[i] = static_cast<char>(MixHash(length, i));
-    const auto response = Send({.method = "POST", .target = "/echo", .body = body});
+    const auto response =
+        Send({.method = "POST", .target = "/echo", .headers = {{"authorization", "valid"}}, .body = body});
     ASSERT_TRUE(response) << response.error().message;
     EXPECT_TRUE(AsText(response->body.span()) == body);
   }
@@ -59,6 +63,7 @@ class HttpTest : public SystemRuntimeTest {
   std::unique_ptr<HttpClient> client_;
   std::string address_;
   HttpResponder responder_;
+  std::shared_ptr<const std::atomic<bool>> is_aborted_;
 };
 
 TEST_F(HttpTest, EchoesBodiesUpToTheLimit) {
@@ -86,6 +91,20 @@ TEST_F(HttpTest, RejectsInvalidRequests) {
   EXPECT_THAT(SendRaw("not HTTP\r\n\r\n"), HasSubstr("HTTP/1.1 400"));
   EXPECT_THAT(SendRaw("POST /echo HTTP/1.1\r\ncontent-length: 999999999\r\n\r\n"), HasSubstr("HTTP/1.1 413"));
   EXPECT_EQ(Send({.target = "/", .headers = {{"x", std::string(kMaxHttpHeaderLength, 'x')}}}).value().status, 413);
+}
+
+TEST_F(HttpTest, RefusesALongAnonymousBodyBeforeItArrives) {
+  for (const char* framing : {"content-length: 9000\r\n\r\n", "transfer-encoding: chunked\r\n\r\n9000\r\n"}) {
+    EXPECT_THAT(SendRaw(std::string("POST /echo HTTP/1.1\r\n") + framing), HasSubstr("HTTP/1.1 413"));
+  }
+}
+
+TEST_F(HttpTest, ReportsAnAbortedRequestToItsHandler) {
+  client_->Send(address_, {.target = "/"}, 15s, [](const auto&) {});
+  RunUntil([&] { return responder_ != nullptr; });
+  EXPECT_FALSE(*is_aborted_);
+  client_.reset();
+  RunUntil([&] { return is_aborted_->load(); });
 }
 
 TEST_F(HttpTest, RefusesLineBreaksInHeaders) {
@@ -177,6 +196,13 @@ TEST_F(HttpsTest, RefusesUntrustedCertificate) {
   options_.ca_file.clear();
   StartWithTls("127.0.0.1:0");
   EXPECT_THAT(Send({.target = "/"}).error().message, HasSubstr("self-signed certificate"));
+}
+
+TEST_F(HttpsTest, NeverSendsPlaintextToAnHttpsUrlOnLoopback) {
+  Start();
+  address_ = "https://" + address_;
+  EXPECT_FALSE(Send({.target = "/"}, 500ms));
+  EXPECT_EQ(responder_, nullptr);
 }
 
 TEST_F(HttpsTest, NamesTheInvalidSetting) {

@@ -24,6 +24,9 @@ class PendingConnection : public Connection {
   void EnableResetOnClose() final {
     if (connection_ && *connection_) (*connection_)->EnableResetOnClose();
   }
+  void MarkAuthenticated() final {
+    if (connection_ && *connection_) (*connection_)->MarkAuthenticated();
+  }
 
  protected:
   void Complete(Result<std::unique_ptr<Connection>> connection);

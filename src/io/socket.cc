@@ -12,6 +12,7 @@ Socket::Socket(SystemLoop& loop, int descriptor)
 }
 
 Socket::~Socket() {
+  EndAnonymity();
   read_wait_.watcher.stop();
   write_wait_.watcher.stop();
   close(descriptor());

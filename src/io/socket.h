@@ -17,6 +17,12 @@ class Socket {
   void WaitReadable(Callback<> on_ready) { read_wait_.Start(std::move(on_ready)); }
   void WaitWritable(Callback<> on_ready) { write_wait_.Start(std::move(on_ready)); }
 
+  // `on_end` runs once, in EndAnonymity or on destruction. See AnonymousSockets.
+  void SetAnonymous(Callback<> on_end) { on_anonymity_end_ = std::move(on_end); }
+  void EndAnonymity() {
+    if (on_anonymity_end_) std::exchange(on_anonymity_end_, nullptr)();
+  }
+
   [[nodiscard]] int descriptor() const { return read_wait_.watcher.fd; }
 
  private:
@@ -32,6 +38,7 @@ class Socket {
   SystemLoop& loop_;
   Wait read_wait_;
   Wait write_wait_;
+  Callback<> on_anonymity_end_;
 };
 
 // Returns a kUnavailable error with the description of `error_number`.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "io/certificate_watcher.h"
 #include "io/system_disk.h"
 #include "io/system_loop.h"
 #include "io/system_transport.h"
@@ -33,8 +34,11 @@ void GrowDescriptorTable() {
 
 class SystemRuntimeImpl final : public SystemRuntime {
  public:
-  SystemRuntimeImpl(TlsContext tls, bool shares_ports)
-      : socket_options_{shares_ports}, transport_(CreateSystemTransport(loop_, std::move(tls), socket_options_)) {}
+  SystemRuntimeImpl(const TlsOptions& tls_options, TlsContext tls, bool shares_ports)
+      : socket_options_{shares_ports},
+        tls_(std::move(tls)),
+        certificate_watcher_(loop_, metrics_, tls_options, tls_),
+        transport_(CreateSystemTransport(loop_, tls_, socket_options_)) {}
 
   Runtime GetRuntime() override { return {loop_, *transport_, metrics_}; }
 
@@ -57,6 +61,8 @@ class SystemRuntimeImpl final : public SystemRuntime {
   prometheus::Registry metrics_;
   SystemLoop loop_;
   SocketOptions socket_options_;
+  TlsContext tls_;
+  CertificateWatcher certificate_watcher_;
   std::unique_ptr<Transport> transport_;
 };
 
@@ -67,7 +73,7 @@ Result<std::unique_ptr<SystemRuntime>> SystemRuntime::Create(const TlsOptions& t
   if (!context) return ForwardError(context);
   RaiseDescriptorLimit();
   GrowDescriptorTable();
-  return std::make_unique<SystemRuntimeImpl>(std::move(*context), shares_ports);
+  return std::make_unique<SystemRuntimeImpl>(tls, std::move(*context), shares_ports);
 }
 
 }  // namespace stripecast

@@ -14,6 +14,7 @@ struct TlsOptions {
   std::string ca_file;           // Verifies servers; empty selects the system's trust store.
   std::string certificate_file;  // Servers only.
   std::string private_key_file;  // Servers only.
+  bool accepts_tls_1_2 = false;  // Set by the gateway, for televisions from before 2020.
 
   void VisitFields(auto&& visit) {
     visit("mode", mode);
@@ -22,6 +23,9 @@ struct TlsOptions {
     visit("private_key_file", private_key_file);
   }
 };
+
+// Returns whether this process may select BBR, which connections over long paths use.
+bool IsBbrAvailable();
 
 // The real event loop, network and disks of one thread. Destroy components before it.
 class SystemRuntime {

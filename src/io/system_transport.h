@@ -12,7 +12,7 @@ struct SocketOptions {
   int max_unsent_bytes = kMaxUnsentBytes;
 };
 
-// Returns the TCP transport of `loop`. `tls` decides which connections are encrypted. `options` must outlive it.
-std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext tls, const SocketOptions& options);
+// Returns the TCP transport of `loop`. `tls` decides which connections are encrypted. Every reference must outlive it.
+std::unique_ptr<Transport> CreateSystemTransport(SystemLoop& loop, TlsContext& tls, const SocketOptions& options);
 
 }  // namespace stripecast

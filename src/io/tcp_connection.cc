@@ -3,9 +3,12 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+
+#include "io/system_runtime.h"
 
 namespace stripecast {
 namespace {
@@ -16,8 +19,8 @@ constexpr uint32_t kMaxLocalRoundTripUs = 20'000;  // Includes the queue of a sa
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 7;
 
-void SetCongestionControl(int descriptor, std::string_view name) {
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+bool SetCongestionControl(int descriptor, std::string_view name) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 
 // The initial receive window is shorter than a unit, and a lost window update then stops the sender for up to seconds.
@@ -94,6 +97,7 @@ class TcpConnection final : public Connection {
             .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
             .is_receiver_full = info.tcpi_snd_wnd < info.tcpi_snd_mss};
   }
+  void MarkAuthenticated() override { socket_->EndAnonymity(); }
 
   void EnableResetOnClose() override {
     const linger option{.l_onoff = 1, .l_linger = 0};
@@ -126,6 +130,18 @@ Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_fami
   if (descriptor < 0) return MakeSocketError();
   SetTcpOptions(descriptor, max_unsent_bytes);
   return std::make_unique<Socket>(loop, descriptor);
+}
+
+Duration GetIdleTime(const Socket& socket) {
+  const tcp_info info = GetTcpInfo(socket.descriptor());
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
+}
+
+bool IsBbrAvailable() {
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool is_available = SetCongestionControl(descriptor, "bbr");
+  close(descriptor);
+  return is_available;
 }
 
 std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket) {

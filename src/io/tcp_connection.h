@@ -15,6 +15,9 @@ void SetTcpOptions(int descriptor, int max_unsent_bytes);
 // Opens a socket with those options.
 Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family, int max_unsent_bytes);
 
+// Returns the time since a connected socket has last sent or received data, or else since it was established.
+Duration GetIdleTime(const Socket& socket);
+
 // Wraps a connected socket.
 std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket);
 

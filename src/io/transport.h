@@ -52,6 +52,9 @@ class Connection {
   [[nodiscard]] virtual SendStatistics GetSendStatistics() const = 0;
   // Makes destruction reset the connection, so that bytes that are still unacknowledged cannot arrive seconds later.
   virtual void EnableResetOnClose() = 0;
+  // Call when an accepted connection's peer has shown a valid credential. Until then, the transport may end the
+  // connection in favor of newer ones.
+  virtual void MarkAuthenticated() {}
 };
 
 // Accepts connections until it is destroyed.
@@ -70,6 +73,9 @@ class Transport {
                                                    Callback<std::unique_ptr<Connection>> on_accept) = 0;
   // A failure to connect is reported by the connection's Read and Write.
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  // Like Connect, but also encrypts where the transport's settings would not.
+  virtual std::unique_ptr<Connection> ConnectWithTls(const std::string& address) { return Connect(address); }
+  [[nodiscard]] virtual bool HasExpiredCertificate() const { return false; }
 };
 
 }  // namespace stripecast

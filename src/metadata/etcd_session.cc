@@ -18,6 +18,12 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
   if (!response) return MakeError(ErrorCode::kUnavailable, "etcd at {}: {}", endpoint, response.error().message);
   json body = json::parse(AsText(response->body.span()), nullptr, /*allow_exceptions=*/false);
   if (response->status == 200 && body.is_object()) return body;
+  if (AsText(response->body.span()).starts_with("CommonName of client")) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "etcd at {} has --client-cert-auth and refuses a client certificate with a common name; replace "
+                     "tls.certificate_file with one from \"stripecast certificates issue\", which has none",
+                     endpoint);
+  }
   if (!body.is_object() || !body["message"].is_string()) {
     return MakeError(ErrorCode::kUnavailable,
                      "{} is not an etcd v3 JSON API (HTTP status {}); check etcd.endpoints and enable-grpc-gateway",

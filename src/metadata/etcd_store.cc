@@ -1,6 +1,7 @@
 #include "metadata/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include "metadata/etcd_session.h"
 
@@ -102,9 +103,15 @@ class EtcdStore final : public KeyValueStore {
     compaction_timer_->StartAfter(kRevisionRetention);
   }
 
-  // It fails harmlessly if another head-end has compacted further.
+  // It fails with kFailedPrecondition if another head-end has compacted further.
   void CompactHistory() {
-    session_.Call({"/v3/kv/compaction", {{"revision", next_compaction_revision_}}}, [](const Result<json>&) {});
+    session_.Call({"/v3/kv/compaction", {{"revision", next_compaction_revision_}}}, [](const Result<json>& response) {
+      if (response || response.error().code == ErrorCode::kFailedPrecondition) return;
+      spdlog::warn(
+          "cannot compact etcd's history, which grows until etcd is full: {}; give etcd.user the root role, or start "
+          "etcd with --auto-compaction-retention",
+          response.error().message);
+    });
   }
 
   EventLoop& loop_;

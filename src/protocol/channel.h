@@ -57,6 +57,10 @@ class Channel {
   [[nodiscard]] Congestion GetCongestion() const {
     return connection_ ? connection_->GetCongestion() : Congestion::kNone;
   }
+  // See Connection.
+  void MarkAuthenticated() {
+    if (connection_) connection_->MarkAuthenticated();
+  }
   void EnableResetOnClose() {
     if (connection_) connection_->EnableResetOnClose();
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
+#include "protocol/json_fields.h"
 
 namespace stripecast {
 namespace {
@@ -85,11 +86,13 @@ std::optional<T> ParseValue(const FieldDescriptor& field, const json& value) {
 }
 
 // Sets `field`, or appends to it if it is repeated.
-Result<> ParseField(const json& value, const FieldDescriptor& field, Message& message) {
+Result<> ParseField(const json& value, const FieldDescriptor& field, Message& message, UnknownKeys unknown_keys) {
   const Reflection& reflection = *message.GetReflection();
   if (field.message_type() != nullptr) {
-    return ParseMessageFromJson(value, field.is_repeated() ? *reflection.AddMessage(&message, &field)
-                                                           : *reflection.MutableMessage(&message, &field));
+    return ParseMessageFromJson(
+        value,
+        field.is_repeated() ? *reflection.AddMessage(&message, &field) : *reflection.MutableMessage(&message, &field),
+        unknown_keys);
   }
   return VisitAccessors(field, [&]<typename T>(Getter<T>, Setter<T> set) -> Result<> {
     const auto parsed = ParseValue<T>(field, value);
@@ -116,21 +119,29 @@ json ConvertMessageToJson(const Message& message) {
   return object;
 }
 
-Result<> ParseMessageFromJson(const json& object, Message& message) {
+std::vector<std::string> ListFieldNames(const Message& message) {
+  std::vector<std::string> names(message.GetDescriptor()->field_count());
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) names[i] = message.GetDescriptor()->field(i)->name();
+  return names;
+}
+
+Result<> ParseMessageFromJson(const json& object, Message& message, UnknownKeys unknown_keys) {
   if (!object.is_object()) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid {}: expected a JSON object",
                      message.GetDescriptor()->name());
   }
   for (const auto& [key, value] : object.items()) {
     const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(key);
+    if (field == nullptr && unknown_keys == UnknownKeys::kReject)
+      return CheckKnownName("field", key, ListFieldNames(message));
     if (field == nullptr || value.is_null()) continue;
     if (!field->is_repeated()) {
-      if (auto parsed = ParseField(value, *field, message); !parsed) return parsed;
+      if (auto parsed = ParseField(value, *field, message, unknown_keys); !parsed) return parsed;
       continue;
     }
     if (!value.is_array()) return MakeError(ErrorCode::kInvalidArgument, "invalid \"{}\": expected an array", key);
     for (const json& element : value) {
-      if (auto parsed = ParseField(element, *field, message); !parsed) return parsed;
+      if (auto parsed = ParseField(element, *field, message, unknown_keys); !parsed) return parsed;
     }
   }
   return {};

@@ -13,7 +13,14 @@ namespace stripecast {
 // fields.
 nlohmann::json ConvertMessageToJson(const google::protobuf::Message& message);
 
-// Ignores unknown keys. Fails with kInvalidArgument, naming the key, if a value has the wrong type or range.
-Result<> ParseMessageFromJson(const nlohmann::json& object, google::protobuf::Message& message);
+// A server rejects unknown keys in a request. A client ignores those of a later version's response.
+enum class UnknownKeys : uint8_t { kReject, kIgnore };
+
+// Fails with kInvalidArgument, naming the key, if a value has the wrong type or range.
+Result<> ParseMessageFromJson(const nlohmann::json& object, google::protobuf::Message& message,
+                              UnknownKeys unknown_keys = UnknownKeys::kReject);
+
+// Returns the keys of the JSON form of `message`.
+std::vector<std::string> ListFieldNames(const google::protobuf::Message& message);
 
 }  // namespace stripecast

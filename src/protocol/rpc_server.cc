@@ -74,6 +74,7 @@ class RpcServerImpl final : public RpcServer {
       const auto role = VerifyToken(server_.keys_, hello.token());
       if (!role) return Reject(role.error());
       role_ = *role;
+      channel_->MarkAuthenticated();
       handshake_timer_->Cancel();
       if (hello.service().empty()) return channel_->SetHandler(*this, kRpcLimits);
 

@@ -47,6 +47,11 @@ def test_each_role_has_only_its_operations(cluster: LocalCluster, make_film: Mak
             assert role in allowed_roles or f"the token has the {role} role" in result.stderr
 
 
+def test_token_file_saved_on_windows_is_accepted(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=0)
+    assert run_with_token(cluster, "\ufeff" + cluster.issue_token("admin") + "\r", "status").returncode == 0
+
+
 def test_missing_altered_and_foreign_tokens_get_nothing(cluster: LocalCluster, tmp_path: Path) -> None:
     foreign_keys = tmp_path / "foreign.json"
     run_program("keys", "generate", "--key-file", foreign_keys)

@@ -27,8 +27,9 @@ void CheckOpenSsl(bool is_ok) {
   if (!is_ok) ThrowError("cannot create a certificate: {}", ERR_error_string(ERR_get_error(), nullptr));
 }
 
-// Returns a new key and its certificate, which has no issuer or signature yet.
-Identity GenerateIdentity(const std::string& common_name, int validity_days) {
+// Returns a new key and its certificate, which has no issuer or signature yet. `name` is the organizational unit,
+// because etcd's JSON API refuses a client certificate that has a common name.
+Identity GenerateIdentity(const std::string& name, int validity_days) {
   Identity identity{{EVP_EC_gen("P-256"), EVP_PKEY_free}, {X509_new(), X509_free}};
   X509* certificate = identity.certificate.get();
   uint64_t serial_number = 0;
@@ -38,8 +39,8 @@ Identity GenerateIdentity(const std::string& common_name, int validity_days) {
                X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&  // A day of clock skew.
                X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) &&
                X509_set_pubkey(certificate, identity.key.get()) &&
-               X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
-                                          AsBytes(common_name).data(), -1, -1, 0));
+               X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "OU", MBSTRING_UTF8, AsBytes(name).data(),
+                                          -1, -1, 0));
   return identity;
 }
 
@@ -108,7 +109,7 @@ void CreateCertificateAuthority(const std::filesystem::path& directory) {
 
 void IssueCertificate(const std::filesystem::path& directory, const std::string& name,
                       const std::vector<std::string>& hosts, int validity_days) {
-  if (!IsAlphanumericOr(name, ".-_") || name.size() > ub_common_name) {
+  if (!IsAlphanumericOr(name, ".-_") || name.size() > ub_organization_unit_name) {
     ThrowError("invalid certificate name \"{}\": expected up to 64 letters, digits, '.', '-' or '_'", name);
   }
   std::vector<std::string> alternative_names;

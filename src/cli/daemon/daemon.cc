@@ -32,6 +32,8 @@ Daemon::Daemon(const DaemonOptions& options, KeyScope key_scope)
       reload_timer_(GetRuntime().loop.CreateTimer([this] { ReloadKeyFile(); })) {
   SetLogLevel(options.log_level);
   reload_timer_->StartAfter(kKeyReloadInterval);
+  system_->HandleSignal(
+      SIGHUP, [] { spdlog::info("SIGHUP has no effect: keys and certificates are reloaded when their files change"); });
   for (const int signal_number : {SIGTERM, SIGINT}) {
     system_->HandleSignal(signal_number, [this, signal_number] {
       spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
@@ -78,6 +80,13 @@ void Daemon::ApplyKeys(Result<KeyRing> keys) {
     keys_ = std::move(*keys);
     spdlog::info("reloaded the key file: {} keys, active key {}", keys_.keys.size(), keys_.active_key_id);
   }
+}
+
+void WarnUnlessBbrIsAvailable() {
+  if (IsBbrAvailable()) return;
+  spdlog::warn(
+      "cannot select BBR, so packet loss slows distant viewers; load tcp_bbr and add bbr to "
+      "net.ipv4.tcp_allowed_congestion_control");
 }
 
 int RunDaemonMain(int argc, char** argv, const std::string& description,

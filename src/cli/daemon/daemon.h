@@ -41,6 +41,9 @@ class Daemon {
   std::optional<Error> fatal_error_;
 };
 
+// For the daemons that send to viewers.
+void WarnUnlessBbrIsAvailable();
+
 // The main function of a daemon: parses the command line and calls `run` with the configuration file, whose directory
 // becomes the working directory. Returns the exit status.
 int RunDaemonMain(int argc, char** argv, const std::string& description,

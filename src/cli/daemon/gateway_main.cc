@@ -9,8 +9,10 @@ namespace {
 void ServeGateway(Daemon& daemon, GatewayOptions options) {
   std::vector<std::unique_ptr<SystemRuntime>> systems;
   std::vector<Runtime> workers;
+  TlsOptions tls = daemon.GetTlsOptions();
+  tls.accepts_tls_1_2 = true;
   while (workers.size() < options.worker_threads) {
-    systems.push_back(GetValueOrThrow(SystemRuntime::Create(daemon.GetTlsOptions(), /*shares_ports=*/true)));
+    systems.push_back(GetValueOrThrow(SystemRuntime::Create(tls, /*shares_ports=*/true)));
     workers.push_back(systems.back()->GetRuntime());
   }
   const auto gateway = GetValueOrThrow(Gateway::Start(daemon.GetRuntime(), daemon.GetKeys(), options, workers));
@@ -21,6 +23,7 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
       system->Run();
     });
   }
+  WarnUnlessBbrIsAvailable();
   daemon.RunUntilStopped();
 }
 

@@ -21,6 +21,7 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
                              static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
   const auto node = GetValueOrThrow(
       Node::Start(daemon.GetRuntime(), *disk, daemon.GetKeys(), std::move(options), daemon.MakeFatalErrorHandler()));
+  WarnUnlessBbrIsAvailable();
   daemon.RunUntilStopped();
 }
 

@@ -1,6 +1,7 @@
 #include "cli/session/client_config.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include "cli/config/config_file.h"
 #include "cli/config/exceptions.h"
@@ -22,7 +23,7 @@ std::string ClientConfig::LoadToken(Role role) const {
     return IssueToken(ReadKeyFile(key_file), role);
   }
   std::string text = token.empty() ? ReadSmallFile(token_file) : token;
-  absl::StripAsciiWhitespace(&text);
+  text = std::string(absl::StripAsciiWhitespace(absl::StripPrefix(text, "\uFEFF")));
   // This check keeps a mistaken file, such as a private key, from being sent.
   if (!KeyRing::ReadUnverifiedPayload(text) || !std::ranges::all_of(text, absl::ascii_isgraph)) {
     ThrowError("{} does not contain a token; create one with `stripecast token ROLE`",

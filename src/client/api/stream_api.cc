@@ -16,7 +16,7 @@ std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
 AdmissionResult ParseAdmission(const ApiResult& response) {
   if (!response) return std::unexpected(response.error());
   proto::GrantInfo grant;
-  if (const auto parsed = ParseMessageFromJson(*response, grant); !parsed) {
+  if (const auto parsed = ParseMessageFromJson(*response, grant, UnknownKeys::kIgnore); !parsed) {
     return std::unexpected(ApiError{parsed.error()});
   }
   return Admission{{.stream_id = StreamId{grant.stream_id()},

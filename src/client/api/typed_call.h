@@ -14,7 +14,8 @@ void CallApi(HeadendClient& client, ApiRequest request, Completion<Response> don
       done({});
     } else {
       Response response;
-      if (const auto parsed = ParseMessageFromJson(*body, response); !parsed) return done(ForwardError(parsed));
+      if (const auto parsed = ParseMessageFromJson(*body, response, UnknownKeys::kIgnore); !parsed)
+        return done(ForwardError(parsed));
       done(std::move(response));
     }
   });

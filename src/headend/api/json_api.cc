@@ -69,7 +69,10 @@ void ApiCall::SendResponse(HttpResponse response) const {
 }
 
 JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
-    : server_(server), keys_(keys), client_(HttpClient::Create(runtime)) {}
+    : server_(server), keys_(keys), client_(HttpClient::Create(runtime)) {
+  server.SetAuthenticator(
+      [&keys](const HttpRequest& request) { return AuthorizeRequest(keys, request, Role::kAny).has_value(); });
+}
 
 void JsonApi::AddRoute(const std::string& method, const std::string& pattern, Role required_role,
                        std::function<void(const ApiCall&)> handler) {

@@ -70,6 +70,7 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   deferred_message_ = std::move(message);
   if (is_authenticated_) return;
   if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
+  channel_.MarkAuthenticated();
   TryActivate();
 }
 

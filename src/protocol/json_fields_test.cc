@@ -1,4 +1,4 @@
-#include "headend/api/json_api.h"
+#include "protocol/json_fields.h"
 
 #include <gmock/gmock.h>
 
@@ -13,6 +13,15 @@ TEST(JsonFieldTest, RejectsMissingMistypedAndOutOfRangeValues) {
   for (const char* key : {"absent", "negative", "large", "real", "text"}) {
     EXPECT_THAT(GetJsonField<uint32_t>(object, key).error().message, testing::HasSubstr(key));
   }
+}
+
+TEST(JsonFieldTest, RejectsUnknownFieldsAndOversizedDocuments) {
+  const auto get_error = [](const std::string& text) { return ParseJsonObject(text, {"title"}).error().message; };
+  EXPECT_TRUE(ParseJsonObject(R"({"title": "dune"})", {"title"}));
+  EXPECT_THAT(get_error(R"({"Title": "dune"})"),
+              testing::HasSubstr(R"(unknown field "Title"; this request accepts title)"));
+  EXPECT_THAT(get_error(std::string(100, '[')), testing::HasSubstr("32 levels"));
+  EXPECT_THAT(get_error(Json({{"title", std::vector(100'000, Json::object())}}).dump()), testing::HasSubstr("tokens"));
 }
 
 }  // namespace
