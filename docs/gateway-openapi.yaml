@@ -30,12 +30,15 @@ paths:
     parameters: [*token]
     post:
       summary: Admit a playback, or resume a stream
-      description: A refusal is a 503 with Retry-After. A stream of another account or title version is a 404.
+      description: |
+        A refusal is a 503 with Retry-After. A stream that is revoked, or of another account or title, is a 404.
+        After a resume, the stream's earlier playback URLs get 403.
       requestBody:
         content:
           application/json:
             schema:
               type: object
+              additionalProperties: false
               properties:
                 title: {type: string, description: Required if the link is for the whole catalog.}
                 stream_id: {type: string, description: The stream to resume.}
@@ -57,6 +60,7 @@ paths:
       - &manifest {name: manifest, in: path, required: true, schema: {enum: [master.m3u8, manifest.mpd]}}
     get:
       summary: Admit a playback of the link's title and read its playlist
+      description: It lists only the admitted renditions. HEAD admits nothing.
       responses: &manifest_responses
         "200": {description: An HLS master playlist or a DASH MPD.}
         default: *error
@@ -74,7 +78,7 @@ paths:
     get:
       summary: Read a track's playlist, init segment or media segment
       responses:
-        "200": {description: The file. A media segment may be delayed by pacing.}
+        "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
         default: *error
   /playbacks/{token}/subtitles/{track}/{file}:
     parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
@@ -93,12 +97,13 @@ paths:
           application/json:
             schema:
               type: object
+              additionalProperties: false
               required: [position_s]
               properties:
                 position_s: {type: number, minimum: 0}
                 state: {enum: [playing, paused, stopped], default: playing}
       responses:
         "200":
-          description: The stream that holds the position.
+          description: The playback's stream.
           content: {application/json: {schema: {type: object, properties: {stream_id: {type: string}}}}}
         default: *error

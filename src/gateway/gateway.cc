@@ -1,10 +1,20 @@
 #include "gateway/gateway.h"
 
+#include <absl/strings/str_split.h>
+
 #include "gateway/routes.h"
 #include "web/player.h"
 
 namespace stripecast {
 namespace {
+
+bool HasValidToken(const Shard& shard, const HttpRequest& request) {
+  const std::vector<std::string> segments = absl::StrSplit(request.target, absl::MaxSplits('/', 3));
+  if (segments.size() < 3) return false;
+  const WallTime now = shard.runtime.loop.GetWallTime();
+  return segments[1] == "links" ? VerifyLinkToken(shard.keys, segments[2], now).has_value()
+                                : VerifyPlaybackToken(shard.keys, segments[2], now).has_value();
+}
 
 class GatewayImpl : public Gateway {
  public:
@@ -15,6 +25,7 @@ class GatewayImpl : public Gateway {
     for (const Shard& shard : pool_.shards()) {
       auto server = HttpServer::Listen(shard.runtime, address);
       if (!server) return ForwardError(server);
+      (*server)->SetAuthenticator(std::bind_front(HasValidToken, std::cref(shard)));
       AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_});
       AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_});
       AddWebAssetRoutes(**server, "/player/", GetPlayerAssets());

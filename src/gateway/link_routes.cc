@@ -1,18 +1,16 @@
 #include "client/api/catalog_api.h"
 #include "gateway/routes.h"
-#include "headend/api/json_api.h"
+#include "protocol/json_fields.h"
 #include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {
 
-using StartedPlayback = PlaybackTable::StartedPlayback;
-
 constexpr uint32_t kTitlesPerPage = 200;
 
 // Relative to a link's directory, so that it also holds behind a proxy that adds a path prefix.
-std::string FormatPlaybackUrl(const KeyRing& keys, const Playback& playback) {
-  return fmt::format("../../playbacks/{}/", SignClaims(keys, playback.claims()));
+std::string FormatPlaybackUrl(const KeyRing& keys, const StartedPlayback& playback) {
+  return fmt::format("../../playbacks/{}/", SignClaims(keys, playback.claims));
 }
 
 Json DescribeTitle(const proto::TitleInfo& title) {
@@ -38,35 +36,35 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
-  const Json body = call.ParseBody();
-  const auto title = GetJsonField<std::string>(body, "title", link.title());
+  const Result<Json> body = call.ParseBody({"title", "stream_id"});
+  if (!body) return call.Fail(ForwardError(body));
+  const auto title = GetJsonField<std::string>(*body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
   if (!link.title().empty() && *title != link.title()) {
     return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
   }
-  const auto stream_text = GetJsonField<std::string>(body, "stream_id", FormatId(StreamId{}));
+  const auto stream_text = GetJsonField<std::string>(*body, "stream_id", FormatId(StreamId{}));
   if (!stream_text) return call.Fail(ForwardError(stream_text));
   const Result<StreamId> stream_id = ParseId<StreamId>(*stream_text);
   if (!stream_id) return call.Fail(ForwardError(stream_id));
   link.set_title(*title);
 
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
-    const auto send_description = [&shard, call, started](const Rendition* rendition) {
-      call.ReplyJson({{"stream_id", FormatId(StreamId{started.playback->claims().stream_id()})},
-                      {"position_s", std::max(0.0, ToSeconds(started.media_time - rendition->time_offset))},
-                      {"url", FormatPlaybackUrl(shard.keys, *started.playback)}});
-    };
-    started.playback->LoadRendition(started.playback->claims().rendition(), call.ContinueWith(send_description));
+    call.ReplyJson({{"stream_id", FormatId(StreamId{started.claims.stream_id()})},
+                    {"position_s", ToSeconds(started.presentation_time)},
+                    {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
-  shard.playbacks.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
+  shard.starter.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
 }
 
 void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const PlayerCall& call,
                                const proto::LinkClaims& link) {
+  if (call.IsHeadRequest()) return call.Reply(GetManifestType(file_name), {});
   const auto send_manifest = [&shard, call, file_name](const StartedPlayback& started) {
-    SendManifest(call, *started.playback, file_name, FormatPlaybackUrl(shard.keys, *started.playback));
+    call.Reply(GetManifestType(file_name),
+               started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)));
   };
-  shard.playbacks.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
+  shard.starter.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "gateway/player_call.h"
 
+#include "protocol/json_fields.h"
+
 namespace stripecast {
 
 struct PlayerCall::State {
@@ -18,10 +20,16 @@ PlayerCall::PlayerCall(EventLoop& server_loop, HttpRequest request, HttpResponde
 
 const std::string& PlayerCall::GetParameter(const std::string& name) const { return state_->request.parameters[name]; }
 
-Json PlayerCall::ParseBody() const {
-  constexpr size_t kMaxBodySize = 4096;
-  return Json::parse(state_->request.body.substr(0, kMaxBodySize), nullptr, /*allow_exceptions=*/false);
+Result<Json> PlayerCall::ParseBody(const std::vector<std::string>& known_fields) const {
+  constexpr size_t kMaxBodyLength = 4096;
+  const std::string& body = state_->request.body;
+  if (body.size() <= kMaxBodyLength) return ParseJsonObject(body, known_fields);
+  return MakeError(ErrorCode::kInvalidArgument, "the body has {} bytes; the limit is {}", body.size(), kMaxBodyLength);
 }
+
+bool PlayerCall::IsHeadRequest() const { return state_->request.method == "HEAD"; }
+
+std::shared_ptr<const std::atomic<bool>> PlayerCall::GetAbortFlag() const { return state_->request.is_aborted; }
 
 void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {
   SendResponse({.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)});

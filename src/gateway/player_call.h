@@ -21,8 +21,11 @@ class PlayerCall {
 
   // Returns a {placeholder} of the route or a query parameter; empty if it is absent.
   [[nodiscard]] const std::string& GetParameter(const std::string& name) const;
-  // Returns a value that has no members unless the body is a small JSON object.
-  [[nodiscard]] Json ParseBody() const;
+  // See ParseJsonObject.
+  [[nodiscard]] Result<Json> ParseBody(const std::vector<std::string>& known_fields) const;
+  [[nodiscard]] bool IsHeadRequest() const;
+  // See HttpRequest::is_aborted.
+  [[nodiscard]] std::shared_ptr<const std::atomic<bool>> GetAbortFlag() const;
 
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
   void ReplyText(std::string content_type, std::string_view text) const;

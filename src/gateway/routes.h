@@ -18,8 +18,9 @@ void AddLinkRoutes(HttpServer& server, RouteContext context);
 // Adds the routes under /playbacks/{token}/, which serve playlists and segments and take position reports.
 void AddPlaybackRoutes(HttpServer& server, RouteContext context);
 
-// Answers `call` with the master playlist or the MPD, as `file_name` selects. `base_url` leads from the URL of `call`
-// to the playback's directory.
-void SendManifest(const PlayerCall& call, Playback& playback, std::string_view file_name, std::string base_url);
+// Returns the content type of an MPD if `file_name` is kDashFileName, and otherwise that of an HLS playlist.
+inline const char* GetManifestType(std::string_view file_name) {
+  return file_name == kDashFileName ? "application/dash+xml" : "application/vnd.apple.mpegurl";
+}
 
 }  // namespace stripecast

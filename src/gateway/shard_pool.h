@@ -3,18 +3,22 @@
 #include <deque>
 #include <span>
 
-#include "gateway/playback/playback_table.h"
+#include "gateway/playback/playback_starter.h"
 
 namespace stripecast {
 
 // The playbacks of one event loop. Use it only on that loop.
 struct Shard {
   Shard(Runtime worker, KeyRing initial_keys, const GatewayOptions& options, LinkBudget& link_budget)
-      : runtime(worker), keys(std::move(initial_keys)), playbacks(runtime, keys, options, link_budget) {}
+      : runtime(worker),
+        keys(std::move(initial_keys)),
+        playbacks(runtime, keys, options, link_budget),
+        starter(runtime.loop, playbacks) {}
 
   Runtime runtime;
   KeyRing keys;
   PlaybackTable playbacks;
+  PlaybackStarter starter;
 };
 
 // Spreads a gateway's playbacks over worker loops, which receive, verify and extract the units. See journal/gateway.md.

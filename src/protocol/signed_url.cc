@@ -3,16 +3,13 @@
 namespace stripecast {
 namespace {
 
-int64_t GetExpiry(const proto::LinkClaims& claims) { return claims.expiry_unix_s(); }
-int64_t GetExpiry(const proto::PlaybackClaims& claims) { return claims.link().expiry_unix_s(); }
-
 template <typename Claims>
 Result<Claims> VerifyClaims(const KeyRing& keys, std::string_view token, WallTime now) {
   Claims claims;
   const Result<std::string> payload = keys.Verify(claims.GetTypeName(), token, KeyScope::kGateway);
   if (!payload || !claims.ParseFromString(*payload))
     return MakeError(ErrorCode::kUnauthenticated, "the URL's signature is invalid");
-  if (now >= WallTime(std::chrono::seconds(GetExpiry(claims)))) {
+  if (now >= WallTime(std::chrono::seconds(claims.expiry_unix_s()))) {
     return MakeError(ErrorCode::kUnauthenticated, "the URL has expired; request a new one");
   }
   return claims;

@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from typing import Any
 from urllib.parse import urljoin
 
 from tests.cluster.local_cluster import LocalCluster, Response
@@ -17,6 +18,23 @@ def ingest_film(cluster: LocalCluster, *paths: Path) -> str:
     return issue_url(cluster, "film")
 
 
+def look_up_stream(cluster: LocalCluster, stream_id: str) -> Any:
+    return cluster.request("GET", f"/v1/streams/{stream_id}").json
+
+
+def count_reservations(cluster: LocalCluster) -> list[int]:
+    """Returns the count of each group."""
+    return [group["admitted_viewers"] for group in cluster.get_status()["groups"]]
+
+
+def start_until_refused(cluster: LocalCluster, url: str) -> str:
+    """Starts playbacks until one is refused, and returns the refusal's message."""
+    while (response := cluster.request("GET", url, role=None)).status == 200:
+        pass
+    assert response.status == 503 and int(response.headers["retry-after"]) > 0
+    return str(response.json["error"]["message"])
+
+
 class HlsClient:
     """One playback, started by fetching the master playlist at `url`."""
 
@@ -24,7 +42,9 @@ class HlsClient:
         self.cluster = cluster
         self.base_url = url
         self.master_playlist = self.fetch_body("").decode()
-        self.base_url = urljoin(url, re.findall(r"\.\./\.\./playbacks/[^/]+/", self.master_playlist)[0])
+        variants = re.findall(r"^([^#].*/)?(\d+)/0/playlist.m3u8$", self.master_playlist, re.MULTILINE)
+        self.base_url = urljoin(url, variants[0][0] or ".")
+        self.renditions = sorted({int(rendition) for _, rendition in variants})
 
     def send_request(self, path: str, body: object = None) -> Response:
         return self.cluster.request("GET" if body is None else "POST", urljoin(self.base_url, path), body, role=None)
@@ -43,3 +63,10 @@ class HlsClient:
         response = self.send_request("position", {"position_s": position_s, "state": state})
         assert response.status == 200, response.body
         return str(response.json["stream_id"])
+
+
+def resume_playback(cluster: LocalCluster, url: str, stream_id: str) -> tuple[HlsClient, float]:
+    """Resumes a stream through the link of `url`, and returns its playback and position."""
+    response = cluster.request("POST", urljoin(url, "playbacks"), {"stream_id": stream_id}, role=None)
+    assert response.status == 200, response.body
+    return HlsClient(cluster, urljoin(url, response.json["url"] + "master.m3u8")), response.json["position_s"]

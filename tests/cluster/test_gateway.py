@@ -1,40 +1,31 @@
-"""Admission, pacing, takeover, positions and signatures, as an HLS player sees them."""
+"""Admission, takeover, positions and signatures, as an HLS player sees them."""
 
 import os
 import signal
 import time
-from pathlib import Path
-from typing import Any
 
 import pytest
 
 from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import HlsClient, ingest_film, issue_url
+from tests.cluster.hls_client import (
+    HlsClient,
+    count_reservations,
+    ingest_film,
+    issue_url,
+    look_up_stream,
+    resume_playback,
+    start_until_refused,
+)
 from tests.cluster.local_cluster import LocalCluster, kill_process
-from tests.cluster.media_samples import AAC, H264, encode_media
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import run_program
 
 
-def look_up_stream(cluster: LocalCluster, stream_id: str) -> Any:
-    return cluster.request("GET", f"/v1/streams/{stream_id}").json
-
-
-def start_until_refused(cluster: LocalCluster, url: str) -> str:
-    """Starts playbacks until one is refused, and returns the refusal's message."""
-    while (response := cluster.request("GET", url, role=None)).status == 200:
-        pass
-    assert response.status == 503 and int(response.headers["retry-after"]) > 0
-    return str(response.json["error"]["message"])
-
-
-def test_greedy_player_is_paced_and_only_reports_move_the_position(cluster: LocalCluster, make_film: MakeFilm) -> None:
+def test_only_reports_move_the_position(cluster: LocalCluster, make_film: MakeFilm) -> None:
     client = HlsClient(cluster, ingest_film(cluster, make_film()))
     stream_id = client.report_position(0.5)
-    start_time = time.monotonic()
     for index in range(8):
         client.fetch_body(f"0/0/{index}.m4s")
-    assert time.monotonic() - start_time > (16 - 6 - 4) / 1.05  # The title, less the buffer and the initial lead.
     assert look_up_stream(cluster, stream_id)["position_s"] == 0
     for position_s, state in ((11, "playing"), (5, "paused"), (7, "stopped")):
         client.report_position(position_s, state)
@@ -104,30 +95,76 @@ def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalClus
     for path in ("1/0/0.m4s", "0/2/0.m4s", "0/0/8.m4s", "0/0/-1.m4s", "subtitles/0/cues.vtt"):
         assert client.send_request(path).status == 404
     assert client.send_request("position", {"position_s": "end"}).status == 400
+    assert client.send_request("position", {"position_s": 1, "status": "paused"}).status == 400
+    assert client.send_request(url.replace("master.m3u8", "playbacks"), {"stream": "1"}).status == 400
 
     cluster.request("DELETE", f"/v1/streams/{client.report_position(0)}")
     wait_until(lambda: client.send_request("0/0/0.m4s").status == 403, "the revocation applies")
 
     expiring_url = issue_url(cluster, "film", "--expires-in", 5)
     client = HlsClient(cluster, expiring_url)
-    wait_until(lambda: client.send_request("0/0/0.m4s").status == 401, "the URL expires")
+    titles_url = expiring_url.replace("master.m3u8", "titles")
+    wait_until(lambda: client.send_request(titles_url).status == 401, "the URL expires")
     assert client.send_request(expiring_url).status == 401
+    assert b"mdat" in client.fetch_body("0/0/7.m4s")
 
 
-def test_rendition_switch_moves_the_reservation(cluster: LocalCluster, tmp_path: Path) -> None:
-    encodes = [encode_media(tmp_path / f"{size}.mp4", f"{H264} {AAC} -s {size}") for size in ("640x360", "160x90")]
-    client = HlsClient(cluster, ingest_film(cluster, *encodes))
-    assert "RESOLUTION=640x360" in client.master_playlist and "RESOLUTION=160x90" in client.master_playlist
-    small_segment, expected_audio = client.fetch_body("1/0/1.m4s"), client.fetch_body("1/1/1.m4s")
-    first_stream_id = client.report_position(2)
-    assert len(client.fetch_body("0/0/1.m4s")) > 2 * len(small_segment)
-    assert look_up_stream(cluster, client.report_position(3))["rendition"] == 0
+def test_head_requests_reserve_nothing(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1}, group_size=3)
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    stream_id = client.report_position(0, "stopped")
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
+    for target in (url, url.replace("master.m3u8", "manifest.mpd"), client.base_url + "0/0/0.m4s"):
+        assert cluster.request("HEAD", target, role=None).status == 200
+    assert look_up_stream(cluster, stream_id)["state"] == "stopped"
+    assert cluster.request("GET", url, role=None).status == 200
 
-    def has_first_stream_stopped() -> bool:
-        assert client.fetch_body("1/1/1.m4s") == expected_audio
-        return bool(look_up_stream(cluster, first_stream_id)["state"] == "stopped")
 
-    wait_until(has_first_stream_stopped, "the unused rendition is released")
+def test_stopped_playbacks_count_toward_the_url_limit_again(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 2}, group_size=3)
+    url = ingest_film(cluster, make_film())
+    clients = []
+    for _ in range(4):
+        clients.append(HlsClient(cluster, url))
+        clients[-1].report_position(0, "stopped")
+    report = {"position_s": 0, "state": "paused"}
+    assert [client.send_request("position", report).status for client in clients] == [200, 200, 503, 503]
+    wait_until(lambda: count_reservations(cluster) == [2], "two reservations remain")
+
+
+@pytest.mark.sanitized
+def test_resume_ends_the_earlier_playback_on_every_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 2}, gateways=2, group_size=3)
+    url = ingest_film(cluster, make_film())
+    first_url, second_url = cluster.gateway_urls
+    old_client = HlsClient(cluster, url)
+    stream_id = old_client.report_position(3, "paused")
+    start_until_refused(cluster, url)
+    new_client, position_s = resume_playback(cluster, url, stream_id)
+    assert position_s == pytest.approx(2, abs=0.03)
+    new_client.report_position(11)
+    for base_url, expected_status in (
+        (old_client.base_url, 503),
+        (old_client.base_url.replace(first_url, second_url), 403),
+    ):
+        report = {"position_s": 3, "state": "stopped"}
+        assert old_client.send_request(base_url + "position", report).status == expected_status
+    assert new_client.report_position(11, "stopped") == stream_id
+    assert old_client.send_request("position", report).status == 403
+    assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(10, abs=0.03)
+
+
+@pytest.mark.sanitized
+def test_playback_moves_back_and_forth_between_gateways(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(gateways=2, group_size=3)
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    base_urls = [client.base_url.replace(cluster.gateway_url, url) for url in cluster.gateway_urls]
+    for base_url, index in zip(base_urls * 3, (0, 4, 7, 1, 3, 6), strict=True):
+        client.base_url = base_url
+        assert b"mdat" in client.fetch_body(f"0/0/{index}.m4s")
+        stream_id = client.report_position(2 * index + 1, "paused")
+        assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(2 * index, abs=0.03)
 
 
 def test_second_gateway_on_the_same_port_is_refused(cluster: LocalCluster) -> None:

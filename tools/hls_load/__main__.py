@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import socket
 import subprocess
 import sys
 import tempfile
@@ -12,8 +11,8 @@ from pathlib import Path
 from typing import Any
 
 from tests.cluster.local_cluster import LocalCluster, kill_process
-from tests.cluster.polling import wait_until
 from tests.cluster.programs import REPOSITORY, make_command
+from tools.nginx import start_nginx
 from tools.scenario.sampler import read_process_usage
 
 TITLE_COUNT = 4
@@ -33,18 +32,11 @@ def measure_cores(processes: dict[str, list[int]], duration_s: float) -> dict[st
     }
 
 
-def start_nginx(cluster: LocalCluster, directory: Path, cleanup: ExitStack) -> tuple[str, int]:
-    """Returns the address and the id of the master process."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    config = Path(__file__).with_name("nginx.conf").read_text().replace("@listen@", address)
+def make_nginx_config(cluster: LocalCluster) -> str:
+    config = Path(__file__).with_name("nginx.conf").read_text()
     for index, url in enumerate(cluster.gateway_urls):
         config = config.replace(f"@gateway_{index}@", url.removeprefix("http://"))
-    (directory / "nginx.conf").write_text(config)
-    nginx = cleanup.enter_context(subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf"]))
-    cleanup.callback(nginx.terminate)
-    wait_until((directory / "nginx.pid").exists, "nginx listens")
-    return address, nginx.pid
+    return config
 
 
 def issue_viewer_urls(cluster: LocalCluster, viewer_count: int) -> list[dict[str, str]]:
@@ -78,12 +70,14 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     for index in range(TITLE_COUNT):
         cluster.run("ingest", film, "--title", f"film-{index}")
     gateway_pids = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
-    address, nginx_pid = start_nginx(cluster, directory, cleanup)
+    address, nginx_pid = start_nginx(make_nginx_config(cluster), directory, cleanup)
     viewers = issue_viewer_urls(cluster, options.viewers)
 
     plan = {"server": address, "ramp_s": options.phase_s, "duration_s": duration_s}
+    greedy_count = round(options.viewers * options.greedy_fraction)
     clients = [
-        start_client(plan | {"viewers": viewers[index::CLIENT_PROCESS_COUNT]}, cleanup)
+        start_client(plan | {"is_greedy": is_greedy, "viewers": members[index::CLIENT_PROCESS_COUNT]}, cleanup)
+        for is_greedy, members in ((False, viewers[greedy_count:]), (True, viewers[:greedy_count]))
         for index in range(CLIENT_PROCESS_COUNT)
     ]
     time.sleep(options.phase_s)
@@ -100,6 +94,7 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     for key in results[0]:
         values = [result[key] for result in results]
         report[key] = min(values) if key.startswith("min_") else max(values) if key.startswith("max_") else sum(values)
+    report["greedy_byte_count"] = sum(result["byte_count"] for result in results[CLIENT_PROCESS_COUNT:])
     peak_kib = int(Path(f"/proc/{gateway_pids[0]}/status").read_text().partition("VmHWM:")[2].split()[0])
     has_passed = (
         report["started_viewer_count"] == options.viewers
@@ -111,6 +106,7 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--viewers", type=int, default=2000)
+    parser.add_argument("--greedy-fraction", type=float, default=0, help="viewers that download as fast as they can")
     parser.add_argument("--bitrate-mbit", type=float, default=4)
     parser.add_argument("--groups", type=int, default=2)
     parser.add_argument("--worker-threads", type=int, default=4)

@@ -1,5 +1,5 @@
 // Reads a plan as JSON from standard input, plays its HLS URLs on one thread, and prints what the viewers observed.
-// The plan has "server", "ramp_s", "duration_s" and "viewers", each of which has "title" and "path".
+// The plan has "server", "ramp_s", "duration_s", "is_greedy" and "viewers", each of which has "title" and "path".
 
 #include <deque>
 #include <iostream>
@@ -19,9 +19,10 @@ Json RunPlan(const Json& plan) {
   std::deque<HlsViewer> viewers;
   for (const Json& viewer : plan.at("viewers")) {
     const Duration delay = FromSeconds(plan.at("ramp_s")) * std::ssize(viewers) / std::ssize(plan.at("viewers"));
-    viewers.emplace_back(
-        system->GetRuntime(),
-        HlsViewer::Options{plan.at("server"), viewer.at("title"), viewer.at("path"), delay, duration - delay}, tally);
+    viewers.emplace_back(system->GetRuntime(),
+                         HlsViewer::Options{plan.at("server"), viewer.at("title"), viewer.at("path"), delay,
+                                            duration - delay, plan.at("is_greedy")},
+                         tally);
   }
   const auto end_timer = system->GetRuntime().loop.CreateTimer([&] { system->Stop(); });
   end_timer->StartAfter(duration);

@@ -89,6 +89,10 @@ void HlsViewer::BufferSegment() {
   ++next_segment_;
   const Duration buffered_end = segment_times_[next_segment_];
   underrun_time_ = std::max(now, underrun_time_.value_or(now)) + (buffered_end - segment_times_[next_segment_ - 1]);
+  if (options_.is_greedy) {
+    if (next_segment_ + 1 == segment_times_.size()) first_segment_ = next_segment_ = 0;
+    return FetchSegment(0);
+  }
 
   const Duration position = buffered_end - (*underrun_time_ - now);
   const HttpRequest report{.method = "POST",

@@ -32,6 +32,8 @@ class HlsViewer {
     std::string master_path;
     Duration start_delay{};
     Duration play_duration{};  // The title must be longer.
+    // Downloads the title in a loop, as fast as it can, and reports no position.
+    bool is_greedy = false;
   };
 
   // `tally` must outlive the viewer.

@@ -1,108 +1,224 @@
 #include "gateway/playback/playback.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
+
+#include "protocol/credentials.h"
 
 namespace stripecast {
 namespace {
 
-constexpr Duration kUnusedTimeout = 15s;
-constexpr Duration kSilentPlayerTimeout = 60s;
+constexpr Duration kUnusedTimeout = 30s;
+constexpr Duration kReportingPlayerTimeout = 60s;
+// A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
+constexpr Duration kSilentPlayerTimeout = 10min;
 constexpr Duration kPausedPlayerTimeout = 30min;
+// A position that has advanced further since the last report is a seek.
+constexpr Duration kMaxReportInterval = 4s;
+// The sessions of a paused stream do not ask for a renewal, so a report that takes this long does.
+constexpr Duration kPositionTimeout = 2s;
+constexpr size_t kMaxWaiterCount = 64;
 
-bool HaveSameAudio(const RenditionMedia& first, const RenditionMedia& second) {
-  if (first.track_count() != second.track_count()) return false;
-  for (TrackIndex track = kVideoTrack + 1; track < first.track_count(); ++track) {
-    if (first.GetTrack(track).SerializeAsString() != second.GetTrack(track).SerializeAsString() ||
-        !std::ranges::equal(first.GetMovieTrack(track).sample_entry.bytes,
-                            second.GetMovieTrack(track).sample_entry.bytes)) {
-      return false;
-    }
-  }
-  return true;
+template <typename T>
+void AddWaiter(std::vector<Callback<Retryable<T>>>& waiters, Callback<Retryable<T>> waiter) {
+  if (waiters.size() < kMaxWaiterCount) return waiters.push_back(std::move(waiter));
+  waiter(MakeRetryable(MakeError(ErrorCode::kUnavailable, "{} requests are waiting for the nodes", waiters.size())));
+}
+
+uint64_t GetResumeEpoch(const Admission& admission) {
+  return ReadUnverifiedTicket(admission.ticket).value_or(proto::Ticket()).resume_epoch();
+}
+
+template <typename T>
+bool NeedsTakeover(const Retryable<T>& result) {
+  return !result && result.error().code == ErrorCode::kFailedPrecondition;
 }
 
 }  // namespace
 
-RenditionIndex GetBaseRendition(const proto::PlaybackClaims& claims) {
-  return std::ranges::min_element(claims.bits_per_second()) - claims.bits_per_second().begin();
+RenditionMask GetCoveredRenditions(const Admission& admission) {
+  RenditionMask renditions = 0;
+  for (const proto::RenditionGrant& grant : admission.renditions) renditions |= GetRenditionBit(grant.rendition());
+  return renditions;
 }
 
-Playback::Playback(PlaybackContext context, proto::PlaybackClaims claims)
-    : loop_(context.runtime.loop), claims_(std::move(claims)) {
-  for (int index = 0; index < claims_.bits_per_second_size(); ++index) streams_.emplace_back(context, claims_, index);
+Playback::Connection::Connection(Playback& playback, Admission admission, bool is_stream_takeover)
+    : pool(playback.context_, playback.GetTitleVersion(), playback.claims_.renditions(), std::move(admission),
+           playback),
+      is_takeover(is_stream_takeover) {}
+
+Playback::Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserver reserve_gateway)
+    : context_(context),
+      loop_(context.runtime.loop),
+      claims_(std::move(claims)),
+      reserve_gateway_(std::move(reserve_gateway)),
+      use_time_(loop_.Now()) {}
+
+void Playback::AdoptAdmission(Admission admission, GatewayReservation reservation) {
+  reservation_ = std::move(reservation);
+  OpenSessions(std::move(admission), /*is_takeover=*/false);
 }
 
-void Playback::AdoptAdmission(const Admission& admission, Quota::Reservation link_reservation,
-                              Quota::Reservation url_reservation) {
-  url_reservation_ = std::move(url_reservation);
-  streams_[claims_.rendition()].AdoptAdmission(admission, std::move(link_reservation));
+void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
+  // Repeated reports do not extend a pause, just as they do not at the head-ends.
+  if (reported_state_ != PlayerState::kPaused || !reservation_) use_time_ = loop_.Now();
+  if (connection_ && connection_->files) return done(connection_->files.get());
+  AddWaiter(open_waiters_, std::move(done));
+  if (!reservation_) TakeOverStream();
 }
 
-void Playback::LoadPresentation(Callback<Retryable<Presentation>> done) {
-  Presentation presentation;
-  for (RenditionStream& stream : streams_) {
-    if (!stream.rendition()) {
-      return stream.LoadRendition([this, done = std::move(done)](const Retryable<>& loaded) mutable {
-        if (!loaded) return done(std::unexpected(loaded.error()));
-        LoadPresentation(std::move(done));
-      });
+void Playback::TakeOverStream() {
+  auto reservation = reserve_gateway_(claims_);
+  if (!reservation) return Disconnect(reservation.error());
+  reservation_ = std::move(*reservation);
+  auto handle_admission = lifetime_.Bind([this](AdmissionResult admission) {
+    if (!admission) return Disconnect(admission.error());
+    if ((claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0) {
+      return Disconnect({{ErrorCode::kResourceExhausted, "no capacity for all renditions of the playback; retry later"},
+                         kRefusalRetryDelay});
     }
-    presentation.renditions.push_back(stream.rendition());
-  }
-  done(std::move(presentation));
+    OpenSessions(std::move(*admission), /*is_takeover=*/true);
+  });
+  StreamApi(context_.headend)
+      .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/true,
+                   std::move(handle_admission));
 }
 
-void Playback::LoadRendition(RenditionIndex index, Callback<Retryable<const Rendition*>> done) {
-  if (index >= streams_.size())
-    return done(MakeRetryable(MakeError(ErrorCode::kNotFound, "the title has no rendition {}", index)));
-  streams_[index].LoadRendition([this, index, done = std::move(done)](const Retryable<>& loaded) mutable {
-    if (!loaded) return done(std::unexpected(loaded.error()));
-    done(streams_[index].rendition().get());
+void Playback::OpenSessions(Admission admission, bool is_takeover) {
+  connection_ = std::make_unique<Connection>(*this, std::move(admission), is_takeover);
+  OnSessionOpened();
+}
+
+void Playback::OnSessionOpened() {
+  Connection& connection = *connection_;
+  if (connection.fetcher) return connection.fetcher->DispatchRequests();
+  const Presentation* presentation = connection.pool.GetPresentation();
+  if (presentation == nullptr) return;
+  auto& cached_files = context_.media.presentations[{GetTitleVersion(), claims_.renditions()}];
+  connection.files = cached_files.lock();
+  if (!connection.files) cached_files = connection.files = std::make_shared<PresentationFiles>(*presentation);
+  connection.fetcher =
+      std::make_unique<SegmentFetcher>(context_, connection.pool, *connection.files, connection.is_takeover);
+  for (auto& waiter : std::exchange(open_waiters_, {})) waiter(connection.files.get());
+}
+
+void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done) {
+  has_requested_segment_ = true;
+  use_time_ = loop_.Now();
+  OpenFiles([this, request, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+    if (!files) return done(std::unexpected(files.error()));
+    connection_->fetcher->FetchSegment(request, [this, request, done = std::move(done)](auto segment) mutable {
+      if (NeedsTakeover(segment)) return FetchSegment(request, std::move(done));
+      done(std::move(segment));
+    });
+    RenewIfNeeded();
   });
 }
 
-// If the rendition that supplies the video has the same audio, one stream serves both.
-void Playback::FetchSegment(RenditionIndex index, TrackIndex track, const Segment& segment,
-                            Callback<Retryable<BufferList>> done) {
-  if (!player_state_) player_state_ = PlayerState::kPlaying;
-  if (track == kVideoTrack) {
-    video_rendition_ = index;
-  } else if (const RenditionStream& video = streams_[video_rendition_];
-             index != video_rendition_ && video.is_active() && video.rendition()) {
-    const auto [entry, is_new] = has_same_audio_.try_emplace({index, video_rendition_});
-    if (is_new) entry->second = HaveSameAudio(*streams_[index].rendition()->media, *video.rendition()->media);
-    if (entry->second) index = video_rendition_;
+void Playback::OnUnitReceived(SessionPool::Session& session, const ReceivedUnit& unit) {
+  if (const Result<> added = connection_->fetcher->AddUnit(session, unit); !added) OnError(added.error());
+}
+
+void Playback::ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
+  if (std::exchange(reported_state_, state) != state) use_time_ = loop_.Now();
+  OpenFiles([=, this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+    if (!files) return done(std::unexpected(files.error()));
+    StorePosition(presentation_time, state, [=, this, done = std::move(done)](const Retryable<>& stored) mutable {
+      if (NeedsTakeover(stored)) return ReportPosition(presentation_time, state, std::move(done));
+      loop_.Post(lifetime_.Bind([this] {
+        if (reported_state_ == PlayerState::kStopped) CloseStream();
+      }));
+      done(stored);
+    });
+  });
+}
+
+void Playback::StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
+  Connection& connection = *connection_;
+  const std::optional<Duration> previous = std::exchange(connection.stored_position, presentation_time);
+  const bool has_played_on = state == PlayerState::kPlaying && connection.position_waiters.empty() && previous &&
+                             presentation_time >= *previous && presentation_time < *previous + kMaxReportInterval;
+  connection.pool.StorePosition(presentation_time, /*is_durable=*/!has_played_on);
+  if (has_played_on) return done({});
+  if (connection.position_waiters.empty()) connection.position_deadline = loop_.Now() + kPositionTimeout;
+  AddWaiter(connection.position_waiters, std::move(done));
+  RenewIfNeeded();
+}
+
+void Playback::OnPositionDurable() {
+  for (auto& waiter : std::exchange(connection_->position_waiters, {})) waiter({});
+}
+
+void Playback::OnRenewalNeeded() {
+  connection_->needs_renewal = true;
+  RenewIfNeeded();
+}
+
+void Playback::RenewIfNeeded() {
+  Connection& connection = *connection_;
+  const bool is_player_waiting =
+      !connection.fetcher || connection.fetcher->HasRequests() || !connection.position_waiters.empty();
+  if (!connection.needs_renewal || !is_player_waiting || std::exchange(connection.is_renewing, true)) return;
+  StreamApi(context_.headend)
+      .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/false,
+                   lifetime_.Bind(std::bind_front(&Playback::HandleRenewal, this)));
+}
+
+void Playback::HandleRenewal(const AdmissionResult& admission) {
+  SessionPool& pool = connection_->pool;
+  connection_->needs_renewal = connection_->is_renewing = false;
+  if (!admission) {
+    const ErrorCode code = admission.error().code;
+    const bool is_final =
+        code == ErrorCode::kPermissionDenied || code == ErrorCode::kNotFound || code == ErrorCode::kResourceExhausted;
+    if (is_final) return Disconnect(admission.error());
+  } else if (GetResumeEpoch(*admission) != GetResumeEpoch(pool.admission()) ||
+             (GetCoveredRenditions(pool.admission()) & ~GetCoveredRenditions(*admission)) != 0) {
+    // Another gateway may hold the new ticket too.
+    return Disconnect({{ErrorCode::kFailedPrecondition, "the stream has another ticket"}});
   }
-  if (track != kVideoTrack || streams_[index].rendition()->tracks.size() == 1) audio_rendition_ = index;
-  streams_[index].FetchSegment(track, segment, std::move(done));
+  pool.CompleteRenewal(admission);
 }
 
-void Playback::ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<StreamId>> done) {
-  player_state_ = state;
-  RenditionStream& stream = streams_[video_rendition_];
-  auto handle_result = [this, &stream, done = std::move(done)](const Retryable<>& stored) mutable {
-    if (!stored) return done(std::unexpected(stored.error()));
-    done(stream.stream_id());
-    loop_.Post(lifetime_.Bind([this] {
-      if (player_state_ != PlayerState::kStopped) return;
-      url_reservation_.reset();
-      std::ranges::for_each(streams_, &RenditionStream::CloseStream);
-    }));
-  };
-  stream.StorePosition(presentation_time, state == PlayerState::kPlaying, std::move(handle_result));
+// Posted, because a session must not be destroyed inside its events.
+void Playback::OnError(const Error& error) {
+  loop_.Post(lifetime_.Bind([this, error] {
+    spdlog::info("stream {} has ended: {}", FormatId(StreamId{claims_.stream_id()}), error.message);
+    // A repetition would fail in the same way.
+    Disconnect({{error.code == ErrorCode::kFailedPrecondition ? ErrorCode::kInternal : error.code, error.message}});
+  }));
 }
 
-Duration Playback::GetIdleTimeout(RenditionIndex index) const {
-  if (!player_state_ || (index != video_rendition_ && index != audio_rendition_)) return kUnusedTimeout;
-  return player_state_ == PlayerState::kPaused ? kPausedPlayerTimeout : kSilentPlayerTimeout;
+Duration Playback::GetIdleTimeout() const {
+  if (!reported_state_) return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
+  return reported_state_ == PlayerState::kPaused ? kPausedPlayerTimeout : kReportingPlayerTimeout;
 }
 
-bool Playback::CloseIdleStreams(TimePoint now) {
-  for (RenditionIndex index = 0; index < streams_.size(); ++index) {
-    RenditionStream& stream = streams_[index];
-    if (stream.is_active() && now >= stream.last_use_time() + GetIdleTimeout(index)) stream.CloseStream();
+std::optional<TimePoint> Playback::GetAbandonmentTime() const {
+  const bool is_abandoned = reservation_ && !reported_state_ && loop_.Now() >= use_time_ + kReportingPlayerTimeout;
+  return is_abandoned ? std::optional(use_time_) : std::nullopt;
+}
+
+void Playback::CheckTimeouts(TimePoint now) {
+  if (now >= use_time_ + GetIdleTimeout()) CloseStream();
+  if (connection_) {
+    connection_->pool.CloseIdleSessions(now);
+    if (!connection_->position_waiters.empty() && now >= connection_->position_deadline) OnRenewalNeeded();
   }
-  return std::ranges::none_of(streams_, &RenditionStream::is_active);
+}
+
+void Playback::CloseStream() {
+  if (connection_) connection_->pool.CloseStream();
+  Disconnect({{ErrorCode::kUnavailable, "the playback was closed before its nodes answered"}});
+}
+
+void Playback::Disconnect(const ApiError& error) {
+  lifetime_.Reset();
+  reservation_.reset();
+  const std::unique_ptr<Connection> connection = std::move(connection_);
+  for (auto& waiter : std::exchange(open_waiters_, {})) waiter(std::unexpected(error));
+  if (!connection) return;
+  if (connection->fetcher) connection->fetcher->FailRequests(error);
+  for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
 }
 
 }  // namespace stripecast

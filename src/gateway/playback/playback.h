@@ -1,52 +1,93 @@
 #pragma once
 
-#include <deque>
-
-#include "gateway/playback/rendition_stream.h"
+#include "gateway/playback/segment_fetcher.h"
+#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 
 enum class PlayerState : uint8_t { kPlaying, kPaused, kStopped };
 
-// Returns the rendition with the lowest bitrate. It supplies the audio, and a new playback is admitted for it.
-RenditionIndex GetBaseRendition(const proto::PlaybackClaims& claims);
+// What an open playback holds of its gateway's limits.
+struct GatewayReservation {
+  Quota::Reservation url;
+  Quota::Reservation link;
+};
 
-// One player's use of a title. It has a stream for each rendition that the player has recently fetched.
-// Completions may run inside the call.
-class Playback {
+// Returns the renditions that `admission` covers.
+RenditionMask GetCoveredRenditions(const Admission& admission);
+
+// One player's use of a title: one stream, with one position, for all of its renditions and tracks.
+//
+// Each operation opens the playback if needed, which takes the stream over from any other gateway or admits it again.
+// That is the only step that needs a head-end. Completions may run inside the call. Not thread-safe.
+class Playback final : private SessionPool::Observer {
  public:
-  Playback(PlaybackContext context, proto::PlaybackClaims claims);
+  using Reserver = std::function<Retryable<GatewayReservation>(const proto::PlaybackClaims&)>;
+
+  Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserver reserve_gateway);
 
   [[nodiscard]] const proto::PlaybackClaims& claims() const { return claims_; }
+  [[nodiscard]] bool has_reservation() const { return reservation_.has_value(); }
+  // Returns since when a player without reports has made no request, if that is over a minute.
+  [[nodiscard]] std::optional<TimePoint> GetAbandonmentTime() const;
 
-  // Opens the first stream of a new playback.
-  void AdoptAdmission(const Admission& admission, Quota::Reservation link_reservation,
-                      Quota::Reservation url_reservation);
-  void LoadPresentation(Callback<Retryable<Presentation>> done);
-  // Fails with kNotFound if the title has no such rendition.
-  void LoadRendition(RenditionIndex index, Callback<Retryable<const Rendition*>> done);
-  // Requires a successful LoadRendition.
-  void FetchSegment(RenditionIndex index, TrackIndex track, const Segment& segment,
-                    Callback<Retryable<BufferList>> done);
-  // Completes with the stream that holds the position.
-  void ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<StreamId>> done);
+  // Opens a new playback with an admission that the caller has obtained.
+  void AdoptAdmission(Admission admission, GatewayReservation reservation);
+  // The result is valid until the end of `done`.
+  void OpenFiles(Callback<Retryable<PresentationFiles*>> done);
+  void FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done);
+  // Unless the player has merely played on, `done` waits until a quorum has the position on disk.
+  void ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
 
-  // Returns true if no stream remains open.
-  bool CloseIdleStreams(TimePoint now);
+  // Call about once a second.
+  void CheckTimeouts(TimePoint now);
+  // Ends the stream's reservation and keeps its position.
+  void CloseStream();
+  // Frees all that the gateway holds and fails the waiting operations. After kFailedPrecondition they start again.
+  void Disconnect(const ApiError& error);
 
  private:
-  [[nodiscard]] Duration GetIdleTimeout(RenditionIndex index) const;
+  void TakeOverStream();
+  void OpenSessions(Admission admission, bool is_takeover);
+  // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
+  void RenewIfNeeded();
+  void HandleRenewal(const AdmissionResult& admission);
+  void StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
+  [[nodiscard]] Duration GetIdleTimeout() const;
+  [[nodiscard]] TitleVersion GetTitleVersion() const { return {claims_.title_id(), claims_.title_version()}; }
 
+  void OnSessionOpened() override;
+  void OnUnitReceived(SessionPool::Session& session, const ReceivedUnit& unit) override;
+  void OnPositionDurable() override;
+  void OnRenewalNeeded() override;
+  void OnError(const Error& error) override;
+
+  // The state from the grant of a ticket until Disconnect.
+  struct Connection {
+    Connection(Playback& playback, Admission admission, bool is_stream_takeover);
+
+    SessionPool pool;
+    bool is_takeover;
+    std::shared_ptr<PresentationFiles> files;  // Set with `fetcher` when the renditions are loaded.
+    std::unique_ptr<SegmentFetcher> fetcher;
+    std::optional<Duration> stored_position;
+    std::vector<Callback<Retryable<>>> position_waiters;
+    TimePoint position_deadline;
+    bool needs_renewal = false;
+    bool is_renewing = false;
+  };
+
+  PlaybackContext context_;
   EventLoop& loop_;
   proto::PlaybackClaims claims_;
-  std::deque<RenditionStream> streams_;
-  // The streams that served the latest segments.
-  RenditionIndex video_rendition_ = claims_.rendition();
-  RenditionIndex audio_rendition_ = claims_.rendition();
-  std::map<std::pair<RenditionIndex, RenditionIndex>, bool> has_same_audio_;
-  std::optional<PlayerState> player_state_;  // Unknown until the first segment request or report.
-  Quota::Reservation url_reservation_;
-  Lifetime lifetime_;
+  Reserver reserve_gateway_;
+  std::optional<GatewayReservation> reservation_;
+  std::unique_ptr<Connection> connection_;
+  std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
+  std::optional<PlayerState> reported_state_;
+  bool has_requested_segment_ = false;
+  TimePoint use_time_;
+  Lifetime lifetime_;  // Ends at Disconnect.
 };
 
 }  // namespace stripecast

@@ -17,6 +17,8 @@ bool PlaybackClock::Update(const Demand& demand, TimePoint now) {
   update_time_ = now;
   limit_ = std::min(demand.requested_end, demand.received_end);
   playhead_ = std::min(playhead_, limit_);
+  const bool has_skipped = std::min(demand.last_release, limit_) - playhead_ >= kMinJump;
+  if (has_skipped) playhead_ = std::min(demand.last_release, limit_);
 
   const Duration jump =
       std::min(std::min(demand.target, limit_) - playhead_, FromSeconds(lead_seconds_.GetBalance(now)));
@@ -26,7 +28,7 @@ bool PlaybackClock::Update(const Demand& demand, TimePoint now) {
   }
   PlaybackState state = PlaybackState::kPlaying;
   if (playhead_ == limit_) state = limit_ == demand.requested_end ? PlaybackState::kPaused : PlaybackState::kStalled;
-  return std::exchange(state_, state) != state || jump >= kMinJump;
+  return std::exchange(state_, state) != state || jump >= kMinJump || has_skipped;
 }
 
 TimePoint PlaybackClock::GetNextUpdateTime() const {

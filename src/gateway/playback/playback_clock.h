@@ -5,16 +5,18 @@
 
 namespace stripecast {
 
-// The playhead that a gateway reports to the nodes, from one seek to the next. It paces a player that it cannot see.
+// The playhead that a gateway reports to the nodes, from one seek to the next. It defines the guaranteed rate.
 //
 // The playhead advances in real time through what the player has requested and the gateway has received. It jumps ahead
-// for a player that waits: by `max_lead` at once, and after that by 5% of real time, however fast the player asks.
+// for a player that waits: by `max_lead` at once, and after that by 5% of real time, however fast the player asks. It
+// also skips the waits for units that were prefetched, so that the guarantee always applies to the next missing unit.
 class PlaybackClock {
  public:
   struct Demand {
     Duration requested_end{};
     Duration received_end{};
-    Duration target{};  // The playhead that would serve the player now.
+    Duration target{};        // The playhead that would serve the player now.
+    Duration last_release{};  // The playhead that releases the last received unit.
   };
 
   PlaybackClock(Duration playhead, Duration max_lead, TimePoint now);

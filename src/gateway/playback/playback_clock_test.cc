@@ -26,6 +26,14 @@ TEST(PlaybackClockTest, PausesAtTheEndOfTheRequestsWithoutSavingTime) {
   EXPECT_EQ(clock.playhead(), 16s);
 }
 
+TEST(PlaybackClockTest, SkipsPrefetchedUnitsWithoutSpendingTheLead) {
+  PlaybackClock clock(0s, 4s, kStart);
+  EXPECT_TRUE(clock.Update({.requested_end = 60s, .received_end = 60s, .last_release = 54s}, kStart));
+  EXPECT_EQ(clock.playhead(), 54s);
+  clock.Update({.requested_end = 64s, .received_end = 60s, .target = 58s, .last_release = 54s}, kStart);
+  EXPECT_EQ(clock.playhead(), 58s);
+}
+
 TEST(PlaybackClockTest, StallsUntilTheNextUnitArrives) {
   PlaybackClock clock(0s, 4s, kStart);
   clock.Update({.requested_end = 4s, .received_end = 2s}, kStart);

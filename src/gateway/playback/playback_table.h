@@ -6,31 +6,26 @@
 
 namespace stripecast {
 
-// The playbacks that one gateway serves. A Playback is removed, on a timer, once it has no open stream, so a pointer to
-// it is valid until the end of the current callback and inside the playback's own completions.
+// The playbacks that one event loop serves, and their limits. A Playback is removed, on a timer, once it is closed, so
+// a reference to it is valid until the end of the current callback and inside the playback's own completions.
 class PlaybackTable {
  public:
-  struct StartedPlayback {
-    Playback* playback = nullptr;
-    Duration media_time{};  // The stored position.
-  };
-  using StartCallback = Callback<Retryable<StartedPlayback>>;
-
   // `link_budget` must outlive the table.
   PlaybackTable(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, LinkBudget& link_budget);
 
   void UpdateKeys(const KeyRing& keys);
-  // Admits a playback of the title of `link`, or continues `resumed_stream` if that is not zero. That fails with
-  // kNotFound unless the stream is of the link's account and the title's current version.
-  void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done);
   // Returns the playback, which another gateway may have served until now.
   Playback& GetPlayback(const proto::PlaybackClaims& claims);
+  // Reserves one playback of the link and the bitrate of `claims`; see LinkBudget::ReserveBitrate.
+  Retryable<GatewayReservation> ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback);
+  // Frees what the playbacks of a stream hold in this table, and leaves the stream's reservation in the cluster.
+  void DisconnectStream(StreamId id);
 
   [[nodiscard]] HeadendClient& headend() { return *headend_; }
 
  private:
-  void AdmitPlayback(proto::PlaybackClaims claims, StartCallback done);
-  void ResumePlayback(proto::PlaybackClaims claims, StartCallback done);
+  // Closes the link's playback that has been idle longest, if its player has probably left.
+  void CloseAbandonedPlayback(uint64_t link_id);
   void RemoveIdlePlaybacks();
 
   Runtime runtime_;
@@ -38,9 +33,9 @@ class PlaybackTable {
   LinkBudget& link_budget_;
   double reported_playback_count_ = 0;  // This table's share of the gauge.
   Quota url_quota_;
-  RenditionCache renditions_;
-  std::unique_ptr<HeadendClient> headend_;                   // Its pending completions hold reservations.
-  std::map<uint64_t, std::unique_ptr<Playback>> playbacks_;  // By the id of the first stream.
+  MediaCache media_;
+  std::unique_ptr<HeadendClient> headend_;                       // Its pending completions hold reservations.
+  std::map<std::pair<StreamId, uint64_t>, Playback> playbacks_;  // By stream and PlaybackClaims.resume_epoch.
   std::unique_ptr<Timer> sweep_timer_;
 };
 

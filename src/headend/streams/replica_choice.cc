@@ -4,8 +4,6 @@
 #include <numeric>
 #include <span>
 
-#include "base/time.h"
-
 namespace stripecast {
 namespace {
 
@@ -44,10 +42,6 @@ void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::Ti
 }
 
 }  // namespace
-
-double GetMeanBitrate(const proto::RenditionInfo& rendition) {
-  return 8 * static_cast<double>(rendition.data_bytes()) / ToSeconds(Duration(rendition.duration_us()));
-}
 
 std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   std::vector<uint32_t> indexes(version.renditions_size());

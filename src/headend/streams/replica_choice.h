@@ -4,12 +4,11 @@
 #include <vector>
 
 #include "headend/catalog/title_record.h"
+#include "protocol/rendition_info.h"
 #include "protocol/ticket.pb.h"
 
 // The order in which a stream tries the replicas of its title: pure functions.
 namespace stripecast {
-
-double GetMeanBitrate(const proto::RenditionInfo& rendition);
 
 // Returns the indexes of the renditions of `version`, from the highest mean bitrate down.
 std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version);

@@ -128,7 +128,8 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const StreamId id = GetStreamId(operation.record());
   const proto::Ticket& request = operation.record().ticket();
   if (record.ticket().resume_epoch() == 0) {
-    if (operation.kind() == Operation::ADMIT_ONCE) return ReserveStream(operation.record(), std::move(done));
+    if (operation.kind() == Operation::ADMIT_ONCE)
+      return ReserveStream(operation.record(), /*is_new_viewer=*/true, std::move(done));
     if (operation.kind() == Operation::RENEW && !IsGroupKnown(context_.cluster, GetHomeGroup(id))) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", GetHomeGroup(id)));
     }
@@ -222,11 +223,11 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
   // The old viewer has the old version's timeline.
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (is_new_viewer && title != nullptr) SelectCurrentVersion(*title, ticket);
-  ReserveStream(std::move(record), std::move(done));
+  ReserveStream(std::move(record), is_new_viewer, std::move(done));
 }
 
-void StreamCoordinator::ReserveStream(proto::StreamRecord record, RecordCompletion done) {
-  router_.ReserveStream(std::move(record),
+void StreamCoordinator::ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  router_.ReserveStream(std::move(record), /*may_downgrade=*/is_new_viewer,
                         lifetime_.Bind([this, done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
                           if (!reserved || reserved->ticket().group() == group_) return done(std::move(reserved));
                           quorum_.WriteRecord(*reserved, std::move(done));

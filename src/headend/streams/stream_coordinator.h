@@ -36,7 +36,8 @@ class StreamCoordinator {
   void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   // Uses the existing reservation, or else a new one.
   void IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  void ReserveStream(proto::StreamRecord record, RecordCompletion done);
+  // Only a new viewer may get fewer renditions than `record` has.
+  void ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
 
   StreamContext context_;
   GroupIndex group_;

@@ -75,13 +75,14 @@ double StreamRouter::GetLoadScore(GroupIndex group) const {
   return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
 }
 
-void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion done) {
+void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade, RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (!IsCurrentVersion(context_.catalog, ticket)) {
     // The head-end that took the request may have a later catalog.
-    return ConfirmCatalog([this, record, done = std::move(done)](const Result<>& complete) mutable {
-      if (IsCurrentVersion(context_.catalog, record.ticket())) return ReserveStream(std::move(record), std::move(done));
+    return ConfirmCatalog([this, record, may_downgrade, done = std::move(done)](const Result<>& complete) mutable {
+      if (IsCurrentVersion(context_.catalog, record.ticket()))
+        return ReserveStream(std::move(record), may_downgrade, std::move(done));
       if (!complete) return done(ForwardError(complete));
       done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
                      FormatId(TitleId{record.ticket().title_id()})));
@@ -93,6 +94,10 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, RecordCompletion do
   ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);
 
   auto candidates = ListCandidateTickets(*title, ticket, std::bind_front(&StreamRouter::GetLoadScore, this));
+  if (!may_downgrade) {
+    std::erase_if(candidates,
+                  [&](const proto::Ticket& candidate) { return candidate.rendition() != ticket.rendition(); });
+  }
   if (candidates.empty())
     return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
   const uint32_t requested_rendition = candidates.front().rendition();

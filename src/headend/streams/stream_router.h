@@ -21,9 +21,9 @@ class StreamRouter {
   void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
 
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
-  // An adaptive stream gets the highest rendition that fits, from its own down.
+  // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
-  void ReserveStream(proto::StreamRecord record, RecordCompletion done);
+  void ReserveStream(proto::StreamRecord record, bool may_downgrade, RecordCompletion done);
 
   // Sends `record` to its secondary groups. Returns it without the renditions of those that have no reservation for it.
   // Fails only if `record` is revoked and a group has not stored that.

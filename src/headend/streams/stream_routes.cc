@@ -141,7 +141,9 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
 
 void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
   RecordCompletion done = ReplyWithGrant(call, admission_count_);
-  if (request.idempotency_key().empty()) return router_.ReserveStream(std::move(record), std::move(done));
+  if (request.idempotency_key().empty()) {
+    return router_.ReserveStream(std::move(record), /*may_downgrade=*/true, std::move(done));
+  }
   // Every head-end derives the same id, so the owner of its home group sees all repetitions.
   const GroupIndex home_group = GetTitleHomeGroup(*context_.catalog.FindByName(request.title()));
   const Json key = {request.idempotency_key(), request.account(), record.ticket().title_id(), request.rendition()};

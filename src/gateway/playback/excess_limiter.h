@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "gateway/playback/link_budget.h"
+
+namespace stripecast {
+
+// One playback's share of the gateway's spare capacity. A transfer starts at once, and the playback's next one waits
+// until the link has paid for it, so competing playbacks take turns. Not thread-safe.
+class ExcessLimiter {
+ public:
+  // `link_budget` must outlive the limiter.
+  ExcessLimiter(LinkBudget& link_budget, TimePoint now)
+      : link_budget_(link_budget),
+        reserved_seeks_(kReservedSeeksPerSecond, kReservedSeekBurst, now),
+        transfers_(kMaxTransfersPerSecond, kMaxTransferBurst, now) {}
+
+  // Both return false if the caller must wait until next_time().
+  bool TryAcquireTransfer(uint64_t byte_count, TimePoint now) {
+    if (now < next_time_) return false;
+    transfers_.Consume(1, now);
+    next_time_ = std::max(link_budget_.ChargeSpareCapacity(byte_count, now), now + transfers_.GetDelay(1, now));
+    return true;
+  }
+  // Occasional seeks are part of the reservation.
+  bool TryAcquireSeek(uint64_t byte_count, TimePoint now) {
+    if (TryAcquireTransfer(byte_count, now)) return true;
+    if (reserved_seeks_.GetBalance(now) < 1) return false;
+    reserved_seeks_.Consume(1, now);
+    return true;
+  }
+
+  [[nodiscard]] TimePoint next_time() const { return next_time_; }
+
+ private:
+  static constexpr double kReservedSeeksPerSecond = 0.2;
+  static constexpr double kReservedSeekBurst = 8;
+  // Each transfer is a message to the nodes, which accept 100 a second on a connection.
+  static constexpr double kMaxTransfersPerSecond = 60;
+  static constexpr double kMaxTransferBurst = 200;
+
+  LinkBudget& link_budget_;
+  TokenBucket reserved_seeks_;
+  TokenBucket transfers_;
+  TimePoint next_time_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,120 @@
+#include "gateway/playback/playback_starter.h"
+
+#include <bit>
+
+#include "client/api/catalog_api.h"
+#include "protocol/credentials.h"
+#include "protocol/rendition_info.h"
+
+namespace stripecast {
+namespace {
+
+// A playback's URL is valid for at least the title's duration and this time for pauses and rewinds.
+constexpr Duration kPlaybackGracePeriod = 12h;
+
+}  // namespace
+
+void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done) {
+  if (link.title().empty()) return done(MakeRetryable(MakeError(ErrorCode::kInvalidArgument, "no title is named")));
+  const auto start = std::make_shared<Start>();
+  *start->claims.mutable_link() = std::move(link);
+  start->claims.set_stream_id(std::to_underlying(resumed_stream));
+  start->done = std::move(done);
+  const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
+    if (!location) return start->done(MakeRetryable(ForwardError(location)));
+    const proto::TitleInfo& title = start->title = location->title();
+    start->adaptivity = {
+        .is_adaptive = true,
+        .has_separate_audio = !titles_with_common_audio_.contains({title.title_id(), title.version()})};
+    if (start->claims.stream_id() != 0) return LookUpStream(start);
+    RequestAdmission(start, /*is_new_playback=*/true);
+  };
+  CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
+}
+
+void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
+  const StreamId id{start->claims.stream_id()};
+  StreamApi(table_.headend()).LookUpStream(id, [this, start, id](const Result<proto::StreamInfo>& stream) {
+    if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
+    if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
+        stream->state() == "revoked") {
+      return start->done(
+          MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
+    }
+    table_.DisconnectStream(id);
+    RequestAdmission(start, /*is_new_playback=*/stream->state() == "stopped");
+  });
+}
+
+Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder ladder, bool is_new_playback) {
+  start.reservation = {};
+  for (;; ladder.erase(ladder.begin())) {
+    RenditionMask renditions = 0;
+    for (const auto& [bits_per_second, index] : ladder) renditions |= GetRenditionBit(index);
+    const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? ladder.rbegin()->first : 0;
+    start.claims.set_renditions(renditions);
+    start.claims.set_reserved_bits_per_second(static_cast<uint64_t>(ladder.begin()->first + audio_rate));
+    auto reservation = table_.ReserveGateway(start.claims, is_new_playback);
+    if (reservation) {
+      start.reservation = std::move(*reservation);
+      return ladder.begin()->second;
+    }
+    if (ladder.size() == 1) return std::unexpected(reservation.error());
+  }
+}
+
+void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback) {
+  Ladder ladder;
+  for (const proto::RenditionInfo& rendition : start->title.renditions()) {
+    ladder.emplace(GetMeanBitrate(rendition), ladder.size());
+  }
+  const Retryable<RenditionIndex> rendition = ReserveLadder(*start, std::move(ladder), is_new_playback);
+  if (!rendition) return start->done(std::unexpected(rendition.error()));
+
+  const proto::PlaybackClaims& claims = start->claims;
+  const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
+  StreamApi api(table_.headend());
+  if (claims.stream_id() != 0)
+    return api.ResumeStreamAs(StreamId{claims.stream_id()}, start->adaptivity, open_playback);
+  api.AdmitStream({.title = claims.link().title(),
+                   .rendition = *rendition,
+                   .title_version = start->title.version(),
+                   .account = claims.link().account(),
+                   .adaptivity = start->adaptivity},
+                  open_playback);
+}
+
+void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission) {
+  if (!admission) return start->done(std::unexpected(admission.error()));
+  const Result<proto::Ticket> ticket = ReadUnverifiedTicket(admission->ticket);
+  if (!ticket) return start->done(MakeRetryable(ForwardError(ticket)));
+  // The grant may have fewer renditions than the title, or be for its previous version.
+  Ladder ladder;
+  for (const auto& grant : admission->renditions) ladder.emplace(grant.bits_per_second(), grant.rendition());
+  const Retryable<RenditionIndex> rendition = ReserveLadder(*start, std::move(ladder), /*is_new_playback=*/false);
+  if (!rendition) return start->done(std::unexpected(rendition.error()));
+
+  proto::PlaybackClaims& claims = start->claims;
+  claims.set_stream_id(ticket->stream_id());
+  claims.set_resume_epoch(ticket->resume_epoch());
+  claims.set_title_id(ticket->title_id());
+  claims.set_title_version(ticket->title_version());
+  const WallTime end_time =
+      loop_.GetWallTime() + Duration(start->title.renditions(0).duration_us()) + kPlaybackGracePeriod;
+  claims.set_expiry_unix_s(std::max<int64_t>(claims.link().expiry_unix_s(), end_time.time_since_epoch() / 1s));
+
+  Playback& playback = table_.GetPlayback(claims);
+  playback.AdoptAdmission(*admission, std::move(start->reservation));
+  const bool has_all_renditions = std::cmp_equal(std::popcount(claims.renditions()), admission->rendition_count);
+  playback.OpenFiles([this, start, has_all_renditions, index = *rendition,
+                      media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
+    if (!files) return start->done(std::unexpected(files.error()));
+    if (has_all_renditions && !(*files)->HasSeparateAudio()) {
+      titles_with_common_audio_.emplace(start->claims.title_id(), start->claims.title_version());
+    }
+    const Duration time_offset = (*files)->presentation().renditions[index]->time_offset;
+    start->done(StartedPlayback{start->claims, **files, std::max<Duration>(media_time - time_offset, 0s)});
+  });
+}
+
+}  // namespace stripecast

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/playback/playback_table.h"
+#include "protocol/catalog.pb.h"
+
+namespace stripecast {
+
+struct StartedPlayback {
+  const proto::PlaybackClaims& claims;
+  PresentationFiles& files;
+  Duration presentation_time{};  // The stored position.
+};
+
+// Admits new playbacks and resumes streams. A playback gets the highest rendition for which both the gateway's link and
+// the cluster have capacity, and all lower ones. Not thread-safe.
+class PlaybackStarter {
+ public:
+  // The result is valid until the end of the call.
+  using StartCallback = Callback<Retryable<StartedPlayback>>;
+
+  // `table` must outlive the starter.
+  PlaybackStarter(EventLoop& loop, PlaybackTable& table) : loop_(loop), table_(table) {}
+
+  // Admits a playback of the title of `link`, or resumes `resumed_stream` if that is not zero, which ends the stream's
+  // earlier playbacks. That fails with kNotFound unless the stream is of the link's account and title.
+  void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done);
+
+ private:
+  struct Start {
+    proto::PlaybackClaims claims;
+    proto::TitleInfo title;
+    Adaptivity adaptivity;
+    GatewayReservation reservation;
+    StartCallback done;
+  };
+  // Rendition indexes by their mean bitrate, from the highest down.
+  using Ladder = std::multimap<double, RenditionIndex, std::greater<>>;
+
+  // Reserves the gateway for as much of `ladder` as fits, and notes that in the claims. Returns the highest rendition.
+  Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, bool is_new_playback);
+  void LookUpStream(const std::shared_ptr<Start>& start);
+  void RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback);
+  void OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission);
+
+  EventLoop& loop_;
+  PlaybackTable& table_;
+  // The titles in which every rendition is known to have all audio. Others also reserve their lowest rendition.
+  std::set<TitleVersion> titles_with_common_audio_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,193 @@
+#include "gateway/playback/segment_fetcher.h"
+
+namespace stripecast {
+namespace {
+
+// One feed serves a player's tracks if they are at most this many units apart, and a change of its audio track, which
+// starts at its playhead.
+constexpr size_t kRecentUnitCount = 32;
+// Audio that leads by more would leave too much video waiting in memory.
+constexpr UnitIndex kMaxAudioLead = kRecentUnitCount / 2;
+// Covers a player that probes a segment before it fetches it. A later repetition is a seek.
+constexpr Duration kServedVideoRetention = 300ms;
+constexpr Duration kRequestTimeout = 25s;
+constexpr size_t kMaxRequestCount = 64;
+
+std::unexpected<ApiError> MakeUnavailableError(std::string_view cause) {
+  return MakeRetryable(MakeError(ErrorCode::kUnavailable, "cannot deliver the segment: {}", cause));
+}
+
+}  // namespace
+
+SegmentFetcher::SegmentFetcher(PlaybackContext context, SessionPool& pool, PresentationFiles& files, bool is_takeover)
+    : loop_(context.runtime.loop),
+      pool_(pool),
+      files_(files),
+      is_takeover_(is_takeover),
+      limiter_(context.link_budget, loop_.Now()),
+      timer_(loop_.CreateTimer([this] { DispatchRequests(); })) {}
+
+void SegmentFetcher::FetchSegment(SegmentRequest request, Callback<Retryable<BufferList>> done) {
+  if (request.location.track == kVideoTrack) latest_video_request_ = request;
+  requests_.remove_if([this](PendingRequest& pending) { return TryComplete(pending); });
+  if (requests_.size() >= kMaxRequestCount) {
+    return done(MakeUnavailableError(fmt::format("{} requests are waiting", requests_.size())));
+  }
+  const UnitIndex first_unit = request.segment.first_unit;
+  requests_.push_back({std::move(request), first_unit, {}, 0, loop_.Now() + kRequestTimeout, std::move(done)});
+  DispatchRequests();
+}
+
+Result<> SegmentFetcher::AddUnit(SessionPool::Session& session, const ReceivedUnit& unit) {
+  auto fragments = session.feed->AddUnit(unit);
+  if (!fragments) return ForwardError(fragments);
+  if (recent_units_.size() == kRecentUnitCount) recent_units_.pop_front();
+  recent_units_.push_back({session.rendition, unit.index, session.feed->id(), std::move(*fragments)});
+  for (PendingRequest& request : requests_) CollectFragments(request);
+  timer_->StartAfter(0s);
+  return {};
+}
+
+void SegmentFetcher::FailRequests(const ApiError& error) {
+  for (PendingRequest& request : std::exchange(requests_, {})) request.done(std::unexpected(error));
+}
+
+void SegmentFetcher::DispatchRequests() {
+  requests_.remove_if([this](PendingRequest& request) { return TryComplete(request); });
+  requests_.sort([](const auto& first, const auto& second) { return first.next_unit < second.next_unit; });
+  for (SessionPool::Session& session : pool_.sessions()) session.awaited_end_unit = 0;
+  // The running feeds are claimed first, so that no seek ends one that a request needs.
+  for (const PendingRequest& request : requests_) TryAwaitFeed(request);
+
+  TimePoint next_time = ExpireServedVideo();
+  for (const PendingRequest& request : requests_) {
+    next_time = std::min({next_time, request.expiry_time, TryAwaitFeed(request) ? next_time : StartFeed(request)});
+  }
+  for (SessionPool::Session& session : pool_.sessions()) {
+    if (!session.feed) continue;
+    next_time = std::min(next_time, session.feed->UpdateSchedule(session.awaited_end_unit, limiter_, loop_.Now()));
+  }
+  if (next_time != TimePoint::max()) timer_->StartAt(next_time);
+}
+
+// A unit holds all tracks, so audio comes from the units that the player's video is about to need, if they have it.
+RenditionIndex SegmentFetcher::ChooseSource(const PendingRequest& request) {
+  if (!latest_video_request_) return request.location.rendition;
+  const RenditionIndex video_rendition = latest_video_request_->location.rendition;
+  const UnitIndex video_unit = latest_video_request_->segment.first_unit;
+  const bool is_near = request.next_unit >= video_unit && request.next_unit < video_unit + kMaxAudioLead;
+  return is_near && files_.HasSameAudio(request.location, video_rendition) ? video_rendition
+                                                                           : request.location.rendition;
+}
+
+SegmentFetcher::RecentUnit* SegmentFetcher::FindUnit(TrackLocation location, UnitIndex index) {
+  const auto unit = std::ranges::find_if(recent_units_, [&](const RecentUnit& recent) {
+    if (recent.index != index) return false;
+    if (location.track != kVideoTrack) return files_.HasSameAudio(location, recent.rendition);
+    return recent.rendition == location.rendition && loop_.Now() < recent.video_expiry_time;
+  });
+  return unit == recent_units_.end() ? nullptr : &*unit;
+}
+
+SessionPool::Session* SegmentFetcher::FindFeed(uint64_t feed_id) {
+  for (SessionPool::Session& session : pool_.sessions()) {
+    if (session.feed && session.feed->id() == feed_id) return &session;
+  }
+  return nullptr;
+}
+
+// Only the first feed to deliver a unit advances when it is served, so of two feeds that meet, the second stops.
+void SegmentFetcher::CollectFragments(PendingRequest& request) {
+  for (; request.next_unit <= request.segment.last_unit; ++request.next_unit) {
+    RecentUnit* unit = FindUnit(request.location, request.next_unit);
+    if (unit == nullptr) return;
+    const BufferList& fragment = unit->fragments[request.location.track];
+    request.parts.insert(request.parts.end(), fragment.begin(), fragment.end());
+    request.feed_id = unit->feed_id;
+    if (request.location.track == kVideoTrack) {
+      unit->video_expiry_time = std::min(unit->video_expiry_time, loop_.Now() + kServedVideoRetention);
+      video_feed_id_ = unit->feed_id;
+    }
+    SessionPool::Session* session = FindFeed(unit->feed_id);
+    if (session == nullptr || session->rendition != ChooseSource(request)) continue;
+    session->feed->RecordServedUnit(unit->index);
+    session->use_time = loop_.Now();
+  }
+}
+
+bool SegmentFetcher::TryComplete(PendingRequest& request) {
+  if (*request.is_aborted) {
+    request.done(MakeUnavailableError("the request was aborted"));
+    return true;
+  }
+  CollectFragments(request);
+  const SessionPool::Session* source = FindFeed(request.feed_id);
+  const bool has_expired = loop_.Now() >= request.expiry_time;
+  if (request.next_unit > request.segment.last_unit &&
+      (source == nullptr || !source->feed->IsStarting() || has_expired)) {
+    request.done(std::move(request.parts));
+    return true;
+  }
+  if (has_expired) {
+    request.done(MakeUnavailableError(fmt::format("unit {} has not arrived from the nodes", request.next_unit)));
+  }
+  return has_expired;
+}
+
+bool SegmentFetcher::TryAwaitFeed(const PendingRequest& request) {
+  const bool is_complete = request.next_unit > request.segment.last_unit;
+  const RenditionIndex rendition = ChooseSource(request);
+  for (SessionPool::Session& session : pool_.sessions()) {
+    // Its first feed may serve this request too.
+    if (!session.is_open && session.rendition == rendition && session.awaited_end_unit != 0) return true;
+    if (!session.feed) continue;
+    const UnitIndex next_unit = session.feed->next_unit();
+    const bool is_in_reach = session.rendition == rendition && request.next_unit >= next_unit &&
+                             request.next_unit <= std::max(next_unit + 1, session.awaited_end_unit);
+    if (is_complete ? session.feed->id() == request.feed_id : is_in_reach) {
+      session.awaited_end_unit = std::max(session.awaited_end_unit, request.segment.last_unit + 1);
+      return true;
+    }
+  }
+  return false;
+}
+
+TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
+  const bool is_video = request.location.track == kVideoTrack;
+  const RenditionIndex index = ChooseSource(request);
+  SessionPool::Session* session = pool_.AcquireSession(index, is_video ? nullptr : FindFeed(video_feed_id_));
+  if (session == nullptr) return TimePoint::max();
+  session->awaited_end_unit = request.segment.last_unit + 1;
+  if (!session->is_open) return TimePoint::max();
+  const Rendition& rendition = *files_.presentation().renditions[index];
+  if (!limiter_.TryAcquireSeek(EstimateByteCount(rendition, kViewerBuffer), loop_.Now())) {
+    session->awaited_end_unit = 0;
+    return limiter_.next_time();
+  }
+
+  const bool is_first_feed = last_feed_id_ == 0;
+  UnitFeed::Options options{.id = ++last_feed_id_, .first_unit = request.next_unit};
+  // After a seek, the player may start at the very end of the segment, which leaves no time for a failover of the next.
+  if (!is_first_feed)
+    options.startup_end_unit = std::min(request.segment.last_unit + 2, rendition.timeline.unit_count());
+  // Reading ahead for all playbacks of a dead gateway at once would delay the units that are needed first.
+  options.read_ahead_unit = request.next_unit + (is_first_feed && is_takeover_ ? 1 : 0);
+  session->feed.emplace(*session->stream, rendition, options, loop_.Now());
+  session->use_time = loop_.Now();
+  return TimePoint::max();
+}
+
+// Video is most of a gateway's memory.
+TimePoint SegmentFetcher::ExpireServedVideo() {
+  TimePoint next_time = TimePoint::max();
+  for (const TimePoint now = loop_.Now(); RecentUnit & unit : recent_units_) {
+    if (now >= unit.video_expiry_time) {
+      unit.fragments[kVideoTrack] = BufferList();
+    } else {
+      next_time = std::min(next_time, unit.video_expiry_time);
+    }
+  }
+  return next_time;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <list>
+
+#include "client/api/stream_api.h"
+#include "gateway/playback/playback_context.h"
+#include "gateway/playback/unit_feed.h"
+
+namespace stripecast {
+
+// The sessions of one adaptive ticket. Each receives one rendition at one position, so a player has several only while
+// it changes quality or reads its tracks from different units. One stays open in each group of the ticket, which holds
+// the reservation there and learns of a revocation. Not thread-safe.
+class SessionPool {
+ public:
+  struct Session final : StreamObserver {
+    Session(SessionPool& owner, RenditionIndex rendition_index, GroupIndex group_index, uint32_t session_index)
+        : pool(owner), rendition(rendition_index), group(group_index), index(session_index) {}
+
+    void OnOpened() override { pool.HandleOpened(*this); }
+    void OnUnitReceived(const ReceivedUnit& unit) override { pool.observer_.OnUnitReceived(*this, unit); }
+    void OnPositionDurable() override {
+      if (pool.position_writer_ == this) pool.observer_.OnPositionDurable();
+    }
+    void OnError(const Error& error) override { pool.observer_.OnError(error); }
+
+    SessionPool& pool;
+    RenditionIndex rendition;
+    GroupIndex group;
+    uint32_t index;
+    std::unique_ptr<StreamSession> stream;
+    bool is_open = false;
+    // The pool's user sets the remaining fields.
+    std::optional<UnitFeed> feed;
+    UnitIndex awaited_end_unit = 0;  // Not 0 while a request needs the session.
+    TimePoint use_time;
+  };
+
+  // No method may destroy the pool.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void OnSessionOpened() = 0;
+    virtual void OnUnitReceived(Session& session, const ReceivedUnit& unit) = 0;
+    virtual void OnPositionDurable() = 0;
+    // Nodes have rejected the ticket. The sessions wait for CompleteRenewal.
+    virtual void OnRenewalNeeded() = 0;
+    virtual void OnError(const Error& error) = 0;
+  };
+
+  // Starts to load `renditions`, which `admission` covers. `observer` must outlive the pool.
+  SessionPool(PlaybackContext context, TitleVersion title, RenditionMask renditions, Admission admission,
+              Observer& observer);
+
+  // Returns null until all renditions are loaded.
+  [[nodiscard]] const Presentation* GetPresentation() const { return unloaded_ == 0 ? &presentation_ : nullptr; }
+  [[nodiscard]] std::list<Session>& sessions() { return sessions_; }
+  [[nodiscard]] const Admission& admission() const { return admission_; }
+
+  // Returns a session of `rendition` that no request needs, other than `excluded`. It may be new and not yet open.
+  // Returns null if the group's limit of sessions prevents that.
+  Session* AcquireSession(RenditionIndex rendition, const Session* excluded);
+  void CloseIdleSessions(TimePoint now);
+  // Stores the position as soon as a session is open. With `is_durable`, OnPositionDurable follows; until then, later
+  // calls must set it too. Requires a presentation.
+  void StorePosition(Duration presentation_time, bool is_durable);
+  // `admission` has the same resume epoch and renditions as the present one.
+  void CompleteRenewal(const Result<Admission>& admission);
+  // Ends the reservations.
+  void CloseStream();
+
+ private:
+  [[nodiscard]] StreamGrant MakeGrant(RenditionIndex rendition) const;
+  [[nodiscard]] Session* FindLatestSession(GroupIndex group);
+  // Makes room in the group if needed.
+  Session* OpenSession(RenditionIndex rendition, const Session* excluded);
+  void LoadRenditions();
+  void HandleOpened(Session& session);
+  void WritePosition();
+
+  PlaybackContext context_;
+  TitleVersion title_;
+  Admission admission_;
+  Observer& observer_;
+  Presentation presentation_;
+  RenditionMask unloaded_;
+  std::list<Session> sessions_;
+  std::vector<std::pair<RenditionIndex, Completion<StreamGrant>>> renewals_;
+
+  std::optional<Duration> unwritten_position_;
+  bool is_position_durable_ = false;
+  Session* position_writer_ = nullptr;  // It stays open.
+  uint32_t position_term_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

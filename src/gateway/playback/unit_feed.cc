@@ -1,0 +1,79 @@
+#include "gateway/playback/unit_feed.h"
+
+namespace stripecast {
+namespace {
+
+// A prefetch also restores the lead that the clock keeps over a player in real time.
+constexpr UnitIndex kExtraPrefetchUnitCount = 2;
+constexpr double kMaxClockReportsPerSecond = 10;
+
+// A player that starts at the end of a segment needs that one and the next at once.
+Duration GetMaxLead(const Rendition& rendition) {
+  return std::max<Duration>(2 * rendition.tracks[kVideoTrack].max_duration, 4s);
+}
+
+}  // namespace
+
+uint64_t EstimateByteCount(const Rendition& rendition, Duration duration) {
+  return static_cast<uint64_t>(static_cast<double>(rendition.mean_bits_per_second) / 8 * ToSeconds(duration));
+}
+
+UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options options, TimePoint now)
+    : session_(session),
+      rendition_(rendition),
+      options_(options),
+      extractor_(*rendition.media),
+      clock_(rendition.timeline.GetStartTime(options.first_unit), GetMaxLead(rendition), now),
+      clock_reports_(kMaxClockReportsPerSecond, kMaxClockReportsPerSecond, now),
+      next_unit_(options.first_unit),
+      served_end_unit_(options.first_unit) {
+  session_.Seek(options.first_unit, /*needs_pre_roll=*/false);
+}
+
+Result<std::vector<BufferList>> UnitFeed::AddUnit(const ReceivedUnit& unit) {
+  next_unit_ = unit.index + 1;
+  return extractor_.ExtractTracks(unit.index, unit.data);
+}
+
+TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& limiter, TimePoint now) {
+  if (awaited_end_unit > 0) awaited_end_unit = std::max(awaited_end_unit, options_.startup_end_unit);
+  const UnitIndex requested_end_unit = std::max(served_end_unit_, awaited_end_unit);
+  if (next_unit_ == options_.first_unit || (!is_clock_running_ && requested_end_unit <= options_.read_ahead_unit)) {
+    return TimePoint::max();
+  }
+  is_clock_running_ = true;
+
+  const Timeline& timeline = rendition_.timeline;
+  const Duration target = awaited_end_unit > next_unit_ ? timeline.GetReleaseTime(awaited_end_unit - 1) : 0s;
+  // A jump past the last received unit would give the next an earlier deadline than other viewers' units have.
+  has_unreported_clock_ |= clock_.Update({.requested_end = timeline.GetStartTime(requested_end_unit),
+                                          .received_end = timeline.GetStartTime(next_unit_),
+                                          .target = std::min(target, timeline.GetStartTime(next_unit_ - 1)),
+                                          .last_release = timeline.GetReleaseTime(next_unit_ - 1)},
+                                         now);
+  TimePoint update_time = clock_.GetNextUpdateTime();
+
+  if (target > clock_.playhead() && awaited_end_unit > prefetch_end_unit_) {
+    const UnitIndex end_unit = std::min(awaited_end_unit + kExtraPrefetchUnitCount, timeline.unit_count());
+    const Duration duration =
+        timeline.GetStartTime(end_unit) - timeline.GetStartTime(std::max(next_unit_, prefetch_end_unit_));
+    if (limiter.TryAcquireTransfer(EstimateByteCount(rendition_, duration), now)) {
+      prefetch_end_unit_ = end_unit;
+      // Both changes travel in one message.
+      session_.SetPlayback(clock_.playhead(), clock_.state());
+      session_.Prefetch(end_unit);
+      has_unreported_clock_ = false;
+    } else {
+      update_time = std::min(update_time, limiter.next_time());
+    }
+  }
+
+  if (!has_unreported_clock_) return update_time;
+  if (const Duration delay = clock_reports_.GetDelay(1, now); delay > 0s) return std::min(update_time, now + delay);
+  clock_reports_.Consume(1, now);
+  session_.SetPlayback(clock_.playhead(), clock_.state());
+  has_unreported_clock_ = false;
+  return update_time;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "gateway/playback/excess_limiter.h"
+#include "gateway/playback/playback_clock.h"
+#include "gateway/playlists/rendition.h"
+
+namespace stripecast {
+
+// Makes one session deliver consecutive units, from one seek to the next.
+//
+// Its PlaybackClock draws the reserved rate and keeps the feed up to kViewerBuffer ahead of the player. A unit that the
+// player awaits before the clock releases it is prefetched on spare capacity. Not thread-safe.
+class UnitFeed {
+ public:
+  struct Options {
+    uint64_t id = 0;
+    UnitIndex first_unit = 0;
+    // The feed is starting until the units before it have arrived.
+    UnitIndex startup_end_unit = 0;
+    // Only `first_unit` is fetched until the player asks for a unit from this one on.
+    UnitIndex read_ahead_unit = 0;
+  };
+
+  // Seeks `session`, which is open. The referents must outlive the feed.
+  UnitFeed(StreamSession& session, const Rendition& rendition, Options options, TimePoint now);
+
+  // Returns the unit's fragments, by track.
+  Result<std::vector<BufferList>> AddUnit(const ReceivedUnit& unit);
+  // Notes that the player has taken a fragment of `unit`.
+  void RecordServedUnit(UnitIndex unit) { served_end_unit_ = std::max(served_end_unit_, unit + 1); }
+  // Tells the nodes what the player needs: it waits for the units before `awaited_end_unit`, or for none if that is 0.
+  // Returns the time for the next call unless the demand changes earlier.
+  TimePoint UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& limiter, TimePoint now);
+
+  [[nodiscard]] uint64_t id() const { return options_.id; }
+  [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
+  [[nodiscard]] bool IsStarting() const { return next_unit_ < options_.startup_end_unit; }
+
+ private:
+  StreamSession& session_;
+  const Rendition& rendition_;
+  Options options_;
+  TrackExtractor extractor_;
+  PlaybackClock clock_;
+  TokenBucket clock_reports_;
+  bool is_clock_running_ = false;
+  bool has_unreported_clock_ = false;
+  UnitIndex next_unit_;
+  UnitIndex served_end_unit_;
+  UnitIndex prefetch_end_unit_ = 0;
+};
+
+// Returns the bytes of `duration` of `rendition` at its mean bitrate.
+uint64_t EstimateByteCount(const Rendition& rendition, Duration duration);
+
+}  // namespace stripecast
