@@ -525,6 +525,7 @@ components:
         position_s: {type: number, description: The media time at which a resume would start.}
         state: {enum: [playing, paused, stopped, revoked], description: The first two have a reservation.}
         viewer_epoch: {type: integer, description: Rises with each new viewer of the stream.}
+        resume_epoch: {type: integer, format: int64, description: That of the stream's latest ticket.}
         update_unix_s: {type: integer}
     ClusterStatus:
       type: object

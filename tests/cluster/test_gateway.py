@@ -167,6 +167,15 @@ def test_playback_moves_back_and_forth_between_gateways(start_cluster: StartClus
         assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(2 * index, abs=0.03)
 
 
+def test_takeover_frees_the_previous_gateway(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1}, gateways=2, group_size=3)
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    client.base_url = client.base_url.replace(cluster.gateway_url, cluster.gateway_urls[1])
+    client.fetch_body("0/0/0.m4s")
+    wait_until(lambda: client.send_request(url).status == 200, "the first gateway frees the playback", timeout_s=15)
+
+
 def test_second_gateway_on_the_same_port_is_refused(cluster: LocalCluster) -> None:
     config_file = cluster.directory / "config" / "gateway-0.toml"
     assert "already in use" in run_program("--config", config_file, program="stripecast-gateway", check=False).stderr

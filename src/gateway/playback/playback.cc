@@ -149,8 +149,20 @@ void Playback::OnPositionDurable() {
 }
 
 void Playback::OnRenewalNeeded() {
-  connection_->needs_renewal = true;
+  const bool is_repetition = std::exchange(connection_->needs_renewal, true);
   RenewIfNeeded();
+  if (!is_repetition && !connection_->is_renewing) DisconnectIfFenced();
+}
+
+void Playback::DisconnectIfFenced() {
+  auto handle_stream = lifetime_.Bind([this](const Result<proto::StreamInfo>& stream) {
+    if (!stream) return;
+    const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
+    if (!has_reservation || stream->resume_epoch() != GetResumeEpoch(connection_->pool.admission())) {
+      Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket is fenced"}});
+    }
+  });
+  StreamApi(context_.headend).LookUpStream(StreamId{claims_.stream_id()}, std::move(handle_stream));
 }
 
 void Playback::RenewIfNeeded() {

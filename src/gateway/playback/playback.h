@@ -51,6 +51,8 @@ class Playback final : private SessionPool::Observer {
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
   void RenewIfNeeded();
+  // Disconnects if the stream has a later ticket or no reservation. Unlike a renewal, this reserves nothing.
+  void DisconnectIfFenced();
   void HandleRenewal(const AdmissionResult& admission);
   void StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
   [[nodiscard]] Duration GetIdleTimeout() const;

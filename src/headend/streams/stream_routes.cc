@@ -241,6 +241,7 @@ RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
     info.set_state(GetStateName(*record));
     info.set_update_unix_s(GetUpdateTime(*record).time_since_epoch() / 1s);
     info.set_viewer_epoch(record->viewer_epoch());
+    info.set_resume_epoch(ticket.resume_epoch());
     call.Reply(ConvertMessageToJson(info));
   };
 }
