@@ -1,5 +1,5 @@
 pkg_check_modules(libavcodec REQUIRED IMPORTED_TARGET GLOBAL libavcodec libavutil)
 pkg_check_modules(libavformat REQUIRED IMPORTED_TARGET GLOBAL libavformat)
 
-stripecast_add_subdirectories(mp4 ts tracks input)
+stripecast_add_subdirectories(mp4 ts tracks input package)
 stripecast_add_library(media DEPENDS stripecast_layout stripecast_media_input)

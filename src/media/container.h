@@ -1,7 +1,7 @@
 #pragma once
 
 #include "layout/unit_source.h"
-#include "media/tracks/media_description.pb.h"
+#include "media/input/cue_list.h"
 #include "media/unit_planner.h"
 
 namespace stripecast {
@@ -11,7 +11,7 @@ class Container {
  public:
   struct Summary {
     SourceSummary source;  // Without the media description.
-    std::vector<proto::SubtitleTrack> subtitles;
+    std::vector<CueList> subtitles;
   };
 
   virtual ~Container() = default;

@@ -1,21 +1,26 @@
 #include "media/media_file.h"
 
 #include "media/input/declared_length.h"
+#include "media/input/demuxer.h"
 #include "media/input/last_frame_check.h"
+#include "media/input/subtitle_file.h"
 #include "media/mp4_container.h"
 #include "media/remux_container.h"
 #include "media/tracks/description_builder.h"
+#include "media/tracks/track_roles.h"
 #include "media/ts_container.h"
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kSlowSeekPreRoll = 15s;
+// Gateways hold the description in memory, and it travels in one message.
+constexpr size_t kMaxSubtitleSize = 16 << 20;
 
 class MediaSource : public UnitSource {
  public:
-  MediaSource(std::unique_ptr<Container> container, InputFile file)
-      : container_(std::move(container)), file_(std::move(file)) {}
+  MediaSource(std::unique_ptr<Container> container, InputFile file, MediaInput input)
+      : container_(std::move(container)), file_(std::move(file)), input_(std::move(input)) {}
 
   Result<std::optional<SourceUnit>> ReadUnit() override {
     const Result<std::optional<PlannedUnit>> unit = PlanUnit();
@@ -52,11 +57,37 @@ class MediaSource : public UnitSource {
 
   Result<> DescribeUnit(ByteSpan data) {
     if (!description_builder_) {  // A remuxer completes its header with unit 0.
-      auto builder = DescriptionBuilder::Create(container_->GetDescription());
+      proto::MediaDescription description = container_->GetDescription();
+      if (input_.streams.size() == 1 && description.tracks_size() > 1) {
+        OverrideLabel(input_.streams.front().label, *description.mutable_tracks(1)->mutable_label());
+      }
+      auto builder = DescriptionBuilder::Create(std::move(description));
       if (!builder) return ForwardError(builder);
       description_builder_ = std::move(*builder);
     }
     return description_builder_->AddUnit(data);
+  }
+
+  std::vector<proto::SubtitleTrack> CollectSubtitles(std::vector<CueList> lists,
+                                                     std::vector<std::string>& warnings) const {
+    for (const TrackInput& input : input_.subtitles) {
+      if (Result<CueList> list = ReadSubtitleInput(input, input_.streams.front())) {
+        lists.push_back(std::move(*list));
+      } else {
+        warnings.push_back(fmt::format("the subtitle file {} is left out: {}", input.name, list.error().message));
+      }
+    }
+    size_t total_size = 0;
+    std::erase_if(lists, [&](const CueList& list) {
+      if (const size_t size = total_size + list.track.ByteSizeLong(); size <= kMaxSubtitleSize) {
+        total_size = size;
+        return false;
+      }
+      warnings.push_back(
+          fmt::format("{} is left out: a rendition has at most {} MiB of cues", list.name, kMaxSubtitleSize >> 20));
+      return true;
+    });
+    return FinishCueLists(std::move(lists), warnings);
   }
 
   Result<> BuildSummary() {
@@ -64,10 +95,12 @@ class MediaSource : public UnitSource {
     if (!description_builder_) return MakeError(ErrorCode::kInvalidArgument, "the file has no frames with timestamps");
     Result<Container::Summary> summary = container_->FinishReading();
     if (!summary) return ForwardError(summary);
-    Result<std::string> description = description_builder_->FinishDescription(std::move(summary->subtitles));
+    Result<std::string> description = description_builder_->FinishDescription(
+        CollectSubtitles(std::move(summary->subtitles), summary->source.warnings));
     if (!description) return ForwardError(description);
     summary_ = std::move(summary->source);
     summary_->media_description = std::move(*description);
+    std::ranges::copy(description_builder_->warnings(), std::back_inserter(summary_->warnings));
     if (max_pre_roll_ > kSlowSeekPreRoll) {
       summary_->warnings.push_back(fmt::format(
           "units that start on a keyframe are up to {:.0f} s apart, so seeks are slow", ToSeconds(max_pre_roll_)));
@@ -77,6 +110,7 @@ class MediaSource : public UnitSource {
 
   std::unique_ptr<Container> container_;
   InputFile file_;
+  MediaInput input_;
   UnitPlanner planner_;
   std::unique_ptr<DescriptionBuilder> description_builder_;
   Duration pre_roll_{};
@@ -84,46 +118,55 @@ class MediaSource : public UnitSource {
   std::optional<SourceSummary> summary_;
 };
 
-Result<std::unique_ptr<Container>> OpenContainer(const InputFile& file) {
+// Checks `file`. Returns a container for its unchanged bytes if they can be stored and `is_whole_input`; otherwise
+// null.
+Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, bool is_whole_input) {
   if (file.size() == 0) return MakeError(ErrorCode::kInvalidArgument, "the file is empty");
   const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
   if (!file_start) return ForwardError(file_start);
   if (HasMp4Signature(file_start->span())) {
     Result<Mp4Index> index = IndexMp4File(file);
     if (!index) return ForwardError(index);
+    if (!is_whole_input) index->remux_reason = "its tracks or periods are in separate files";
     if (index->remux_reason.empty()) return OpenMp4Container(file, std::move(*index));
-    if (index->is_encrypted) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "the file is encrypted and {}; package it as fragmented MP4 with interleaved fragments of up to 3 s",
-          index->remux_reason);
-    }
+    if (!index->is_encrypted) return nullptr;
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the file is encrypted and {}; package it as fragmented MP4 with interleaved fragments of up to 3 s",
+        index->remux_reason);
   }
   if (const Result<> checked = CheckDeclaredLength(file); !checked) return ForwardError(checked);
-  Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file);
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file);
   if (!demuxer) return ForwardError(demuxer);
-  Result<TrackSelection> selection = SelectTracksAndBuildHeader(**demuxer);
-  if (!selection) return ForwardError(selection);
-  if ((*demuxer)->HasFormat("mpegts")) {
-    const AVProgram* program = (*demuxer)->FindProgram(selection->stream_indexes.front());
-    if (program == nullptr) return MakeError(ErrorCode::kInvalidArgument, "the MPEG-TS file has no program map table");
-    return OpenTsContainer(file, std::move(*selection), program->pmt_pid);
-  }
-  if ((*demuxer)->HasFormat("mpeg,mpegvideo,h264,hevc,m4v,nut")) {
+  if (is_whole_input && (*demuxer)->HasFormat("mpegts")) return OpenTsContainer(file);
+  if ((*demuxer)->HasFormat("mpeg,mpegts,mpegvideo,h264,hevc,m4v,nut")) {
     if (const Result<> checked = CheckLastFrames(file); !checked) return ForwardError(checked);
   }
-  demuxer->reset();  // Frees its sample index before the remuxer builds another.
-  return OpenRemuxContainer(file, std::move(*selection));
+  return nullptr;
+}
+
+Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const std::vector<TrackInput>& inputs) {
+  const bool is_one_part = inputs.size() == 1 && inputs.front().parts.size() == 1;
+  for (const TrackInput& input : inputs) {
+    for (const InputPart& part : input.parts) {
+      const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate(part.ranges);
+      auto container = file ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(file);
+      if (!container && !is_one_part)
+        return MakeError(container.error().code, "{}: {}", input.name, container.error().message);
+      if (!container || *container) return container;
+    }
+  }
+  return OpenRemuxContainer(source, inputs);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<UnitSource>> OpenMediaFile(const std::filesystem::path& path) {
-  const Result<InputFile> file = InputFile::Open(path);
-  if (!file) return ForwardError(file);
-  Result<std::unique_ptr<Container>> container = OpenContainer(*file);
+Result<std::unique_ptr<UnitSource>> OpenMediaInput(const MediaInput& input) {
+  const Result<InputFile> source = ConcatenateInputs(input.streams);
+  if (!source) return ForwardError(source);
+  Result<std::unique_ptr<Container>> container = OpenContainer(*source, input.streams);
   if (!container) return ForwardError(container);
-  return std::make_unique<MediaSource>(std::move(*container), *file);
+  return std::make_unique<MediaSource>(std::move(*container), *source, input);
 }
 
 }  // namespace stripecast

@@ -10,21 +10,6 @@ namespace {
 // libavformat indexes every fragment that it can see, so it gets only these few to describe the tracks.
 constexpr size_t kProbedFragmentCount = 16;
 
-Result<std::vector<proto::SubtitleTrack>> ReadSubtitles(const InputFile& file) {
-  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file);
-  if (!demuxer) return ForwardError(demuxer);
-  for (AVStream* stream : (*demuxer)->streams()) {
-    if (!IsTextSubtitle(*stream)) stream->discard = AVDISCARD_ALL;
-  }
-  SubtitleReader reader(**demuxer);
-  while (true) {
-    const Result<Packet> packet = (*demuxer)->ReadPacket();
-    if (!packet) return ForwardError(packet);
-    if (*packet == nullptr) return reader.TakeTracks();
-    reader.AddPacket(**packet);
-  }
-}
-
 class Mp4Container : public Container {
  public:
   Mp4Container(InputFile file, Mp4Index index, TrackSelection selection, bool has_subtitles)
@@ -48,10 +33,9 @@ class Mp4Container : public Container {
   }
 
   Result<Summary> FinishReading() override {
-    auto subtitles = has_subtitles_ ? ReadSubtitles(file_) : std::vector<proto::SubtitleTrack>();
+    auto subtitles = has_subtitles_ ? ReadSubtitleStreams(file_) : std::vector<CueList>();
     if (!subtitles) return ForwardError(subtitles);
-    return Summary{{.init_segment = GetInitSegment(), .warnings = selection_.FormatWarnings(kStoredButNotOffered)},
-                   std::move(*subtitles)};
+    return Summary{{.init_segment = GetInitSegment(), .warnings = selection_.warnings}, std::move(*subtitles)};
   }
 
  private:
@@ -73,13 +57,14 @@ class Mp4Container : public Container {
 }  // namespace
 
 Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
-  const Result<std::unique_ptr<Demuxer>> demuxer =
-      Demuxer::Open(file, index.cut_points.size() > kProbedFragmentCount ? index.cut_points[kProbedFragmentCount].offset
-                                                                         : file.size());
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file.Slice(
+      0, index.cut_points.size() > kProbedFragmentCount ? index.cut_points[kProbedFragmentCount].offset : file.size()));
   if (!demuxer) return ForwardError(demuxer);
-  Result<TrackSelection> selection = SelectTracks(**demuxer);
-  if (!selection) return ForwardError(selection);
-  return std::make_unique<Mp4Container>(file, std::move(index), std::move(*selection),
+  TrackSelection selection{.is_source_stored = true};
+  const auto streams = selection.FindMainStreams(**demuxer);
+  if (!streams) return ForwardError(streams);
+  for (const AVStream* stream : *streams) selection.AddTrack(*stream);
+  return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection),
                                         SubtitleReader(**demuxer).has_tracks());
 }
 

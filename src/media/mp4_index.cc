@@ -42,7 +42,10 @@ class Mp4Indexer {
     }
     if (!movie_)
       return MakeError(ErrorCode::kInvalidArgument, "the file is truncated or incomplete: it has no moov box");
-    if (!movie_->is_fragmented) return Mp4Index{index_.is_encrypted, "it is not fragmented"};
+    if (!movie_->is_fragmented) {
+      if (const Result<> checked = CheckTrailingBoxes(); !checked) return ForwardError(checked);
+      return Mp4Index{index_.is_encrypted, "it is not fragmented"};
+    }
     if (index_.cut_points.empty())
       return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: it has a header but no fragments");
     if (latest_end_time_ + kDurationTolerance < movie_->fragmented_duration) {
@@ -54,6 +57,18 @@ class Mp4Indexer {
   }
 
  private:
+  // libavformat ignores a second file. A second `moov` box alone may be a stale copy of the first.
+  Result<> CheckTrailingBoxes() {
+    while (true) {
+      const Result<Buffer> bytes = file_.ReadRange(offset_, kMaxBoxHeaderSize);
+      if (!bytes) return ForwardError(bytes);
+      const BoxHeader header = ParseBoxHeader(bytes->span(), file_.size() - offset_);
+      if (header.size < header.header_size || header.size > file_.size() - offset_) return {};
+      if (header.type == "ftyp") return MakeConcatenationError(offset_);
+      offset_ += header.size;
+    }
+  }
+
   Result<> AddNextBox() {
     const Result<Buffer> header_bytes = file_.ReadRange(offset_, kMaxBoxHeaderSize);
     if (!header_bytes) return ForwardError(header_bytes);
@@ -61,6 +76,7 @@ class Mp4Indexer {
     if (const uint64_t size = std::max<uint64_t>(header.size, header.header_size); size > file_.size() - offset_) {
       return MakeTruncationError(file_, "last MP4 box", offset_ + size);
     }
+    if (movie_ && header.type == "moov") return MakeConcatenationError(offset_);
     const bool is_parsed =
         movie_ ? header.type == "moof" || header.type == "sidx" : header.type == "ftyp" || header.type == "moov";
     if (header.size < header.header_size || (is_parsed && header.size > kMaxHeaderBoxSize)) {

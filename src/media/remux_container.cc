@@ -4,9 +4,11 @@
 #include <thread>
 
 #include "media/input/frame_queue.h"
+#include "media/input/part_reader.h"
 #include "media/input/subtitle_reader.h"
+#include "media/input/track_selection.h"
 #include "media/mp4/fragment_writer.h"
-#include "media/ts/elementary_stream.h"
+#include "media/tracks/track_roles.h"
 
 namespace stripecast {
 namespace {
@@ -14,19 +16,24 @@ namespace {
 // How much to read ahead for a track that has no frame queued, before concluding that it has ended or has a gap.
 constexpr size_t kMaxInterleaveSize = 32 << 20;
 
+struct RemuxInput {
+  PartReader reader;
+  std::map<int, size_t> tracks;  // By stream index.
+  SubtitleReader subtitle_reader{reader.first_demuxer()};
+  size_t probed_stream_count = reader.first_demuxer().streams().size();
+  bool has_ended = false;
+};
+
 // Merges the tracks' frames by time. Offsets count the bytes of that sequence, as an upper bound for the output's.
 class RemuxContainer : public Container {
  public:
-  RemuxContainer(const InputFile& file, std::unique_ptr<Demuxer> demuxer, TrackSelection selection, const Movie& movie)
-      : demuxer_(std::move(demuxer)),
+  RemuxContainer(const InputFile& file, std::deque<RemuxInput> inputs, TrackSelection selection,
+                 std::deque<FrameQueue> queues)
+      : inputs_(std::move(inputs)),
         selection_(std::move(selection)),
-        subtitle_reader_(*demuxer_),
+        queues_(std::move(queues)),
         hash_thread_(
-            [this, file](const std::stop_token& stop_token) { source_sha256_ = file.ComputeSha256(stop_token); }) {
-    for (size_t track = 0; track < movie.tracks.size(); ++track) {
-      queues_.emplace_back(*demuxer_->streams()[selection_.stream_indexes[track]], movie.tracks[track].timescale);
-    }
-  }
+            [this, file](const std::stop_token& stop_token) { source_sha256_ = file.ComputeSha256(stop_token); }) {}
 
   const proto::MediaDescription& GetDescription() const override { return selection_.description; }
   uint64_t GetEndOffset() const override { return end_offset_; }
@@ -66,13 +73,18 @@ class RemuxContainer : public Container {
   Result<Summary> FinishReading() override {
     hash_thread_.join();
     if (!source_sha256_) return ForwardError(source_sha256_);
-    for (const AVStream* late_stream : demuxer_->streams().subspan(probed_stream_count_)) {
-      selection_.omitted_streams.push_back(DescribeStream(*late_stream));
+    std::vector<CueList> subtitles;
+    for (RemuxInput& input : inputs_) {
+      for (const AVStream* late_stream : input.reader.first_demuxer().streams().subspan(input.probed_stream_count)) {
+        selection_.ReportOmission(DescribeStream(*late_stream),
+                                  "it first appears after the part of the file that is probed for tracks");
+      }
+      std::ranges::move(input.subtitle_reader.TakeTracks(), std::back_inserter(subtitles));
     }
     return Summary{{.source_sha256 = *source_sha256_,
                     .init_segment = GetDescription().movie_header(),
-                    .warnings = selection_.FormatWarnings("is left out")},
-                   subtitle_reader_.TakeTracks()};
+                    .warnings = selection_.warnings},
+                   std::move(subtitles)};
   }
 
  private:
@@ -83,24 +95,29 @@ class RemuxContainer : public Container {
   };
 
   Result<> FillQueues() {
-    while (!has_reached_end_ && !std::ranges::all_of(queues_, &FrameQueue::has_frame)) {
-      size_t memory_size = 0;
-      for (const FrameQueue& queue : queues_) memory_size += queue.memory_size();
-      if (memory_size > kMaxInterleaveSize && std::ranges::any_of(queues_, &FrameQueue::has_frame)) break;
-      Result<Packet> packet = demuxer_->ReadPacket();
-      if (!packet) return ForwardError(packet);
-      if (*packet == nullptr) {
-        has_reached_end_ = true;
-        std::ranges::for_each(queues_, &FrameQueue::FinishStream);
-        break;
+    const auto lacks_frame = [&](const auto& entry) { return !queues_[entry.second].has_frame(); };
+    for (RemuxInput& input : inputs_) {
+      while (!input.has_ended && std::ranges::any_of(input.tracks, lacks_frame)) {
+        size_t memory_size = 0;
+        for (const auto& [stream_index, track] : input.tracks) memory_size += queues_[track].memory_size();
+        if (memory_size > kMaxInterleaveSize && !std::ranges::all_of(input.tracks, lacks_frame)) break;
+        if (Result<> added = ReadPacket(input); !added) return added;
       }
-      subtitle_reader_.AddPacket(**packet);
-      const std::vector<int>& indexes = selection_.stream_indexes;
-      const auto index = std::ranges::find(indexes, (*packet)->stream_index);
-      if (index == indexes.end()) continue;
-      if (Result<> added = queues_[index - indexes.begin()].AddPacket(std::move(*packet)); !added) return added;
     }
     return {};
+  }
+
+  Result<> ReadPacket(RemuxInput& input) {
+    Result<Packet> packet = input.reader.ReadPacket();
+    if (!packet) return ForwardError(packet);
+    if (*packet == nullptr) {
+      input.has_ended = true;
+      for (const auto& [stream_index, track] : input.tracks) queues_[track].FinishStream();
+      return {};
+    }
+    input.subtitle_reader.AddPacket(**packet);
+    const auto track = input.tracks.find((*packet)->stream_index);
+    return track == input.tracks.end() ? Result<>() : queues_[track->second].AddPacket(std::move(*packet));
   }
 
   // Decode times in MP4 are unsigned, so an edit list restores those that were negative.
@@ -109,10 +126,8 @@ class RemuxContainer : public Container {
     selection_.description.set_movie_header(WriteInitSegment(AsBytes(GetDescription().movie_header()), edits_));
   }
 
-  std::unique_ptr<Demuxer> demuxer_;
-  size_t probed_stream_count_ = demuxer_->streams().size();
+  std::deque<RemuxInput> inputs_;
   TrackSelection selection_;
-  SubtitleReader subtitle_reader_;
   std::deque<FrameQueue> queues_;
   std::deque<MergedFrame> frames_;
   TrackEdits edits_;
@@ -123,15 +138,62 @@ class RemuxContainer : public Container {
   std::jthread hash_thread_;
 };
 
+struct TrackOrigin {
+  size_t input_index = 0;
+  int stream_index = 0;
+};
+
+// Also shifts all inputs alike if libavformat has made the timestamps before an MPEG-TS wrap negative, which in MP4
+// would hide their frames.
+Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, TrackSelection& selection) {
+  std::vector<std::unique_ptr<Demuxer>> demuxers;
+  std::vector<HeaderTrack> tracks;
+  std::map<const AVStream*, size_t> input_indexes;
+  Duration wrap_offset{};
+  for (const TrackInput& input : inputs) {
+    Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
+    const auto streams = demuxer ? selection.FindMainStreams(**demuxer, demuxers.empty()) : ForwardError(demuxer);
+    auto input_tracks = streams ? ReadFirstPackets(**demuxer, *streams) : ForwardError(streams);
+    if (!input_tracks) return ForwardError(input_tracks);
+    std::ranges::move(*input_tracks, std::back_inserter(tracks));
+    for (const AVStream* stream : *streams) input_indexes[stream] = demuxers.size();
+    if ((*demuxer)->HasFormat("mpegts")) wrap_offset = std::max(wrap_offset, -(*demuxer)->GetStartTime());
+    demuxers.push_back(std::move(*demuxer));
+  }
+  for (TrackInput& input : inputs) input.parts.front().time_offset += wrap_offset;
+  if (const Result<> added = selection.AddTracksAndHeader(tracks); !added) return ForwardError(added);
+  std::vector<TrackOrigin> origins;
+  for (auto track = selection.description.mutable_tracks()->begin(); const HeaderTrack& header_track : tracks) {
+    origins.push_back({input_indexes.at(header_track.stream), header_track.stream->index});
+    if (IsAudioStream(*header_track.stream)) {
+      OverrideLabel(std::exchange(inputs[origins.back().input_index].label, {}), *track->mutable_label());
+    }
+    ++track;
+  }
+  return origins;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& file, TrackSelection selection) {
-  Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file);
-  if (!demuxer) return ForwardError(demuxer);
-  const std::string header = selection.description.movie_header();
-  const Result<Movie> movie = Movie::Parse(AsBytes(header));
+Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& source, std::vector<TrackInput> inputs) {
+  TrackSelection selection;
+  const Result<std::vector<TrackOrigin>> origins = SelectTracks(inputs, selection);
+  if (!origins) return ForwardError(origins);
+  const Result<Movie> movie = Movie::Parse(AsBytes(selection.description.movie_header()));
   if (!movie) return ForwardError(movie);
-  return std::make_unique<RemuxContainer>(file, std::move(*demuxer), std::move(selection), *movie);
+  std::deque<RemuxInput> remux_inputs;
+  for (TrackInput& input : inputs) {
+    Result<PartReader> reader = PartReader::Open(std::move(input));
+    if (!reader) return ForwardError(reader);
+    remux_inputs.push_back({std::move(*reader)});
+  }
+  std::deque<FrameQueue> queues;
+  for (const auto& [input_index, stream_index] : *origins) {
+    RemuxInput& input = remux_inputs[input_index];
+    input.tracks[stream_index] = queues.size();
+    queues.emplace_back(*input.reader.first_demuxer().streams()[stream_index], movie->tracks[queues.size()].timescale);
+  }
+  return std::make_unique<RemuxContainer>(source, std::move(remux_inputs), std::move(selection), std::move(queues));
 }
 
 }  // namespace stripecast

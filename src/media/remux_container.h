@@ -1,11 +1,12 @@
 #pragma once
 
 #include "media/container.h"
-#include "media/input/track_selection.h"
+#include "media/input/media_input.h"
 
 namespace stripecast {
 
-// Returns a container that copies the frames of `selection` from `file` to fragmented MP4, one fragment for each unit.
-Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& file, TrackSelection selection);
+// Returns a container that copies the video of the first of `inputs` and the audio of all to fragmented MP4, one
+// fragment for each unit. `source` is their concatenation.
+Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& source, std::vector<TrackInput> inputs);
 
 }  // namespace stripecast

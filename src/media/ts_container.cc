@@ -4,9 +4,10 @@
 
 #include "media/input/last_frame_check.h"
 #include "media/mp4/movie.h"
+#include "media/tracks/pid_map.h"
 #include "media/ts/elementary_stream.h"
 #include "media/ts/timestamp_mapper.h"
-#include "media/ts/ts_packet.h"
+#include "media/ts_tracks.h"
 
 namespace stripecast {
 namespace {
@@ -14,44 +15,30 @@ namespace {
 constexpr uint32_t kPatPid = 0;
 constexpr uint32_t kMaxTablePid = 0x1f;
 constexpr size_t kFramingProbeSize = 16 << 10;
-constexpr size_t kPacketsPerRead = 1024;
 constexpr size_t kMinUnpaddedPayloadSize = 176;  // That of a packet with a PCR.
 // A frame whose first slice is further from its start is not considered a keyframe.
 constexpr size_t kMaxFrameHeaderSize = 8 << 10;
 
 class TsContainer : public Container {
  public:
-  TsContainer(InputFile file, TrackSelection selection, TsFraming framing, uint32_t pmt_pid)
+  TsContainer(InputFile file, TsTracks tracks, TsFraming framing)
       : file_(std::move(file)),
-        selection_(std::move(selection)),
-        stride_(framing.stride),
-        tables_{{kPatPid, {}}, {pmt_pid, {}}},
-        offset_(framing.first_offset) {
+        selection_(std::move(tracks.selection)),
+        programs_(std::move(tracks.programs)),
+        reader_(file_, framing),
+        tables_{{kPatPid, {}}, {programs_.GetFirstPmtPid(tracks.program_index), {}}} {
     selection_.description.set_ts_stride(framing.stride);
     selection_.description.set_ts_first_offset(framing.first_offset);
-    for (const proto::MediaTrack& track : selection_.description.tracks()) missing_pes_sizes_[track.pid()] = 0;
   }
 
   const proto::MediaDescription& GetDescription() const override { return selection_.description; }
   uint64_t GetEndOffset() const override { return file_.size(); }
 
   Result<std::optional<CutPoint>> ReadCutPoint() override {
-    while (offset_ < file_.size()) {
-      if (chunk_remainder_.empty()) {
-        Result<Buffer> chunk = file_.ReadRange(offset_, kPacketsPerRead * stride_);
-        if (!chunk) return ForwardError(chunk);
-        chunk_ = std::move(*chunk);
-        chunk_remainder_ = chunk_.span();
-      }
-      const std::optional<TsPacket> packet = ParseTsPacket(chunk_remainder_.first(stride_));
-      if (!packet) {
-        return MakeError(ErrorCode::kInvalidArgument,
-                         "the file is corrupt: the MPEG-TS packet at byte {} has no sync byte", offset_);
-      }
-      const std::optional<CutPoint> point = ScanPacket(*packet);
-      chunk_remainder_ = chunk_remainder_.subspan(stride_);
-      offset_ += stride_;
-      if (point) return point;
+    while (reader_.has_packet()) {
+      const Result<TsPacket> packet = reader_.ReadPacket();
+      if (!packet) return ForwardError(packet);
+      if (const std::optional<CutPoint> point = ScanPacket(*packet)) return point;
     }
     if (const Result<> checked = CheckFileEnd(); !checked) return ForwardError(checked);
     return std::nullopt;
@@ -62,7 +49,7 @@ class TsContainer : public Container {
   }
 
   Result<Summary> FinishReading() override {
-    Summary summary{{.warnings = selection_.FormatWarnings(kStoredButNotOffered)}};
+    Summary summary{{.warnings = selection_.warnings}};
     for (const auto& [pid, table] : tables_) summary.source.init_segment += table.packets;
     return summary;
   }
@@ -75,36 +62,36 @@ class TsContainer : public Container {
   };
 
   [[nodiscard]] Result<> CheckFileEnd() const {
-    for (const auto& [pid, missing_size] : missing_pes_sizes_) {
+    for (const auto& [track, missing_size] : missing_pes_sizes_) {
       if (missing_size == 0) continue;
-      return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of PID {} lacks {} bytes",
-                       pid, missing_size);
+      return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of track {} lacks {} bytes",
+                       track + 1, missing_size);
     }
     // A muxer pads the last packet of a frame, unless the frame happens to fill it.
     return is_video_packet_full_ ? CheckLastFrames(file_) : Result<>();
   }
 
   std::optional<CutPoint> ScanPacket(const TsPacket& packet) {
-    if (const auto table = tables_.find(packet.pid); table != tables_.end()) {
+    const std::optional<uint32_t> track = pid_map_.FindTrack(packet.pid, reader_.offset());
+    if (const auto table = tables_.find(packet.pid); !track && table != tables_.end()) {
       if (packet.starts_payload) ++table->second.occurrence_count;
-      if (table->second.occurrence_count == 1) table->second.packets += AsText(chunk_remainder_.first(stride_));
-      return std::nullopt;
+      if (table->second.occurrence_count == 1) table->second.packets += AsText(reader_.bytes());
     }
-    if (packet.pid <= kMaxTablePid) return std::nullopt;
-    const uint64_t cut_offset = std::exchange(tables_offset_, offset_ + stride_);
-    const auto missing_size = missing_pes_sizes_.find(packet.pid);
-    if (missing_size == missing_pes_sizes_.end()) return std::nullopt;
+    if (!track && (packet.pid <= kMaxTablePid || programs_.IsTablePid(packet.pid))) return std::nullopt;
+    const uint64_t cut_offset = std::exchange(tables_offset_, reader_.offset() + reader_.bytes().size());
+    if (!track) return std::nullopt;
+    size_t& missing_size = missing_pes_sizes_[*track];
 
     std::optional<CutPoint> point;
     if (const auto header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt) {
-      missing_size->second = header->packet_size;
+      missing_size = header->packet_size;
       if (header->dts) {
         point = {cut_offset, CutPoint::Kind::kAudio,
-                 ConvertTicksToDuration(mapper_.MapTimestamp(packet.pid, *header->dts), kTsTimescale)};
+                 ConvertTicksToDuration(mapper_.MapTimestamp(*track, *header->dts), kTsTimescale)};
       }
     }
-    missing_size->second -= std::min(missing_size->second, packet.payload.size());
-    if (packet.pid == GetDescription().tracks(0).pid()) return ScanVideoPacket(packet, point);
+    missing_size -= std::min(missing_size, packet.payload.size());
+    if (*track == 0) return ScanVideoPacket(packet, point);
     return video_point_ ? std::nullopt : point;
   }
 
@@ -113,7 +100,7 @@ class TsContainer : public Container {
     if (!packet.payload.empty()) is_video_packet_full_ = packet.payload.size() >= kMinUnpaddedPayloadSize;
     if (new_point) {
       video_point_ = new_point;
-      video_point_->duration = ConvertTicksToDuration(mapper_.GetLastStep(packet.pid), kTsTimescale);
+      video_point_->duration = ConvertTicksToDuration(mapper_.GetLastStep(0), kTsTimescale);
       is_random_access_ = packet.is_random_access;
       frame_header_ = AsText(packet.payload.subspan(ParsePesHeader(packet.payload)->header_size));
     } else if (video_point_) {
@@ -130,14 +117,13 @@ class TsContainer : public Container {
 
   InputFile file_;
   TrackSelection selection_;
-  size_t stride_;
+  PidMap pid_map_{selection_.description};
+  ProgramScanner programs_;
+  TsPacketReader reader_;
   std::map<uint32_t, Table> tables_;
-  std::map<uint32_t, size_t> missing_pes_sizes_;  // By PID, for each track.
+  std::map<uint32_t, size_t> missing_pes_sizes_;  // By track index.
   TimestampMapper mapper_;
 
-  Buffer chunk_;
-  ByteSpan chunk_remainder_;
-  uint64_t offset_;             // Of the current packet.
   uint64_t tables_offset_ = 0;  // Of the tables just before the current packet, or of that packet.
 
   std::optional<CutPoint> video_point_;
@@ -148,7 +134,7 @@ class TsContainer : public Container {
 
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, TrackSelection selection, uint32_t pmt_pid) {
+Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file) {
   const Result<Buffer> file_start = file.ReadRange(0, kFramingProbeSize);
   if (!file_start) return ForwardError(file_start);
   const std::optional<TsFraming> framing = DetectTsFraming(file_start->span());
@@ -159,7 +145,9 @@ Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, TrackS
   if (const uint64_t partial_size = (file.size() - framing->first_offset) % framing->stride; partial_size != 0) {
     return MakeTruncationError(file, "last MPEG-TS packet", file.size() - partial_size + framing->stride);
   }
-  return std::make_unique<TsContainer>(file, std::move(selection), *framing, pmt_pid);
+  Result<TsTracks> tracks = SelectTsTracks(file, *framing);
+  if (!tracks) return ForwardError(tracks);
+  return std::make_unique<TsContainer>(file, std::move(*tracks), *framing);
 }
 
 }  // namespace stripecast

@@ -4,11 +4,30 @@
 #include "cli/commands/output_stream.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
+#include "cli/commands/title_backup.h"
 #include "cli/commands/title_format.h"
 #include "client/ingest/title_client.h"
+#include "media/tracks/media_description.pb.h"
 
 namespace stripecast {
 namespace {
+
+// Returns what the units of one rendition lack of the title.
+std::vector<std::string> ListExportOmissions(const proto::TitleInfo& title, uint32_t rendition,
+                                             const Manifest& manifest) {
+  proto::MediaDescription description;
+  description.ParseFromString(manifest.media_description);
+  const bool is_unchanged = title.renditions(static_cast<int>(rendition)).source_sha256() == manifest.sha256;
+  const auto subtitle_count = std::ranges::count_if(description.subtitles(), [&](const proto::SubtitleTrack& track) {
+    return !is_unchanged || !track.source_sha256().empty();
+  });
+  std::vector<std::string> omissions;
+  if (title.renditions_size() > 1)
+    omissions.push_back(fmt::format("{} of {} renditions", title.renditions_size() - 1, title.renditions_size()));
+  if (subtitle_count > 0)
+    omissions.push_back(fmt::format("{} subtitle track{}", subtitle_count, subtitle_count == 1 ? "" : "s"));
+  return omissions;
+}
 
 class ExportCommand {
  public:
@@ -18,7 +37,10 @@ class ExportCommand {
         ->required()
         ->type_name("FILE")
         ->check(OutputStream::ValidatePath);
-    app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
+    CLI::Option* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
+    app.add_flag("--backup", request_.includes_all_renditions,
+                 "Write all renditions and subtitles as a file that `ingest` restores")
+        ->excludes(rendition);
   }
 
   void Run(CommandContext& context) {
@@ -41,9 +63,22 @@ class ExportCommand {
     request_.sink = [write_unit = std::move(write_unit)](ByteSpan unit) {
       return CatchError([&] { write_unit(unit); });
     };
+    std::vector<std::string> omissions;
+    request_.on_manifest = [&](const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest) {
+      if (request_.includes_all_renditions) return WriteBackupHeader(title, rendition, manifest);
+      omissions = ListExportOmissions(title, rendition, manifest);
+      return std::string();
+    };
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
-    return session.Await<proto::TitleInfo>(
-        [&](auto done) { client->ExportTitle(std::move(request_), std::move(done)); });
+    auto title = session.Await<proto::TitleInfo>([&](auto done) { client->ExportTitle(request_, std::move(done)); });
+    progress_bar.Clear();
+    if (!omissions.empty()) {
+      PrintDiagnostic(
+          fmt::format("stripecast: warning: the export is one rendition's video and audio, and leaves out {}; --backup "
+                      "writes the whole title",
+                      fmt::join(omissions, " and ")));
+    }
+    return title;
   }
 
   ExportRequest request_;
@@ -53,7 +88,8 @@ class ExportCommand {
 }  // namespace
 
 void AddExportCommand(CLI::App& app, CommandContext& context) {
-  AddCommand<ExportCommand>(app, context, "export", "Write a whole title, as fast as idle capacity allows");
+  AddCommand<ExportCommand>(app, context, "export",
+                            "Write a rendition or a backup of a title, as fast as idle capacity allows");
 }
 
 }  // namespace stripecast

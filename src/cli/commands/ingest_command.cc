@@ -4,12 +4,23 @@
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "client/ingest/title_client.h"
-#include "media/media_file.h"
+#include "media/input/subtitle_file.h"
 
 namespace stripecast {
 namespace {
 
 constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
+
+Result<std::vector<std::string>> FindUnsavedSubtitles(const PlannedTitle& title, const proto::MediaDescription& saved) {
+  std::vector<std::string> warnings;
+  for (const TrackInput& input : title.subtitles) {
+    const Result<std::string> digest = HashSubtitleInput(input);
+    if (digest && std::ranges::count(saved.subtitles(), *digest, &proto::SubtitleTrack::source_sha256) > 0) continue;
+    warnings.push_back(fmt::format(
+        "the subtitle file {} is left out: the title was saved without it; add it with --replace", input.name));
+  }
+  return warnings;
+}
 
 // A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
 // repeating the command resumes it.
@@ -17,7 +28,7 @@ class IngestCommand {
  public:
   void AddOptions(CLI::App& app) {
     // With its default settings for a vector, CLI11 would read the path "[a,b]" as a list.
-    app.add_option("FILE", paths_, "Video files, or directories of them")
+    app.add_option("FILE", paths_, "Videos, HLS or DASH manifests, backups, or directories of them")
         ->required()
         ->expected(kMaxPathCount)
         ->allow_extra_args(false)
@@ -32,8 +43,8 @@ class IngestCommand {
 
   void Run(CommandContext& context) {
     plan_ = PlanIngest(paths_, *title_option_ ? std::optional(title_option_->results().front()) : std::nullopt);
-    for (const auto& file : plan_.skipped_files) {
-      PrintDiagnostic(fmt::format("stripecast: skipping {}: not a video extension", QuoteText(file.string())));
+    for (const auto& [path, reason] : plan_.skipped_files) {
+      PrintDiagnostic(fmt::format("stripecast: skipping {}: {}", QuoteText(path.string()), reason));
     }
     for (const PlannedTitle& title : plan_.titles) total_bytes_ += title.source_bytes;
     results_.resize(plan_.titles.size());
@@ -64,12 +75,32 @@ class IngestCommand {
       if (on_finished_) std::exchange(on_finished_, nullptr)({});
     };
     if (!title.validity) return store_result(ForwardError(title.validity));
-    IngestRequest request{.name = title.name, .replace = is_replacing_};
-    for (const auto& file : title.files) request.renditions.emplace_back([file] { return OpenMediaFile(file); });
+    IngestRequest request{.name = title.name, .renditions = title.renditions, .replace = is_replacing_};
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
       UpdateProgress(index, done_bytes < total_bytes ? static_cast<double>(done_bytes) / total_bytes : 1);
     };
-    client.IngestTitle(std::move(request), std::move(store_result));
+    client.IngestTitle(std::move(request), [&client, &title, store_result](Result<IngestResult> result) {
+      if (!result || !result->was_already_saved || title.subtitles.empty()) return store_result(std::move(result));
+      CheckSavedSubtitles(client, title, [store_result, result](Result<std::vector<std::string>> warnings) mutable {
+        if (!warnings) return store_result(ForwardError(warnings));
+        result->warnings = std::move(*warnings);
+        store_result(std::move(result));
+      });
+    });
+  }
+
+  // A title's source hashes cover only its video and audio.
+  static void CheckSavedSubtitles(TitleClient& client, const PlannedTitle& title,
+                                  Completion<std::vector<std::string>> done) {
+    const auto saved = std::make_shared<proto::MediaDescription>();
+    const auto store_description = [saved](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
+      saved->ParseFromString(manifest.media_description);
+      return std::string();
+    };
+    client.ExportTitle({.name = title.name, .on_manifest = store_description},
+                       [&title, saved, done = std::move(done)](const Result<proto::TitleInfo>& fetched) mutable {
+                         done(fetched ? FindUnsavedSubtitles(title, *saved) : ForwardError(fetched));
+                       });
   }
 
   void UpdateProgress(size_t index, double share) {
@@ -92,9 +123,12 @@ class IngestCommand {
           {"name", title.name}, {"files", files}, {"result", "failed"}, {"error", result.error().message}};
       return print_diagnostic(result.error().message);
     }
-    for (const std::string& warning : result->warnings) print_diagnostic("warning: " + warning);
+    std::vector<std::string> warnings = title.warnings;
+    std::ranges::copy(result->warnings, std::back_inserter(warnings));
+    for (const std::string& warning : warnings) print_diagnostic("warning: " + warning);
     Json& entry = results_[index] = ConvertTitleToJson(result->title);
-    entry.update({{"files", files}, {"result", result->was_already_saved ? "already_saved" : "saved"}});
+    entry.update(
+        {{"files", files}, {"warnings", warnings}, {"result", result->was_already_saved ? "already_saved" : "saved"}});
     if (is_json_) return;
     PrintLine(fmt::format("{} {}: {}, {}", result->was_already_saved ? "Already saved" : "Saved", QuoteText(title.name),
                           FormatDuration(entry["duration_s"]), FormatBytes(entry["total_bytes"])));

@@ -1,73 +1,98 @@
 #include "cli/commands/ingest_plan.h"
 
-#include <absl/strings/ascii.h>
-
 #include <map>
-#include <set>
 
+#include "cli/commands/title_backup.h"
 #include "cli/config/exceptions.h"
+#include "media/input/subtitle_file.h"
+#include "media/media_file.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
 
-namespace fs = std::filesystem;
-
-bool HasVideoExtension(const fs::path& path) {
-  static const std::set<std::string> kExtensions = {".3gp",  ".avi", ".cmfv", ".flv", ".fmp4", ".ismv", ".m2t",
-                                                    ".m2ts", ".m4v", ".mkv",  ".mov", ".mp4",  ".mpeg", ".mpg",
-                                                    ".mts",  ".mxf", ".ogv",  ".ts",  ".vob",  ".webm", ".wmv"};
-  return kExtensions.contains(absl::AsciiStrToLower(path.extension().string()));
+Result<> AddBackup(const std::filesystem::path& path, PlannedTitle& title) {
+  const Result<proto::TitleInfo> stored = ReadBackupTitle(path);
+  if (!stored) return ForwardError(stored);
+  title.name = stored->name();
+  for (int index = 0; index < stored->renditions_size(); ++index) {
+    title.renditions.emplace_back([path, index] { return OpenBackupRendition(path, index); });
+    title.source_bytes += stored->renditions(index).data_bytes();
+  }
+  return {};
 }
 
-// Leaves out hidden files and directories.
-std::set<fs::path> ListFilesRecursively(const fs::path& directory) {
-  std::set<fs::path> files;
-  for (fs::recursive_directory_iterator entry(directory); entry != fs::end(entry); ++entry) {
-    if (entry->path().filename().string().starts_with('.')) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_symlink() || !entry->is_directory()) {
-      files.insert(entry->path());
-    }
+Result<> AddPackage(const Package& package, std::span<const TrackInput> sidecars, PlannedTitle& title) {
+  if (!package.validity) return package.validity;
+  std::ranges::copy(package.warnings, std::back_inserter(title.warnings));
+  for (MediaInput input : package.renditions) {
+    std::ranges::copy(sidecars, std::back_inserter(input.subtitles));
+    if (title.renditions.empty()) title.subtitles = input.subtitles;
+    title.source_bytes += ConcatenateInputs(input.streams).value_or(InputFile()).size();
+    title.renditions.emplace_back(
+        [input = std::make_shared<MediaInput>(std::move(input))] { return OpenMediaInput(*input); });
   }
-  return files;
+  return {};
 }
 
-void AddDirectory(IngestPlan& plan, const fs::path& directory) {
-  const size_t previous_count = plan.titles.size();
-  for (const fs::path& file : ListFilesRecursively(directory)) {
-    if (HasVideoExtension(file)) {
-      plan.titles.push_back({.name = file.lexically_relative(directory).replace_extension(), .files = {file}});
-    } else {
-      plan.skipped_files.push_back(file);
-    }
+// Every rendition gets all subtitle files, because a playback may be admitted for only some renditions.
+PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name) {
+  PlannedTitle title{.name = sources.front().title_name};
+  std::vector<TrackInput> sidecars;
+  for (const IngestSource& source : sources) std::ranges::copy(source.sidecars, std::back_inserter(sidecars));
+  for (const IngestSource& source : sources) {
+    title.files.push_back(source.path);
+    if (title.validity)
+      title.validity = source.is_backup ? AddBackup(source.path, title) : AddPackage(source.package, sidecars, title);
   }
-  if (plan.titles.size() == previous_count) ThrowError("the directory {} has no video file", directory.string());
+  title.name = name.value_or(title.name);
+  if (title.validity) title.validity = ValidateTitleName(title.name);
+  return title;
+}
+
+IngestSources FindSources(const std::vector<std::string>& paths, bool is_one_title) {
+  IngestSources found;
+  std::vector<std::filesystem::path> files;
+  for (const std::string& path : paths) {
+    if (!std::filesystem::is_directory(path)) {
+      files.emplace_back(path);
+      continue;
+    }
+    const size_t source_count = found.sources.size();
+    const size_t skipped_count = found.skipped_files.size();
+    found.AddDirectory(path);
+    if (is_one_title && found.sources.size() != source_count + 1) {
+      ThrowError("--title needs files, but {} is a directory with {} titles", path,
+                 found.sources.size() - source_count);
+    }
+    if (found.sources.size() > source_count) continue;
+    if (found.skipped_files.size() == skipped_count) ThrowError("the directory {} has no video file", path);
+    ThrowError("the directory {} has no video file, only {} skipped ones, such as {}: {}", path,
+               found.skipped_files.size() - skipped_count, found.skipped_files[skipped_count].path.string(),
+               found.skipped_files[skipped_count].reason);
+  }
+  found.AddFiles(files, is_one_title);
+  return found;
 }
 
 }  // namespace
 
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
-  IngestPlan plan;
-  if (title_name) plan.titles.push_back({.name = *title_name, .files = {paths.begin(), paths.end()}});
-  for (const std::string& path : paths) {
-    if (fs::is_directory(path)) {
-      if (title_name) ThrowError("--title needs files, but {} is a directory", path);
-      AddDirectory(plan, path);
-    } else if (!title_name) {
-      plan.titles.push_back({.name = fs::path(path).stem(), .files = {path}});
-    }
+  const IngestSources found = FindSources(paths, title_name.has_value());
+  IngestPlan plan{.skipped_files = found.skipped_files};
+  if (title_name) {
+    plan.titles.push_back(PlanTitle(found.sources, title_name));
+    return plan;
   }
-
-  std::map<std::string, fs::path> first_file_by_name;
-  for (PlannedTitle& title : plan.titles) {
-    title.validity = ValidateTitleName(title.name);
-    if (const auto [first, is_new] = first_file_by_name.emplace(title.name, title.files.front()); !is_new) {
+  std::map<std::string, std::filesystem::path> first_file_by_name;
+  for (const IngestSource& source : found.sources) {
+    PlannedTitle& title = plan.titles.emplace_back(PlanTitle({&source, 1}, std::nullopt));
+    if (!title.validity) continue;
+    if (const auto [first, is_new] = first_file_by_name.emplace(title.name, source.path); !is_new) {
       title.validity =
           MakeError(ErrorCode::kAlreadyExists, "{} has the same title name; ingest this file with --title NAME",
                     first->second.string());
     }
-    for (const fs::path& file : title.files) title.source_bytes += fs::is_regular_file(file) ? fs::file_size(file) : 0;
   }
   return plan;
 }

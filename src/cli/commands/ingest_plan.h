@@ -1,28 +1,26 @@
 #pragma once
 
-#include <filesystem>
-#include <optional>
-#include <string>
-#include <vector>
-
-#include "base/result.h"
+#include "cli/commands/ingest_sources.h"
 
 namespace stripecast {
 
 struct PlannedTitle {
   std::string name;
-  std::vector<std::filesystem::path> files;  // One for each rendition.
+  std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
+  std::vector<UnitSourceFactory> renditions;
+  std::vector<TrackInput> subtitles;  // The subtitle files that the first rendition gets.
+  std::vector<std::string> warnings;
   uint64_t source_bytes = 0;
-  Result<> validity;  // An error if the name is invalid or belongs to an earlier title of the plan.
+  Result<> validity;  // An error if a source is invalid, or the name is invalid or belongs to an earlier title.
 };
 
 struct IngestPlan {
   std::vector<PlannedTitle> titles;
-  std::vector<std::filesystem::path> skipped_files;  // In a directory, without the extension of a video.
+  std::vector<SkippedFile> skipped_files;
 };
 
-// Maps the arguments of `ingest` to titles. With `title_name`, all files are the renditions of one title. Otherwise a
-// file is named by its stem, and a directory gives its videos, recursively and named by their relative paths.
+// Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise
+// each is a title.
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name);
 
 }  // namespace stripecast

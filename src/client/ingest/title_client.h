@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "io/runtime.h"
+#include "layout/manifest.h"
 #include "layout/unit_source.h"
 #include "protocol/catalog.pb.h"
 
@@ -37,8 +38,11 @@ struct IngestResult {
 struct ExportRequest {
   std::string name;
   uint32_t rendition = 0;
-  UnitSink sink;
-  ProgressObserver on_progress;  // Optional.
+  bool includes_all_renditions = false;  // In order, and all of one version; `rendition` must be 0.
+  UnitSink sink;                         // Without it, only manifests are read.
+  ProgressObserver on_progress;          // Optional.
+  // Optional. Runs on the loop, once for each rendition, and returns bytes that the sink receives before its units.
+  std::function<std::string(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest)> on_manifest;
 };
 
 struct VerifyResult {

@@ -17,10 +17,12 @@ constexpr Duration kRetryDelay = 1s;
 // assignments.
 class Export {
  public:
-  Export(const TitleContext& context, const ExportRequest& request, const proto::RenditionInfo& rendition)
+  Export(const TitleContext& context, const ExportRequest& request, const proto::TitleInfo& title, uint32_t index)
       : context_(context),
         request_(request),
-        rendition_(rendition),
+        title_(title),
+        index_(index),
+        rendition_(title.renditions(static_cast<int>(index))),
         sink_(std::make_shared<UnitSink>(request.sink)),
         window_(context.loop, kWindowBytes),
         sink_stage_(context.loop) {}
@@ -29,9 +31,9 @@ class Export {
     Result<> status;
     for (int failed_round_count = 0;;) {
       const UnitIndex first_unit = next_unit_;
-      status = MakeError(ErrorCode::kUnavailable, "rendition {} has no replica", request_.rendition);
+      status = MakeError(ErrorCode::kUnavailable, "rendition {} has no replica", index_);
       for (const proto::ReplicaLocation& location : title.replicas()) {
-        if (!status && location.replica().rendition() == request_.rendition && IsValidLocation(location)) {
+        if (!status && location.replica().rendition() == index_ && IsValidLocation(location)) {
           status = co_await ReadReplica(location);
         }
       }
@@ -56,6 +58,12 @@ class Export {
     if (!manifest_bytes) co_return ForwardError(manifest_bytes);
     const auto manifest = Manifest::Parse(manifest_bytes->span());
     if (!manifest) co_return ForwardError(manifest);
+    if (request_.on_manifest && !std::exchange(has_reported_manifest_, true)) {
+      const std::string header = request_.on_manifest(title_, index_, *manifest);
+      if (!header.empty())
+        writes_.AddTask(sink_stage_.RunJob([sink = sink_, header] { return (*sink)(AsBytes(header)); }));
+    }
+    if (!request_.sink) co_return {};
 
     Semaphore order_lock(context_.loop, 1);
     TaskGroup batches;
@@ -98,7 +106,10 @@ class Export {
 
   const TitleContext& context_;
   const ExportRequest& request_;
+  const proto::TitleInfo& title_;
+  uint32_t index_;
   const proto::RenditionInfo& rendition_;
+  bool has_reported_manifest_ = false;
   std::shared_ptr<UnitSink> sink_;
   UnitIndex next_unit_ = 0;  // The first unit that is not yet queued for the sink.
   uint64_t done_bytes_ = 0;
@@ -118,9 +129,12 @@ Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest requ
     co_return MakeError(ErrorCode::kInvalidArgument, "title {:?} has no rendition {}; it has {}", request.name,
                         request.rendition, title.renditions_size());
   }
-  Export operation(context, request, title.renditions(static_cast<int>(request.rendition)));
-  const auto exported = co_await operation.RunRounds(*location);
-  if (!exported) co_return ForwardError(exported);
+  const uint32_t end_index = request.includes_all_renditions ? title.renditions_size() : request.rendition + 1;
+  for (uint32_t index = request.rendition; index < end_index; ++index) {
+    Export operation(context, request, title, index);
+    const auto exported = co_await operation.RunRounds(*location);
+    if (!exported) co_return ForwardError(exported);
+  }
   co_return title;
 }
 

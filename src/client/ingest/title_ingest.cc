@@ -140,7 +140,9 @@ class Ingest {
       proto::RenditionInfo& info = *publish_request.add_renditions();
       info = SummarizeRendition(rendition->manifest, location.replica().group_size());
       if (!summary.source_sha256.empty()) info.set_source_sha256(summary.source_sha256);
-      result.warnings.insert(result.warnings.end(), summary.warnings.begin(), summary.warnings.end());
+      for (const std::string& warning : summary.warnings) {
+        result.warnings.push_back(sources_.size() == 1 ? warning : fmt::format("rendition {}: {}", index, warning));
+      }
     }
 
     auto title =

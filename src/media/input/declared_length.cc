@@ -17,11 +17,14 @@ size_t GetEbmlFieldSize(const ByteReader& reader) {
 
 // Skips each element of known size, up to the segment, and enters the others, which live muxers write.
 Result<> CheckMatroskaLength(const InputFile& file) {
+  bool is_after_segment = false;
   for (uint64_t offset = 0; offset < file.size();) {
     const Result<Buffer> header = file.ReadRange(offset, 16);
     if (!header) return ForwardError(header);
     ByteReader reader(header->span());
     const uint64_t id = reader.ReadInteger(std::min<size_t>(GetEbmlFieldSize(reader), 4));
+    if (id == kEbmlHeaderId && offset > 0) return MakeConcatenationError(offset);
+    if (is_after_segment) break;
     const size_t field_size = GetEbmlFieldSize(reader);
     if (field_size > 8)
       return MakeError(ErrorCode::kInvalidArgument, "the Matroska element at byte {} is corrupt", offset);
@@ -30,19 +33,20 @@ Result<> CheckMatroskaLength(const InputFile& file) {
     offset += reader.has_failed() ? 16 : header->size() - reader.remainder().size();
     if (size != unknown_size) offset += size;
     if (offset > file.size()) return MakeTruncationError(file, "last Matroska element", offset);
-    if (id == kSegmentId && size != unknown_size) break;
+    is_after_segment = id == kSegmentId && size != unknown_size;
   }
   return {};
 }
 
 Result<> CheckRiffLength(const InputFile& file) {
   for (uint64_t offset = 0; offset < file.size();) {
-    const Result<Buffer> header = file.ReadRange(offset, 8);
+    const Result<Buffer> header = file.ReadRange(offset, 12);
     if (!header) return ForwardError(header);
     ByteReader reader(header->span());
     const std::string_view type = AsText(reader.ReadBytes(4));
     const uint32_t size = std::byteswap(reader.ReadUint32());
     if (type != "RIFF" || size == UINT32_MAX) break;
+    if (offset > 0 && AsText(reader.ReadBytes(4)) == "AVI ") return MakeConcatenationError(offset);
     offset += uint64_t{8} + size;
     if (offset > file.size()) return MakeTruncationError(file, "RIFF chunk", offset);
   }

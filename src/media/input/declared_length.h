@@ -4,7 +4,8 @@
 
 namespace stripecast {
 
-// Fails if `file` is Matroska, AVI or ASF and is shorter than its headers declare, which libavformat only logs.
+// Fails if `file` is Matroska, AVI or ASF and is shorter than its headers declare, which libavformat only logs, or if
+// another file follows it.
 Result<> CheckDeclaredLength(const InputFile& file);
 
 }  // namespace stripecast

@@ -12,7 +12,7 @@ namespace {
 // Leaves out playlists, scripts and image sequences, which name other files.
 constexpr const char* kAllowedFormats =
     "mov,matroska,mpegts,mpeg,mpegvideo,avi,flv,asf,ogg,mxf,nut,ivf,dv,h264,hevc,m4v,"
-    "aac,ac3,eac3,dts,mp3,flac,wav";
+    "aac,ac3,eac3,dts,mp3,flac,wav,srt,ass,microdvd,subviewer,sami,scc";
 constexpr int kInputBufferSize = 32 << 10;
 // By default, libavformat does not describe a stream that starts after 5 s or 5 MB.
 constexpr int64_t kMaxProbeDurationUs = 60'000'000;
@@ -22,6 +22,12 @@ constexpr int64_t kDurationToleranceUs = 2'000'000;
 std::string GetMetadata(const AVStream& stream, const char* key) {
   const AVDictionaryEntry* entry = av_dict_get(stream.metadata, key, nullptr, 0);
   return entry == nullptr ? "" : entry->value;
+}
+
+std::unexpected<Error> MakeFormatError(int status) {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the file is not in a supported video format, or its header is corrupt: {}",
+                   FormatLibavError(status));
 }
 
 int GetDispositions(proto::TrackRole role) {
@@ -38,9 +44,8 @@ int GetDispositions(proto::TrackRole role) {
 
 }  // namespace
 
-Demuxer::Demuxer(InputFile file, uint64_t max_length)
+Demuxer::Demuxer(InputFile file)
     : file_(std::move(file)),
-      length_(std::min(max_length, file_.size())),
       input_(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kInputBufferSize)), kInputBufferSize, 0, this,
                                 ReadInput, nullptr, SeekInput)),
       context_(avformat_alloc_context()) {
@@ -57,17 +62,21 @@ Demuxer::~Demuxer() {
   avio_context_free(&input_);
 }
 
-Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, uint64_t max_length) {
+Result<std::unique_ptr<Demuxer>> Demuxer::OpenHeader(const InputFile& file) {
   static std::once_flag log_level_flag;
   std::call_once(log_level_flag, av_log_set_level, AV_LOG_QUIET);
-  auto demuxer = std::make_unique<Demuxer>(file, max_length);
-  int status = avformat_open_input(&demuxer->context_, "", nullptr, nullptr);
-  if (status >= 0) status = avformat_find_stream_info(demuxer->context_, nullptr);
-  if (status < 0) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the file is not in a supported video format, or its header is corrupt: {}",
-                     FormatLibavError(status));
-  }
+  auto demuxer = std::make_unique<Demuxer>(file);
+  if (const int status = avformat_open_input(&demuxer->context_, "", nullptr, nullptr); status < 0)
+    return MakeFormatError(status);
+  return demuxer;
+}
+
+Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file) {
+  Result<std::unique_ptr<Demuxer>> opened = OpenHeader(file);
+  if (!opened) return opened;
+  std::unique_ptr<Demuxer> demuxer = std::move(*opened);
+  if (const int status = avformat_find_stream_info(demuxer->context_, nullptr); status < 0)
+    return MakeFormatError(status);
   if (const Result<> checked = demuxer->CheckIndex(); !checked) return ForwardError(checked);
   // libavformat makes the timestamps before a wrap negative, which in MP4 would hide their frames.
   if (const int64_t start_time = demuxer->context_->start_time;
@@ -79,8 +88,8 @@ Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, uint64_t m
 
 int Demuxer::ReadInput(void* opaque, uint8_t* destination, int size) {
   Demuxer& demuxer = *static_cast<Demuxer*>(opaque);
-  if (demuxer.offset_ >= demuxer.length_) return AVERROR_EOF;
-  const size_t count = std::min<uint64_t>(size, demuxer.length_ - demuxer.offset_);
+  if (demuxer.offset_ >= demuxer.file_.size()) return AVERROR_EOF;
+  const size_t count = std::min<uint64_t>(size, demuxer.file_.size() - demuxer.offset_);
   if (!demuxer.file_.ReadInto(demuxer.offset_, {destination, count})) return AVERROR(EIO);
   demuxer.offset_ += count;
   return static_cast<int>(count);
@@ -89,7 +98,7 @@ int Demuxer::ReadInput(void* opaque, uint8_t* destination, int size) {
 // libavformat passes only AVSEEK_SIZE and absolute offsets.
 int64_t Demuxer::SeekInput(void* opaque, int64_t offset, int whence) {
   Demuxer& demuxer = *static_cast<Demuxer*>(opaque);
-  if (whence == AVSEEK_SIZE) return static_cast<int64_t>(demuxer.length_);
+  if (whence == AVSEEK_SIZE) return static_cast<int64_t>(demuxer.file_.size());
   demuxer.offset_ = offset;
   return offset;
 }
@@ -107,9 +116,7 @@ Result<Packet> Demuxer::ReadPacket() {
                      avio_tell(input_), status < 0 ? FormatLibavError(status) : "a packet is incomplete");
   }
   const AVRational time_base = streams()[packet->stream_index]->time_base;
-  for (int64_t* time : {&packet->pts, &packet->dts}) {
-    if (*time != AV_NOPTS_VALUE) *time += av_rescale_q(time_offset_us_, {1, AV_TIME_BASE}, time_base);
-  }
+  ShiftTimestamps(Duration(time_offset_us_), time_base, *packet);
   if (const int64_t time = std::max(packet->pts, packet->dts); time != AV_NOPTS_VALUE) {
     end_time_us_ =
         std::max(end_time_us_, av_rescale_q(av_sat_add64(time, packet->duration), time_base, {1, AV_TIME_BASE}));
@@ -118,7 +125,7 @@ Result<Packet> Demuxer::ReadPacket() {
 }
 
 bool Demuxer::IsIncomplete(const AVPacket& packet) const {
-  if (HasFormat("dv")) return std::cmp_greater(packet.pos + packet.size, length_);
+  if (HasFormat("dv")) return std::cmp_greater(packet.pos + packet.size, file_.size());
   // In MPEG-TS the flag also marks a continuity counter jump, which every splice has.
   return (packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !HasFormat("mpegts");
 }
@@ -142,6 +149,13 @@ Result<> Demuxer::CheckDuration() const {
   return MakeError(
       ErrorCode::kInvalidArgument, "the file is truncated: it declares {:.1f} s, but its packets end at {:.1f} s",
       static_cast<double>(context_->duration) / AV_TIME_BASE, static_cast<double>(end_time_us_) / AV_TIME_BASE);
+}
+
+void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet) {
+  for (int64_t* time : {&packet.pts, &packet.dts}) {
+    if (*time != AV_NOPTS_VALUE)
+      *time = av_sat_add64(*time, av_rescale_q(offset.count(), {1, AV_TIME_BASE}, time_base));
+  }
 }
 
 std::string FormatLibavError(int error_number) {

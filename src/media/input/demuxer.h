@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "base/time.h"
 #include "media/input/input_file.h"
 #include "media/tracks/frame_parser.h"
 #include "media/tracks/media_description.pb.h"
@@ -19,23 +20,24 @@ using Packet = CodecPointer<AVPacket>;
 // Reads one file with libavformat, which gets no file name, no protocol and only self-contained container formats.
 class Demuxer {
  public:
-  // libavformat sees only the first `max_length` bytes.
-  static Result<std::unique_ptr<Demuxer>> Open(const InputFile& file, uint64_t max_length = UINT64_MAX);
-  Demuxer(InputFile file, uint64_t max_length);
+  static Result<std::unique_ptr<Demuxer>> Open(const InputFile& file);
+  // Reads no packets, so the result knows its format but may not know its streams.
+  static Result<std::unique_ptr<Demuxer>> OpenHeader(const InputFile& file);
+  explicit Demuxer(InputFile file);
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;
   ~Demuxer();
 
-  [[nodiscard]] AVFormatContext& context() { return *context_; }
+  [[nodiscard]] AVFormatContext& context() const { return *context_; }
   [[nodiscard]] std::span<AVStream*> streams() const { return {context_->streams, context_->nb_streams}; }
   // `names` lists libavformat's names, such as "mov" or "mpeg,mpegts".
   [[nodiscard]] bool HasFormat(const char* names) const {
     return av_match_list(context_->iformat->name, names, ',') > 0;
   }
 
-  // Returns null if the stream belongs to no program.
-  [[nodiscard]] const AVProgram* FindProgram(int stream_index) const {
-    return av_find_program_from_stream(context_, nullptr, stream_index);
+  // Returns the time of the first frame of any stream.
+  [[nodiscard]] Duration GetStartTime() const {
+    return Duration(context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time + time_offset_us_);
   }
 
   // Returns the next packet, or null after the last. Fails if the file holds less than it declares.
@@ -49,7 +51,6 @@ class Demuxer {
   [[nodiscard]] Result<> CheckDuration() const;
 
   InputFile file_;
-  uint64_t length_;
   uint64_t offset_ = 0;
   AVIOContext* input_ = nullptr;
   AVFormatContext* context_ = nullptr;
@@ -57,6 +58,7 @@ class Demuxer {
   int64_t end_time_us_ = 0;
 };
 
+void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet);
 std::string FormatLibavError(int error_number);
 proto::TrackLabel GetTrackLabel(const AVStream& stream);
 // Returns a phrase for messages, such as "audio stream 2 (truehd)".

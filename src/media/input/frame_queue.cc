@@ -42,12 +42,19 @@ Result<> FrameQueue::UpdateConfiguration(const AVPacket& packet) {
   const uint8_t* configuration = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
   const bool is_initial =
       std::ranges::equal(ByteSpan(configuration, size), ByteSpan(codec.extradata, codec.extradata_size));
-  if (size == 0 || (is_initial && parameter_sets_.empty())) return {};
-  if (!HasNalUnits(avcodec_get_name(codec.codec_id))) {
+  const bool has_new_extradata = size > 0 && !(is_initial && parameter_sets_.empty());
+  const auto adts_format =
+      codec_id_ == AV_CODEC_ID_AAC ? ReadAdtsFormat(ByteSpan(packet.data, packet.size)) : std::nullopt;
+  if (!adts_format_) adts_format_ = adts_format;
+  if (codec.codec_id != codec_id_ || (adts_format && adts_format != adts_format_) ||
+      (av_get_exact_bits_per_sample(codec_id_) > 0 &&
+       av_packet_get_side_data(&packet, AV_PKT_DATA_PARAM_CHANGE, nullptr) != nullptr) ||
+      (has_new_extradata && !HasNalUnits(avcodec_get_name(codec_id_)))) {
     return MakeError(ErrorCode::kInvalidArgument, "{} changes its configuration near byte {}; encode it again",
                      DescribeStream(stream_), packet.pos);
   }
-  parameter_sets_ = ExtractParameterSets({configuration, size}, codec.codec_id == AV_CODEC_ID_HEVC);
+  if (has_new_extradata)
+    parameter_sets_ = ExtractParameterSets({configuration, size}, codec.codec_id == AV_CODEC_ID_HEVC);
   return {};
 }
 

@@ -50,6 +50,8 @@ class FrameQueue {
   void PresentFirstUnorderedFrame(int64_t presentation_time);
 
   const AVStream& stream_;
+  AVCodecID codec_id_ = stream_.codecpar->codec_id;
+  std::optional<uint16_t> adts_format_;
   uint32_t timescale_;
   std::deque<Frame> frames_;
   std::vector<Packet> hidden_packets_;

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <stop_token>
 
 #include "base/buffer.h"
@@ -10,11 +10,23 @@
 
 namespace stripecast {
 
-// A regular file that is open for reading. Copies share the descriptor. Thread-safe.
+struct FileRange {
+  auto operator<=>(const FileRange&) const = default;
+
+  std::filesystem::path path;
+  uint64_t offset = 0;
+  std::optional<uint64_t> size;  // If absent, the range ends with the file.
+};
+
+// A regular file, or the concatenation of ranges of such files, open for reading. Copies share one descriptor.
+// Thread-safe.
 class InputFile {
  public:
-  static Result<InputFile> Open(const std::filesystem::path& path);
+  static Result<InputFile> Open(const std::filesystem::path& path) { return Concatenate({{FileRange{path}}}); }
+  static Result<InputFile> Concatenate(std::span<const FileRange> ranges);
 
+  // Both offsets are limited to size().
+  [[nodiscard]] InputFile Slice(uint64_t begin_offset, uint64_t end_offset) const;
   [[nodiscard]] uint64_t size() const { return size_; }
   // Fills all of `destination`.
   [[nodiscard]] Result<> ReadInto(uint64_t offset, MutableByteSpan destination) const;
@@ -24,11 +36,16 @@ class InputFile {
   [[nodiscard]] Result<std::string> ComputeSha256(const std::stop_token& stop_token = {}) const;
 
  private:
-  std::shared_ptr<std::FILE> file_;
+  struct State;
+
+  std::shared_ptr<State> state_;
+  uint64_t begin_offset_ = 0;
   uint64_t size_ = 0;
 };
 
 // Returns the error for a file that ends inside its `element_name`, which declares an end at `end_offset`.
 std::unexpected<Error> MakeTruncationError(const InputFile& file, std::string_view element_name, uint64_t end_offset);
+// Returns the error for a file in which another starts at `offset`.
+std::unexpected<Error> MakeConcatenationError(uint64_t offset);
 
 }  // namespace stripecast

@@ -3,15 +3,12 @@
 #include <map>
 #include <vector>
 
+#include "media/input/cue_list.h"
 #include "media/input/demuxer.h"
 
 namespace stripecast {
 
 bool IsTextSubtitle(const AVStream& stream);
-
-// Converts a dialogue line, as libavcodec's subtitle decoders return it, to WebVTT cue text. It keeps italic, bold and
-// underline.
-std::string ConvertAssToCueText(std::string_view dialogue);
 
 // Collects the cues of a file's text subtitle streams.
 class SubtitleReader {
@@ -19,19 +16,23 @@ class SubtitleReader {
   explicit SubtitleReader(const Demuxer& demuxer);
 
   [[nodiscard]] bool has_tracks() const { return !tracks_.empty(); }
-  // Ignores a packet of any other stream, and one that cannot be decoded.
+  // Ignores a packet of any other stream.
   void AddPacket(AVPacket& packet);
-  std::vector<proto::SubtitleTrack> TakeTracks();
+  std::vector<CueList> TakeTracks();
 
  private:
   struct Track {
     CodecPointer<AVCodecContext> decoder;
-    proto::SubtitleTrack subtitles;
+    CueList cues;
   };
 
   static void DecodeCues(AVPacket& packet, Track& track);
 
+  bool is_mp4_;
   std::map<int, Track> tracks_;  // By stream index.
 };
+
+// Returns the cues of each text subtitle stream of `file`.
+Result<std::vector<CueList>> ReadSubtitleStreams(const InputFile& file);
 
 }  // namespace stripecast

@@ -1,51 +1,38 @@
 #include "media/input/track_selection.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "media/input/header_muxer.h"
 #include "media/input/subtitle_reader.h"
-#include "media/ts/elementary_stream.h"
+#include "media/tracks/header_properties.h"
 
 namespace stripecast {
 namespace {
 
-// Returns the first video stream that is not cover art, then the audio streams of its program.
-Result<std::vector<const AVStream*>> FindMainStreams(const Demuxer& demuxer) {
-  const auto video = std::ranges::find_if(demuxer.streams(), [](const AVStream* stream) {
-    return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
-           (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
-  });
-  if (video == demuxer.streams().end()) return MakeError(ErrorCode::kInvalidArgument, "the file has no video stream");
-  std::vector<const AVStream*> streams = {*video};
-  std::ranges::copy_if(demuxer.streams(), std::back_inserter(streams), [&](const AVStream* stream) {
-    return stream->codecpar->codec_type == AVMEDIA_TYPE_AUDIO && stream->codecpar->sample_rate > 0 &&
-           demuxer.FindProgram(stream->index) == demuxer.FindProgram((*video)->index) &&
-           (!demuxer.HasFormat("mpegts") || IsSelfFramingAudio(avcodec_get_name(stream->codecpar->codec_id)));
-  });
-  return streams;
+int GetBitDepth(const AVCodecParameters& codec) {
+  const AVCodecDescriptor* descriptor = avcodec_descriptor_get(codec.codec_id);
+  if (codec.codec_type != AVMEDIA_TYPE_AUDIO || descriptor == nullptr || (descriptor->props & AV_CODEC_PROP_LOSSY) != 0)
+    return 0;
+  return std::max(codec.bits_per_raw_sample, av_get_exact_bits_per_sample(codec.codec_id));
 }
 
-TrackSelection DescribeStreams(const Demuxer& demuxer, const std::vector<const AVStream*>& streams) {
-  TrackSelection selection;
-  for (const AVStream* stream : streams) {
-    proto::MediaTrack& track = *selection.description.add_tracks();
-    track.set_track_id(stream->id);
-    *track.mutable_label() = GetTrackLabel(*stream);
-    track.set_codec_name(avcodec_get_name(stream->codecpar->codec_id));
-    track.set_width(stream->codecpar->width);
-    track.set_height(stream->codecpar->height);
-    track.set_sample_rate(stream->codecpar->sample_rate);
-    track.set_channel_count(stream->codecpar->ch_layout.nb_channels);
-    selection.stream_indexes.push_back(stream->index);
-  }
-  for (const AVStream* stream : demuxer.streams()) {
-    if (std::ranges::count(streams, stream) > 0 || IsTextSubtitle(*stream)) continue;
-    selection.omitted_streams.push_back(DescribeStream(*stream));
-  }
-  return selection;
+}  // namespace
+
+bool IsVideoStream(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO && (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
 }
 
-// Leaves `first_packet` null for a stream that has none.
+bool IsAudioStream(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO && stream.codecpar->sample_rate > 0;
+}
+
+std::string_view GetOmissionReason(const AVStream& stream) {
+  if (IsVideoStream(stream)) return "a rendition has one video track";
+  if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) return "its format is unknown";
+  if (stream.codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE) return "it cannot be converted to WebVTT";
+  return "a title has only video, audio and subtitle tracks";
+}
+
 Result<std::vector<HeaderTrack>> ReadFirstPackets(Demuxer& demuxer, const std::vector<const AVStream*>& streams) {
   std::vector<HeaderTrack> tracks;
   for (const AVStream* stream : streams) tracks.push_back({stream});
@@ -61,64 +48,75 @@ Result<std::vector<HeaderTrack>> ReadFirstPackets(Demuxer& demuxer, const std::v
   return tracks;
 }
 
-uint32_t GetAudioFrameDuration(const HeaderTrack& track) {
-  const AVCodecParameters& codec = *track.stream->codecpar;
-  if (codec.codec_type != AVMEDIA_TYPE_AUDIO || codec.frame_size > 0) return codec.frame_size;
-  return av_rescale_q(track.first_packet->duration, track.stream->time_base, {1, codec.sample_rate});
-}
-
-}  // namespace
-
-std::vector<std::string> TrackSelection::FormatWarnings(std::string_view predicate) const {
-  std::vector<std::string> warnings;
-  for (const std::string& stream : omitted_streams) warnings.push_back(fmt::format("{} {}", stream, predicate));
-  return warnings;
-}
-
-Result<TrackSelection> SelectTracks(const Demuxer& demuxer) {
-  const auto streams = FindMainStreams(demuxer);
-  if (!streams) return ForwardError(streams);
-  return DescribeStreams(demuxer, *streams);
-}
-
-Result<TrackSelection> SelectTracksAndBuildHeader(Demuxer& demuxer) {
-  auto streams = FindMainStreams(demuxer);
-  if (!streams) return ForwardError(streams);
-  Result<std::vector<HeaderTrack>> tracks = ReadFirstPackets(demuxer, *streams);
-  if (!tracks) return ForwardError(tracks);
-  if (!tracks->front().first_packet) return MakeError(ErrorCode::kInvalidArgument, "the video stream has no frames");
-  const bool has_audio_packet = std::any_of(tracks->begin() + 1, tracks->end(),
-                                            [](const HeaderTrack& track) { return track.first_packet != nullptr; });
-  // MP4 and QuickTime hold different codecs, so each track is tested together with those before it.
-  for (auto track = tracks->begin() + 1; track != tracks->end();) {
-    track = track->first_packet && MuxMovieHeader({tracks->begin(), track + 1}) ? track + 1 : tracks->erase(track);
+Result<std::vector<const AVStream*>> TrackSelection::FindMainStreams(const Demuxer& demuxer, bool needs_video) {
+  std::vector<const AVStream*> streams;
+  for (const AVStream* stream : demuxer.streams()) {
+    if (IsVideoStream(*stream) && std::exchange(needs_video, false)) {
+      streams.insert(streams.begin(), stream);
+    } else if (IsAudioStream(*stream)) {
+      streams.push_back(stream);
+    } else if (!IsTextSubtitle(*stream)) {
+      ReportOmission(DescribeStream(*stream), GetOmissionReason(*stream));
+    }
   }
-  const std::optional<std::string> header = MuxMovieHeader(*tracks);
+  if (needs_video) return MakeError(ErrorCode::kInvalidArgument, "the file has no video stream");
+  if (demuxer.context().nb_chapters > 0) ReportOmission("the chapter list", "a title has no chapters");
+  return streams;
+}
+
+void TrackSelection::AddTrack(const AVStream& stream) {
+  const AVCodecParameters& codec = *stream.codecpar;
+  proto::MediaTrack& track = *description.add_tracks();
+  track.set_track_id(stream.id);
+  *track.mutable_label() = GetTrackLabel(stream);
+  track.set_codec_name(avcodec_get_name(codec.codec_id));
+  track.set_width(codec.width);
+  track.set_height(codec.height);
+  track.set_is_interlaced(codec.field_order > AV_FIELD_PROGRESSIVE);
+  SetMissingColor(codec.color_primaries, codec.color_trc, codec.color_space, codec.color_range == AVCOL_RANGE_JPEG,
+                  track);
+  track.set_sample_rate(codec.sample_rate);
+  track.set_channel_count(codec.ch_layout.nb_channels);
+  track.set_bit_depth(GetBitDepth(codec));
+}
+
+Result<> TrackSelection::AddTracksAndHeader(std::vector<HeaderTrack>& tracks) {
+  if (!tracks.front().first_packet) return MakeError(ErrorCode::kInvalidArgument, "the video stream has no frames");
+  const AVStream* unsupported_audio = nullptr;
+  // MP4 and QuickTime hold different codecs, so each track is tested together with those before it.
+  for (auto track = tracks.begin() + 1; track != tracks.end();) {
+    if (track->first_packet && MuxMovieHeader({tracks.begin(), track + 1})) {
+      ++track;
+      continue;
+    }
+    if (track->first_packet) unsupported_audio = track->stream;
+    ReportOmission(DescribeStream(*track->stream),
+                   track->first_packet ? "MP4 cannot hold it with the other tracks" : "it has no frames");
+    track = tracks.erase(track);
+  }
+  const std::optional<std::string> header = MuxMovieHeader(tracks);
   if (!header) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} is corrupt or cannot be stored in MP4; encode it again, as H.264 for example",
-                     DescribeStream(*streams->front()));
+                     DescribeStream(*tracks.front().stream));
   }
-
-  if (tracks->size() == 1 && has_audio_packet && !demuxer.HasFormat("mpegts")) {
+  if (tracks.size() == 1 && unsupported_audio != nullptr && !is_source_stored) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} cannot be stored in MP4 with the video, and the title would have no sound; encode it again, "
                      "as AAC for example",
-                     DescribeStream(*streams->back()));
+                     DescribeStream(*unsupported_audio));
   }
+  description.set_movie_header(*header);
+  for (const HeaderTrack& track : tracks) {
+    AddTrack(*track.stream);
+    description.mutable_tracks()->rbegin()->set_track_id(description.tracks_size());
+  }
+  return {};
+}
 
-  streams->clear();
-  for (const HeaderTrack& track : *tracks) streams->push_back(track.stream);
-  TrackSelection selection = DescribeStreams(demuxer, *streams);
-  selection.description.set_movie_header(*header);
-  for (int index = 0; index < std::ssize(*tracks); ++index) {
-    proto::MediaTrack& track = *selection.description.mutable_tracks(index);
-    track.set_track_id(index + 1);
-    if (!demuxer.HasFormat("mpegts")) continue;
-    track.set_pid((*streams)[index]->id);
-    track.set_frame_duration(GetAudioFrameDuration((*tracks)[index]));
-  }
-  return selection;
+void TrackSelection::ReportOmission(std::string_view subject, std::string_view reason) {
+  warnings.push_back(fmt::format(
+      "{} is {}: {}", subject, is_source_stored ? "stored, but is not offered over HLS and DASH" : "left out", reason));
 }
 
 }  // namespace stripecast

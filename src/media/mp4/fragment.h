@@ -28,12 +28,24 @@ struct TrackFragment {
     return duration;
   }
 
+  // Returns the bytes of each sample. No sample may cross two parts of `data`.
+  [[nodiscard]] std::vector<ByteSpan> SplitSamples() const {
+    std::vector<ByteSpan> spans;
+    ByteReader reader({});
+    for (auto part = data.begin(); const Sample& sample : samples) {
+      while (reader.remainder().empty() && part != data.end()) reader = ByteReader(*part++);
+      spans.push_back(reader.ReadBytes(sample.size));
+    }
+    return spans;
+  }
+
   uint32_t track_id = 0;
   uint32_t description_index = 1;
   std::optional<int64_t> decode_time;  // If absent, the fragment continues the previous one.
   std::vector<Sample> samples;
-  std::vector<ByteSpan> data;        // Concatenated, these are the samples.
-  std::vector<Box> auxiliary_boxes;  // Encryption parameters and sample groups.
+  std::vector<ByteSpan> data;          // Concatenated, these are the samples.
+  std::vector<Box> auxiliary_boxes;    // Encryption parameters and sample groups.
+  std::vector<uint16_t> adts_formats;  // Of the headers that were removed from the samples; one for each run.
 };
 
 }  // namespace stripecast

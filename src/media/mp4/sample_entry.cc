@@ -24,9 +24,14 @@ ByteSpan FindEntryBox(const MovieTrack& track, std::string_view type) {
   return payload.empty() ? FindBox(children, {"wave", type}) : payload;  // QuickTime nests an audio configuration.
 }
 
+size_t GetNalLengthSize(ByteSpan configuration, bool is_hevc) {
+  return (ByteReader(configuration).SkipBytes(is_hevc ? 21 : 4).ReadInteger(1) & 3) + 1;
+}
+
 std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc) {
   ByteReader reader(configuration);
-  const size_t length_size = (reader.SkipBytes(is_hevc ? 21 : 4).ReadInteger(1) & 3) + 1;
+  const size_t length_size = GetNalLengthSize(configuration, is_hevc);
+  reader.SkipBytes(is_hevc ? 22 : 5);
   const uint64_t array_count = is_hevc ? reader.ReadInteger(1) : 2;
   BoxWriter writer;
   for (uint64_t array = 0; array < array_count; ++array) {

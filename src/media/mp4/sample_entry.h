@@ -13,6 +13,9 @@ ByteSpan FindEntryBox(const MovieTrack& track, std::string_view type);
 // Returns the type that `entry` has in init segments and codec strings.
 std::string_view GetPreferredEntryType(const Box& entry);
 
+// `configuration` is the payload of an `avcC` or `hvcC` box.
+size_t GetNalLengthSize(ByteSpan configuration, bool is_hevc);
+
 // Returns the parameter sets in the payload of an `avcC` or `hvcC` box, in the form that they have inside a sample.
 std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc);
 

@@ -4,6 +4,14 @@
 #include "media/tracks/rendition_media.h"
 
 namespace stripecast {
+namespace {
+
+std::string DescribeTrack(const proto::MediaTrack& track) {
+  return fmt::format("{} track {} ({})", track.sample_rate() == 0 ? "video" : "audio", track.track_id(),
+                     track.codec_name());
+}
+
+}  // namespace
 
 Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::MediaDescription description) {
   auto builder = std::make_unique<DescriptionBuilder>();
@@ -13,6 +21,12 @@ Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::Me
   if (!movie) return ForwardError(movie);
   builder->movie_ = std::move(*movie);
   builder->demuxer_ = UnitDemuxer::Create(builder->description_, builder->movie_);
+  for (proto::MediaTrack& track : *builder->description_.mutable_tracks()) {
+    const MovieTrack* movie_track = builder->movie_.FindTrack(track.track_id());
+    if (movie_track == nullptr)
+      return MakeError(ErrorCode::kInvalidArgument, "the header of {} is corrupt", DescribeTrack(track));
+    builder->inspectors_.emplace_back(track, *movie_track);
+  }
   return builder;
 }
 
@@ -21,13 +35,22 @@ Result<> DescriptionBuilder::AddUnit(ByteSpan unit) {
   if (!fragments) return ForwardError(fragments);
   description_.add_unit_offsets(length_);
   length_ += unit.size();
-  for (proto::MediaTrack& track : *description_.mutable_tracks()) {
+  for (auto inspector = inspectors_.begin(); proto::MediaTrack & track : *description_.mutable_tracks()) {
     track.add_decode_times(track.end_decode_time());
     track.add_sample_counts(0);
     track.add_byte_counts(0);
     for (const TrackFragment& fragment : *fragments) {
-      if (fragment.track_id == track.track_id()) AddFragment(fragment, track);
+      if (fragment.track_id != track.track_id()) continue;
+      AddFragment(fragment, track);
+      const std::optional<std::string> change = inspector->InspectFragment(fragment);
+      if (!change) continue;
+      const int64_t ticks = *track.decode_times().rbegin() - starts_.at(track.track_id()).decode_time;
+      warnings_.push_back(
+          fmt::format("near {:.0f} s, {} {}",
+                      ToSeconds(ConvertTicksToDuration(ticks, movie_.FindTrack(track.track_id())->timescale)),
+                      DescribeTrack(track), *change));
     }
+    ++inspector;
   }
   return {};
 }
@@ -69,19 +92,40 @@ void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) c
   track.set_end_decode_time(track.end_decode_time() + shift);
 }
 
+void DescriptionBuilder::AddSubtitles(Duration origin, proto::SubtitleTrack track) {
+  Duration end_time{};
+  for (const proto::MediaTrack& other : description_.tracks()) {
+    end_time = std::max(end_time, ConvertTicksToDuration(other.end_decode_time() + other.presentation_offset(),
+                                                         movie_.FindTrack(other.track_id())->timescale));
+  }
+  size_t hidden_count = 0;
+  for (proto::SubtitleCue& cue : *track.mutable_cues()) {
+    cue.set_start_us(std::max(cue.start_us(), origin.count()) - origin.count());
+    cue.set_end_us(std::max(cue.end_us(), origin.count()) - origin.count());
+    hidden_count += Duration(cue.end_us()) < 1ms || Duration(cue.start_us()) >= end_time ? 1 : 0;
+  }
+  if (hidden_count > 0) {
+    warnings_.push_back(fmt::format(
+        "{} of the {} cues of subtitle track {} are never shown: they are before the first frame or after the last",
+        hidden_count, track.cues_size(), description_.subtitles_size()));
+  }
+  *description_.add_subtitles() = std::move(track);
+}
+
 Result<std::string> DescriptionBuilder::FinishDescription(std::vector<proto::SubtitleTrack> subtitles) {
   auto& tracks = *description_.mutable_tracks();
   const auto is_empty = [&](const proto::MediaTrack& track) { return !starts_.contains(track.track_id()); };
   if (is_empty(tracks[0])) return MakeError(ErrorCode::kInvalidArgument, "the video track has no frames");
+  for (const proto::MediaTrack& track : tracks) {
+    if (is_empty(track)) warnings_.push_back(DescribeTrack(track) + " is left out: it has no frames");
+  }
+  inspectors_.clear();
   tracks.erase(std::remove_if(tracks.begin(), tracks.end(), is_empty), tracks.end());
   const Duration origin = FindFirstPresentationTime();
   for (proto::MediaTrack& track : tracks) ShiftTrack(origin, track);
   for (proto::SubtitleTrack& track : subtitles) {
-    for (proto::SubtitleCue& cue : *track.mutable_cues()) {
-      cue.set_start_us(std::max(cue.start_us(), origin.count()) - origin.count());
-      cue.set_end_us(std::max(cue.end_us(), origin.count()) - origin.count());
-    }
-    if (!track.cues().empty()) *description_.add_subtitles() = std::move(track);
+    const Duration track_origin = track.source_sha256().empty() ? origin : Duration::zero();
+    AddSubtitles(track_origin, std::move(track));
   }
   return description_.SerializeAsString();
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+
+#include "media/tracks/frame_inspector.h"
 #include "media/tracks/unit_demuxer.h"
 
 namespace stripecast {
@@ -12,8 +15,12 @@ class DescriptionBuilder {
 
   // Call it for each unit, in order.
   Result<> AddUnit(ByteSpan unit);
-  // Returns the serialized description. Cue times in `subtitles` are on the units' presentation timeline. Call it once.
+  // Returns the serialized description. Cue times in `subtitles` are on the units' presentation timeline, or count from
+  // the first frame if their track has a source_sha256. Call it once.
   Result<std::string> FinishDescription(std::vector<proto::SubtitleTrack> subtitles);
+
+  // What the description leaves out, and what players may not follow.
+  [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
   // The times of a track's first sample.
@@ -25,11 +32,14 @@ class DescriptionBuilder {
   void AddFragment(const TrackFragment& fragment, proto::MediaTrack& track);
   [[nodiscard]] Duration FindFirstPresentationTime() const;
   void ShiftTrack(Duration origin, proto::MediaTrack& track) const;
+  void AddSubtitles(Duration origin, proto::SubtitleTrack track);
 
   proto::MediaDescription description_;
   Movie movie_;
   std::unique_ptr<UnitDemuxer> demuxer_;
   std::map<uint32_t, TrackStart> starts_;  // By track id.
+  std::deque<FrameInspector> inspectors_;  // One for each track.
+  std::vector<std::string> warnings_;
   uint64_t length_ = 0;
 };
 

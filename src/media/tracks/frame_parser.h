@@ -32,7 +32,11 @@ inline void SetExtradata(ByteSpan bytes, AVCodecContext& codec) {
 // libavcodec's parser, which finds the frames in an elementary stream and reads their headers.
 class FrameParser {
  public:
-  // libavcodec must have a parser for `codec_id`.
+  static bool IsAvailable(AVCodecID codec_id) {
+    return CodecPointer<AVCodecParserContext>(av_parser_init(codec_id)) != nullptr;
+  }
+
+  // Requires IsAvailable(codec_id).
   explicit FrameParser(AVCodecID codec_id)
       : parser_(av_parser_init(codec_id)), codec_(avcodec_alloc_context3(nullptr)) {
     codec_->codec_id = codec_id;

@@ -57,4 +57,12 @@ void SetLanguage(std::string language, proto::TrackLabel& label) {
   if (!language.empty() && language != "und") label.set_language(language);
 }
 
+void OverrideLabel(const proto::TrackLabel& manifest_label, proto::TrackLabel& label) {
+  if (manifest_label.ByteSizeLong() == 0) return;
+  SetLanguage(manifest_label.language(), label);
+  if (!manifest_label.name().empty()) label.set_name(manifest_label.name());
+  label.set_is_default(manifest_label.is_default());
+  for (const int role : manifest_label.roles()) AddRole(static_cast<proto::TrackRole>(role), label);
+}
+
 }  // namespace stripecast

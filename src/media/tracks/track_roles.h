@@ -27,5 +27,7 @@ void AddRole(proto::TrackRole role, proto::TrackLabel& label);
 void AddNamedRole(TrackKind kind, std::string_view scheme, std::string_view value, proto::TrackLabel& label);
 // Removes the characters that no language tag has. An empty or undetermined `language` changes nothing.
 void SetLanguage(std::string language, proto::TrackLabel& label);
+// Applies the label that a manifest gives a track, unless that is empty, to the track's own `label`.
+void OverrideLabel(const proto::TrackLabel& manifest_label, proto::TrackLabel& label);
 
 }  // namespace stripecast

@@ -1,9 +1,10 @@
 #include "media/tracks/ts_unit_demuxer.h"
 
-#include <map>
+#include <deque>
 #include <utility>
 
 #include "media/tracks/frame_parser.h"
+#include "media/tracks/pid_map.h"
 #include "media/ts/elementary_stream.h"
 #include "media/ts/timestamp_mapper.h"
 #include "media/ts/ts_packet.h"
@@ -11,7 +12,7 @@
 namespace stripecast {
 namespace {
 
-// Reassembles the PES packets of one PID and converts them to samples.
+// Reassembles the PES packets of one track and converts them to samples.
 class PesConverter {
  public:
   PesConverter(const proto::MediaTrack& track, const MovieTrack& movie_track, TimestampMapper& mapper)
@@ -54,7 +55,8 @@ class PesConverter {
       const size_t payload_size = pes_.size() - header->header_size;
       pes_.append(AV_INPUT_BUFFER_PADDING_SIZE, '\0');
       const ByteSpan payload = AsBytes(pes_).subspan(header->header_size, payload_size);
-      const int64_t time = header->dts ? RescaleTime(mapper_.MapTimestamp(track_.pid(), *header->dts)) : AV_NOPTS_VALUE;
+      const int64_t time =
+          header->dts ? RescaleTime(mapper_.MapTimestamp(track_.track_id(), *header->dts)) : AV_NOPTS_VALUE;
       if (audio_parser_) {
         AddAudioFrames(payload, time);
       } else {
@@ -67,7 +69,7 @@ class PesConverter {
   // A packet without a timestamp continues the previous frame.
   void AddVideoFrame(ByteSpan payload, int64_t time, int32_t composition_offset) {
     if (time != AV_NOPTS_VALUE) {
-      const auto step = static_cast<uint32_t>(RescaleTime(mapper_.GetLastStep(track_.pid())));
+      const auto step = static_cast<uint32_t>(RescaleTime(mapper_.GetLastStep(track_.track_id())));
       if (fragment_.samples.empty()) {
         fragment_.decode_time = time;
       } else {
@@ -91,7 +93,11 @@ class PesConverter {
     while (!payload.empty()) {
       ByteSpan frame = audio_parser_->ParseFrame(payload, std::exchange(time, AV_NOPTS_VALUE));
       if (frame.empty()) continue;
-      if (track_.codec_name() == "aac") frame = RemoveAdtsHeader(frame);
+      if (const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt) {
+        std::vector<uint16_t>& formats = fragment_.adts_formats;
+        if (formats.empty() || formats.back() != *format) formats.push_back(*format);
+        frame = RemoveAdtsHeader(frame);
+      }
       if (!fragment_.decode_time && audio_parser_->state().pts != AV_NOPTS_VALUE) {
         fragment_.decode_time = audio_parser_->state().pts - fragment_.GetDuration();
       }
@@ -124,21 +130,21 @@ class PesConverter {
 class TsUnitDemuxer : public UnitDemuxer {
  public:
   TsUnitDemuxer(const proto::MediaDescription& description, const Movie& movie)
-      : description_(description), movie_(movie) {}
+      : description_(description), movie_(movie), pid_map_(description) {}
 
   Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) override {
     if (file_offset != next_offset_) ResetConverters();
     next_offset_ = file_offset + unit.size();
-    for (auto& [pid, converter] : converters_) converter.BeginUnit();
+    for (PesConverter& converter : converters_) converter.BeginUnit();
     const size_t stride = description_.ts_stride();
     for (size_t offset = file_offset == 0 ? description_.ts_first_offset() : 0; offset + stride <= unit.size();
          offset += stride) {
       const std::optional<TsPacket> packet = ParseTsPacket(unit.subspan(offset, stride));
-      const auto converter = packet ? converters_.find(packet->pid) : converters_.end();
-      if (converter != converters_.end()) converter->second.AddPacket(*packet);
+      const auto track = packet ? pid_map_.FindTrack(packet->pid, file_offset + offset) : std::nullopt;
+      if (track) converters_[*track].AddPacket(*packet);
     }
     std::vector<TrackFragment> fragments;
-    for (auto& [pid, converter] : converters_) fragments.push_back(converter.FinishUnit());
+    for (PesConverter& converter : converters_) fragments.push_back(converter.FinishUnit());
     std::erase_if(fragments, [](const TrackFragment& fragment) { return fragment.samples.empty(); });
     return fragments;
   }
@@ -148,14 +154,15 @@ class TsUnitDemuxer : public UnitDemuxer {
     converters_.clear();
     mapper_ = {};
     for (const proto::MediaTrack& track : description_.tracks()) {
-      converters_.try_emplace(track.pid(), track, *movie_.FindTrack(track.track_id()), mapper_);
+      converters_.emplace_back(track, *movie_.FindTrack(track.track_id()), mapper_);
     }
   }
 
   const proto::MediaDescription& description_;
   const Movie& movie_;
   TimestampMapper mapper_;
-  std::map<uint32_t, PesConverter> converters_;
+  PidMap pid_map_;
+  std::deque<PesConverter> converters_;
   std::optional<uint64_t> next_offset_;
 };
 

@@ -1,5 +1,7 @@
 #include "media/ts/elementary_stream.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -16,9 +18,6 @@ size_t FindStartCode(ByteSpan bytes) {
   }
   return bytes.size();
 }
-
-// Returns the bytes after the first start code.
-ByteSpan SkipStartCode(ByteSpan bytes) { return bytes.subspan(std::min(FindStartCode(bytes) + 3, bytes.size())); }
 
 // An open GOP starts with a recovery point message instead of an IDR picture.
 std::optional<bool> DetectH264Keyframe(ByteSpan bytes, bool is_recovery_point) {
@@ -50,6 +49,8 @@ std::optional<bool> DetectMpegKeyframe(ByteSpan bytes, bool is_mpeg4) {
 
 }  // namespace
 
+ByteSpan SkipStartCode(ByteSpan bytes) { return bytes.subspan(std::min(FindStartCode(bytes) + 3, bytes.size())); }
+
 bool HasNalUnits(std::string_view codec_name) { return codec_name == "h264" || codec_name == "hevc"; }
 
 bool IsSelfFramingAudio(std::string_view codec_name) {
@@ -74,6 +75,25 @@ ByteSpan RemoveAdtsHeader(ByteSpan frame) {
   if (frame.size() < 9 || frame[0] != 0xff || (frame[1] & 0xf6) != 0xf0) return frame;
   const bool has_checksum = (frame[1] & 1) == 0;
   return frame.subspan(has_checksum ? 9 : 7);
+}
+
+std::optional<uint16_t> ReadAdtsFormat(ByteSpan frame) {
+  if (RemoveAdtsHeader(frame).size() == frame.size()) return std::nullopt;
+  return (frame[2] << 8 | frame[3]) & 0xfdc0;
+}
+
+std::string DescribeAudioFormat(int sample_rate, int channel_count) {
+  if (channel_count == 0) return fmt::format("{} Hz", sample_rate);
+  return fmt::format("{} Hz with {} channel{}", sample_rate, channel_count, channel_count == 1 ? "" : "s");
+}
+
+std::string DescribeAdtsFormat(uint16_t format) {
+  constexpr std::string_view kProfiles[] = {"Main", "LC", "SSR", "LTP"};
+  constexpr int kSampleRates[16] = {96000, 88200, 64000, 48000, 44100, 32000, 24000,
+                                    22050, 16000, 12000, 11025, 8000,  7350};
+  const int layout = format >> 6 & 7;
+  return fmt::format("AAC-{} at {}", kProfiles[format >> 14],
+                     DescribeAudioFormat(kSampleRates[format >> 10 & 0xf], layout == 7 ? 8 : layout));
 }
 
 std::optional<bool> DetectKeyframe(std::string_view codec_name, ByteSpan frame_start, bool is_random_access) {

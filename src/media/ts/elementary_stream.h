@@ -16,11 +16,21 @@ bool HasNalUnits(std::string_view codec_name);
 // Returns whether `codec_name` is audio whose frames have a sync word and a constant duration.
 bool IsSelfFramingAudio(std::string_view codec_name);
 
+// Returns the bytes after the first start code.
+ByteSpan SkipStartCode(ByteSpan bytes);
+
 // Appends the Annex B `frame` to `output`, with a 4-byte length instead of each start code.
 void AppendLengthPrefixedFrame(ByteSpan frame, std::string& output);
 
 // Returns `frame` without its ADTS header, if it has one.
 ByteSpan RemoveAdtsHeader(ByteSpan frame);
+
+// Returns the profile, sampling frequency and channel fields of the ADTS header of `frame`, if it has one.
+std::optional<uint16_t> ReadAdtsFormat(ByteSpan frame);
+
+// Both return a phrase for messages, such as "48000 Hz with 2 channels". A `channel_count` of 0 is unknown.
+std::string DescribeAudioFormat(int sample_rate, int channel_count);
+std::string DescribeAdtsFormat(uint16_t format);
 
 // Returns whether a decoder can start with the video frame that begins with `frame_start`, or nullopt if more bytes are
 // needed. For a codec other than H.264, HEVC and MPEG-1, 2 and 4, it returns `is_random_access`, the muxer's flag.

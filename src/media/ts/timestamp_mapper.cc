@@ -17,11 +17,11 @@ int64_t TimestampMapper::State::ExtrapolateTime(int64_t next_timestamp) const {
   return time + SubtractTimestamps(next_timestamp, timestamp);
 }
 
-int64_t TimestampMapper::MapTimestamp(uint32_t pid, int64_t timestamp) {
+int64_t TimestampMapper::MapTimestamp(uint32_t track, int64_t timestamp) {
   const State latest = latest_state_.value_or(State{timestamp, timestamp});
   const int64_t shared_time = latest.ExtrapolateTime(timestamp);
   const bool is_near_latest = std::abs(shared_time - latest.time) <= kMaxStep;
-  const auto [entry, is_first] = states_.try_emplace(pid);
+  const auto [entry, is_first] = states_.try_emplace(track);
   State& state = entry->second;
   const int64_t step = SubtractTimestamps(timestamp, state.timestamp);
   if (is_first) {

@@ -6,15 +6,15 @@
 
 namespace stripecast {
 
-// Maps the 33-bit timestamps of a transport stream to a continuous timeline on which each PID's time increases.
+// Maps the 33-bit timestamps of a transport stream to a continuous timeline on which each track's time increases.
 //
-// A timestamp that goes back, or ahead by more than 10 s, is a discontinuity. The first PID to reach it continues one
+// A timestamp that goes back, or ahead by more than 10 s, is a discontinuity. The first track to reach it continues one
 // step after its last time; the others adopt the same offset, which keeps them synchronized.
 class TimestampMapper {
  public:
-  int64_t MapTimestamp(uint32_t pid, int64_t timestamp);
-  // Returns the difference between the last two times of `pid`, which estimates the duration of its last packet.
-  [[nodiscard]] int64_t GetLastStep(uint32_t pid) const { return states_.at(pid).step; }
+  int64_t MapTimestamp(uint32_t track, int64_t timestamp);
+  // Returns the difference between the last two times of `track`, which estimates the duration of its last packet.
+  [[nodiscard]] int64_t GetLastStep(uint32_t track) const { return states_.at(track).step; }
 
  private:
   struct State {

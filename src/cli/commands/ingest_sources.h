@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/ingest/title_client.h"
+#include "media/package/package.h"
+
+namespace stripecast {
+
+// A video file, an HLS or DASH package, or a backup.
+struct IngestSource {
+  std::filesystem::path path;
+  std::string title_name;
+  bool is_backup = false;
+  Package package;  // For a video file, it has one rendition.
+  std::vector<TrackInput> sidecars;
+};
+
+struct SkippedFile {
+  std::filesystem::path path;
+  std::string reason;
+};
+
+// Every file that was given or found is part of a source, or is skipped.
+struct IngestSources {
+  // A source is named by its relative path.
+  void AddDirectory(const std::filesystem::path& directory);
+  // A source is named by its stem. With `is_one_title`, a subtitle file need not be named after a video.
+  void AddFiles(const std::vector<std::filesystem::path>& files, bool is_one_title);
+
+  std::vector<IngestSource> sources;
+  std::vector<SkippedFile> skipped_files;
+};
+
+}  // namespace stripecast

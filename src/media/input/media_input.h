@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "media/input/input_file.h"
+#include "media/tracks/media_description.pb.h"
+
+namespace stripecast {
+
+// Bytes with one header and continuous timestamps: a file, a DASH period, or HLS segments between discontinuities.
+struct InputPart {
+  std::vector<FileRange> ranges;
+  Duration start_time{};   // In the title.
+  Duration time_offset{};  // Added to the timestamps, to synchronize them with those of the other inputs.
+};
+
+// A file, or the segments of one media playlist or representation.
+struct TrackInput {
+  static TrackInput ForFile(const std::filesystem::path& path) { return {path.filename(), {{.ranges = {{path}}}}}; }
+
+  std::string name;  // For messages.
+  std::vector<InputPart> parts;
+  proto::TrackLabel label;  // Its fields override those of the input's first audio track or of its subtitles.
+};
+
+// Everything that becomes one rendition.
+struct MediaInput {
+  std::vector<TrackInput> streams;  // The first has the video, and any may have audio.
+  std::vector<TrackInput> subtitles;
+};
+
+}  // namespace stripecast

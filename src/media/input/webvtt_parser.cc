@@ -1,0 +1,90 @@
+#include "media/input/webvtt_parser.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <cmath>
+
+#include "media/tracks/unit_demuxer.h"
+#include "media/ts/ts_packet.h"
+
+namespace stripecast {
+namespace {
+
+using StringPair = std::pair<std::string, std::string>;
+
+std::optional<Duration> ParseTimestamp(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(absl::StrReplaceAll(text, {{",", "."}}), ':');
+  if (fields.size() < 2 || fields.size() > 3) return std::nullopt;
+  double seconds = 0;
+  for (const std::string& field : fields) {
+    double value = 0;
+    if (!absl::SimpleAtod(field, &value) || std::isnan(value) || value < 0 || value > 1e6) return std::nullopt;
+    seconds = 60 * seconds + value;
+  }
+  return std::lround(seconds * 1000) * 1ms;
+}
+
+std::optional<Duration> ParseTimestampMap(const std::string& attributes) {
+  std::optional<Duration> local_time;
+  int64_t ticks = 0;
+  for (const absl::string_view attribute : absl::StrSplit(attributes, ',')) {
+    const StringPair field = absl::StrSplit(absl::StripAsciiWhitespace(attribute), absl::MaxSplits(':', 1));
+    if (field.first == "LOCAL") local_time = ParseTimestamp(field.second);
+    if (field.first == "MPEGTS" && !absl::SimpleAtoi(field.second, &ticks)) return std::nullopt;
+  }
+  return ConvertTicksToDuration(ticks, kTsTimescale) - local_time.value_or(0s);
+}
+
+void ParseCue(const std::string& timing_line, const std::string& text, CueList& list) {
+  const StringPair timing = absl::StrSplit(timing_line, absl::MaxSplits("-->", 1));
+  const StringPair end_and_settings =
+      absl::StrSplit(absl::StripAsciiWhitespace(timing.second), absl::MaxSplits(absl::ByAnyChar(" \t"), 1));
+  const std::optional<Duration> start_time = ParseTimestamp(timing.first);
+  const std::optional<Duration> end_time = ParseTimestamp(end_and_settings.first);
+  if (start_time && end_time) return list.AddCue(*start_time, *end_time, text, end_and_settings.second);
+  ++list.malformed_count;
+}
+
+}  // namespace
+
+std::optional<Duration> ParseWebVtt(const std::string& text, CueList& list) {
+  constexpr std::string_view kMapHeader = "X-TIMESTAMP-MAP=";
+  const std::vector<std::string> lines =
+      absl::StrSplit(absl::StrReplaceAll(text, {{"\r\n", "\n"}}), absl::ByAnyChar("\r\n"));
+  std::optional<Duration> origin;
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    if (line->starts_with(kMapHeader)) origin = ParseTimestampMap(line->substr(kMapHeader.size()));
+    if (!line->contains("-->")) continue;
+    const auto end = std::find_if(line + 1, lines.end(),
+                                  [](const std::string& next) { return next.empty() || next.contains("-->"); });
+    ParseCue(*line, absl::StrJoin(line + 1, end, "\n"), list);
+  }
+  return origin;
+}
+
+Result<> ParseWebVttInMp4(ByteSpan file, CueList& list) {
+  const Result<Movie> movie = Movie::Parse(file);
+  if (!movie) return ForwardError(movie);
+  const auto fragments = UnitDemuxer::Create(proto::MediaDescription::default_instance(), *movie)->DemuxUnit(file, 0);
+  if (!fragments) return ForwardError(fragments);
+  int64_t ticks = 0;
+  for (const TrackFragment& fragment : *fragments) {
+    const uint32_t timescale = movie->FindTrack(fragment.track_id)->timescale;
+    ticks = fragment.decode_time.value_or(ticks);
+    for (auto sample = fragment.samples.begin(); const ByteSpan bytes : fragment.SplitSamples()) {
+      const Duration start_time = ConvertTicksToDuration(ticks, timescale);
+      ticks += sample++->duration;
+      for (const Box& cue : ParseBoxes(bytes)) {
+        list.AddCue(start_time, ConvertTicksToDuration(ticks, timescale),
+                    std::string(AsText(FindBox(cue.payload, {"payl"}))),
+                    std::string(AsText(FindBox(cue.payload, {"sttg"}))));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace stripecast

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "media/input/track_selection.h"
+#include "media/ts/program_scanner.h"
+
+namespace stripecast {
+
+// Iterates over the packets of an MPEG-TS file.
+class TsPacketReader {
+ public:
+  TsPacketReader(InputFile file, TsFraming framing)
+      : file_(std::move(file)), stride_(framing.stride), end_offset_(framing.first_offset) {}
+
+  [[nodiscard]] bool has_packet() const { return end_offset_ < file_.size(); }
+  // Requires has_packet(). The result is valid until the next call.
+  Result<TsPacket> ReadPacket();
+  // Both describe the packet that was read last.
+  [[nodiscard]] uint64_t offset() const { return end_offset_ - stride_; }
+  [[nodiscard]] ByteSpan bytes() const { return chunk_remainder_.first(stride_); }
+
+ private:
+  InputFile file_;
+  size_t stride_;
+  uint64_t end_offset_;
+  Buffer chunk_;
+  ByteSpan chunk_remainder_;
+};
+
+struct TsTracks {
+  TrackSelection selection{.is_source_stored = true};
+  ProgramScanner programs;
+  size_t program_index = 0;
+};
+
+// Reads all program maps of `file`, and selects the first video stream and the audio streams that its program has at
+// any time. Fails if the video changes its codec.
+Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing);
+
+}  // namespace stripecast
