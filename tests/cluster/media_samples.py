@@ -79,7 +79,7 @@ def encode_media(path: Path, arguments: str, duration_s: float = 7) -> Path:
         f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=duration={duration_s}:size=320x180 "
         f"-f lavfi -i sine=duration={duration_s}:sample_rate=48000:beep_factor=4 {arguments} -threads 1"
     )
-    subprocess.run([*shlex.split(command), f"file:{path}"], cwd=path.parent, check=True)
+    subprocess.run([*shlex.split(command), path.absolute()], cwd=path.parent, check=True)
     return path
 
 

@@ -13,6 +13,7 @@ from tests.cluster import compare_playback
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.hls_conformance import check_presentation
 from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.media_checks import assert_refused
 from tests.cluster.media_samples import (
     AAC,
     H264,
@@ -47,11 +48,6 @@ def find_mismatches(cluster: LocalCluster, source: Path) -> list[str]:
     if source.name not in UNCHANGED_SAMPLES:
         verdicts["export"] = compare_media(source, exported)
     return [f"{source.name} {output}: {text}" for output, text in verdicts.items() if not text.startswith("PASS")]
-
-
-def assert_refused(cluster: LocalCluster, path: Path, expected_cause: str) -> None:
-    result = cluster.run("ingest", path, check=False)
-    assert result.returncode != 0 and expected_cause in result.stderr.replace(str(path), ""), f"{path}: {result.stderr}"
 
 
 @pytest.mark.parametrize("batch_index", [pytest.param(0, marks=pytest.mark.sanitized), *range(1, BATCH_COUNT)])
