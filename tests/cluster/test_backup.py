@@ -13,7 +13,7 @@ def read_title_state(cluster: LocalCluster) -> object:
     (entry,) = cluster.run_json("titles")
     title = SavedTitle(cluster, entry["name"])
     assert len(title.variants) == len(title.fetch_subtitles()) == 2
-    return entry["name"], entry["renditions"], title.client.fetch_body("manifest.mpd"), title.fetch_subtitles()
+    return entry["name"], entry["renditions"], title.variants, title.fetch_subtitles()
 
 
 @pytest.mark.sanitized

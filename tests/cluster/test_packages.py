@@ -7,7 +7,7 @@ import pytest
 
 from tests.cluster import compare_playback
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_checks import SavedTitle, assert_refused, count_frames, ingest_title
+from tests.cluster.media_checks import assert_refused, count_frames, ingest_title
 from tests.cluster.media_samples import AAC, H264, encode_media
 
 HLS = f"{H264} {AAC} -f hls -hls_time 2 -hls_playlist_type vod"
@@ -49,7 +49,9 @@ def test_variants_audio_and_subtitles_of_hls_are_saved(cluster: LocalCluster, tm
     streams = "v:0,agroup:a v:1,agroup:a a:0,agroup:a,language:en a:1,agroup:a,language:fr,default:yes"
     arguments = f"{LADDER} {HLS} -bf 0 -master_pl_name master.m3u8 -var_stream_map '{streams}'"
     master = write_package(tmp_path / "film/%v.m3u8", arguments).with_name("master.m3u8")
-    subtitles = '#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="A, B",LANGUAGE="de",FORCED=YES,URI="text%20a.m3u8?v=1"\n'
+    subtitles = (
+        '#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="A, B",LANGUAGE="de",FORCED=YES,URI="text%20a.m3u8?v=1"\n'
+    )
     master.write_text(master.read_text().replace(",AUDIO=", ',SUBTITLES="s",AUDIO=') + subtitles, newline="\r\n")
     master.with_name("text a.m3u8").write_text("#EXTM3U\n#EXTINF:2,\n0.vtt\n#EXTINF:2,\n1.vtt\n#EXT-X-ENDLIST\n")
     segment = "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:10.000,MPEGTS:127920\n\n00:11.000 --> 00:13.000\nBoth\n\n"
@@ -58,9 +60,15 @@ def test_variants_audio_and_subtitles_of_hls_are_saved(cluster: LocalCluster, tm
     title, _ = ingest_title(cluster, master.parent)
     assert [variant["RESOLUTION"] for variant in title.variants] == ["320x180", "160x90"]
     assert [(tag["LANGUAGE"], tag["DEFAULT"]) for tag in title.list_media("AUDIO")] == [("en", "NO"), ("fr", "YES")]
-    assert (title.count_video_frames(0), title.count_video_frames(1), title.count_audio_frames()) == (100, 100, [189, 189])
+    assert (title.count_video_frames(0), title.count_video_frames(1), title.count_audio_frames()) == (
+        100,
+        100,
+        [189, 189],
+    )
     assert [(tag["NAME"], tag["FORCED"]) for tag in title.list_media("SUBTITLES")] == [("A, B", "YES")]
-    assert title.fetch_subtitles() == ["WEBVTT\n\n00:00:01.000 --> 00:00:03.000\nBoth\n\n00:00:03.000 --> 00:00:03.500\nLast\n"]
+    assert title.fetch_subtitles() == [
+        "WEBVTT\n\n00:00:01.000 --> 00:00:03.000\nBoth\n\n00:00:03.000 --> 00:00:03.500\nLast\n"
+    ]
 
 
 def test_packed_audio_starts_at_its_id3_timestamp(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -70,7 +78,9 @@ def test_packed_audio_starts_at_its_id3_timestamp(cluster: LocalCluster, tmp_pat
     tag = b"PRIV" + len(frame).to_bytes(4) + b"\0\0" + frame
     audio.write_bytes(b"ID3\4\0\0" + len(tag).to_bytes(4) + tag + audio.read_bytes())
     master.with_name("audio.m3u8").write_text("#EXTM3U\n#EXTINF:3,\naudio.aac\n#EXT-X-ENDLIST\n")
-    master.write_text('#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",URI="audio.m3u8"\n#EXT-X-STREAM-INF:AUDIO="a"\nvideo.m3u8')
+    master.write_text(
+        '#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",URI="audio.m3u8"\n#EXT-X-STREAM-INF:AUDIO="a"\nvideo.m3u8'
+    )
     cluster.run("ingest", master)
     cluster.run("export", "film", "-o", tmp_path / "film.mp4")
     played = compare_playback.decode_media(str(tmp_path / "film.mp4"), 60, discard_preroll=True)
@@ -97,7 +107,9 @@ def test_representations_and_periods_of_dash_are_saved(cluster: LocalCluster, tm
 def test_parts_between_discontinuities_are_joined(cluster: LocalCluster, tmp_path: Path, segment_type: str) -> None:
     parts = []
     for size in ("320x180", "640x360"):
-        playlist = write_package(tmp_path / "film" / size / "index.m3u8", f"{HLS} -hls_segment_type {segment_type} -s {size}")
+        playlist = write_package(
+            tmp_path / "film" / size / "index.m3u8", f"{HLS} -hls_segment_type {segment_type} -s {size}"
+        )
         parts.append(re.sub(r"(init|index)", rf"{size}/\1", playlist.read_text().removesuffix("#EXT-X-ENDLIST\n")))
     (tmp_path / "film/index.m3u8").write_text("#EXT-X-DISCONTINUITY\n".join(parts) + "#EXT-X-ENDLIST\n")
     title, warnings = ingest_title(cluster, tmp_path / "film")

@@ -44,12 +44,19 @@ def test_subtitle_files_are_saved_with_their_film(cluster: LocalCluster, tmp_pat
     title = SavedTitle(cluster, "film")
     assert title.list_attribute("SUBTITLES", "LANGUAGE") == ["fr", "en", "pt-BR"]
     assert title.list_attribute("SUBTITLES", "FORCED") == [None, "YES", None]
-    assert title.fetch_subtitles() == [format_webvtt("<i>Oui</i>, non"), format_webvtt("Yes"), format_webvtt("<v A>Sim", " line:0")]
+    assert title.fetch_subtitles() == [
+        format_webvtt("<i>Oui</i>, non"),
+        format_webvtt("Yes"),
+        format_webvtt("<v A>Sim", " line:0"),
+    ]
     assert SavedTitle(cluster, "film.2").fetch_subtitles() == [format_webvtt("Sequel")]
 
     assert cluster.run("ingest", library / "film.2.mp4").stderr == ""
     (library / "film.2.de.srt").write_text(format_subrip("Neu"))
-    assert "film.2.de.srt is left out: the title was saved without it" in cluster.run("ingest", library / "film.2.mp4").stderr
+    assert (
+        "film.2.de.srt is left out: the title was saved without it"
+        in cluster.run("ingest", library / "film.2.mp4").stderr
+    )
     assert len(ingest_title(cluster, library / "film.2.mp4", library / "subtitles.srt")[0].fetch_subtitles()) == 3
 
 
@@ -65,7 +72,9 @@ def test_cues_in_other_encodings_are_converted(cluster: LocalCluster, tmp_path: 
     }
     for tag, (text, encoding) in files.items():
         (tmp_path / f"film.{tag}.srt").write_text(format_subrip(text), encoding=encoding)
-    title, warnings = ingest_title(cluster, encode_media(tmp_path / "film.mkv", f"-i film.a.srt -c:s copy {H264} -an", 2))
+    title, warnings = ingest_title(
+        cluster, encode_media(tmp_path / "film.mkv", f"-i film.a.srt -c:s copy {H264} -an", 2)
+    )
     assert title.fetch_subtitles() == [format_webvtt(text) for text, _ in (files["a"], *files.values())]
     assert warnings.count("are not UTF-8 and were read as") == 5
 

@@ -68,7 +68,11 @@ def test_roles_are_declared(cluster: LocalCluster, tmp_path: Path) -> None:
         arguments += f" -map 2 -disposition:s:{index} {disposition}"
     title, _ = ingest_title(cluster, encode_media(tmp_path / "film.mkv", arguments))
     assert title.list_attribute("AUDIO", "CHARACTERISTICS") == [
-        "public.accessibility.describes-video", None, "public.auxiliary-content", "public.translation.dubbed"]
+        "public.accessibility.describes-video",
+        None,
+        "public.auxiliary-content",
+        "public.translation.dubbed",
+    ]
     assert title.list_attribute("AUDIO", "AUTOSELECT") == ["YES", "YES", "NO", "NO"]
     assert title.list_attribute("SUBTITLES", "FORCED") == ["YES", None, None]
     assert title.list_attribute("SUBTITLES", "DEFAULT") == ["NO", "NO", "YES"]
@@ -76,7 +80,14 @@ def test_roles_are_declared(cluster: LocalCluster, tmp_path: Path) -> None:
     assert "describes-music-and-sound" in title.list_media("SUBTITLES")[1]["CHARACTERISTICS"]
     sets = title.fetch_adaptation_sets("audio") + title.fetch_adaptation_sets("text")
     assert [" ".join(list_values(element, "Role")) for element in sets] == [
-        "alternate description", "main", "alternate commentary", "alternate dub", "forced-subtitle", "caption", "subtitle main"]
+        "alternate description",
+        "main",
+        "alternate commentary",
+        "alternate dub",
+        "forced-subtitle",
+        "caption",
+        "subtitle main",
+    ]
     assert list_values(sets[0], "Accessibility") == ["1"]
 
 
@@ -90,7 +101,9 @@ def test_caption_channels_and_services_with_text_are_declared(cluster: LocalClus
         ("raw.m2v", "-c:v mpeg2video", b"\1", b"\xb2" + captions),
     ):
         path = encode_media(tmp_path / name, f"{codec} -bf 0 -an", 2)
-        path.write_bytes((b"\0\0\1" + unit).join(re.split(b"(?=\0\0\1" + first_slice_pattern + b")", path.read_bytes())))
+        path.write_bytes(
+            (b"\0\0\1" + unit).join(re.split(b"(?=\0\0\1" + first_slice_pattern + b")", path.read_bytes()))
+        )
         title, _ = ingest_title(cluster, path)
         assert title.list_attribute("CLOSED-CAPTIONS", "INSTREAM-ID") == ["CC3", "SERVICE2"], name
         assert title.variants[0]["CLOSED-CAPTIONS"] == title.list_media("CLOSED-CAPTIONS")[0]["GROUP-ID"]
@@ -113,7 +126,10 @@ def test_tracks_that_only_some_renditions_have_are_offered(cluster: LocalCluster
         "-s 160x90 -metadata:s:a language=eng -metadata:s:s language=ita",
         "-s 80x44 -an -sn",
     ]
-    paths = [encode_media(tmp_path / f"{index}.mkv", f"{WITH_SUBTITLES} {H264} {AAC} {arguments}", 5) for index, arguments in enumerate(encodes)]
+    paths = [
+        encode_media(tmp_path / f"{index}.mkv", f"{WITH_SUBTITLES} {H264} {AAC} {arguments}", 5)
+        for index, arguments in enumerate(encodes)
+    ]
     title, _ = ingest_title(cluster, *paths)
     for media_type, content_type, expected in (("AUDIO", "audio", ["en", "fr"]), ("SUBTITLES", "text", ["it", "de"])):
         assert title.list_attribute(media_type, "LANGUAGE") == expected

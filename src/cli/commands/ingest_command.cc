@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
 
-Result<std::vector<std::string>> FindUnsavedSubtitles(const PlannedTitle& title, const proto::MediaDescription& saved) {
+std::vector<std::string> FindUnsavedSubtitles(const PlannedTitle& title, const proto::MediaDescription& saved) {
   std::vector<std::string> warnings;
   for (const TrackInput& input : title.subtitles) {
     const Result<std::string> digest = HashSubtitleInput(input);
@@ -99,7 +99,8 @@ class IngestCommand {
     };
     client.ExportTitle({.name = title.name, .on_manifest = store_description},
                        [&title, saved, done = std::move(done)](const Result<proto::TitleInfo>& fetched) mutable {
-                         done(fetched ? FindUnsavedSubtitles(title, *saved) : ForwardError(fetched));
+                         if (!fetched) return done(ForwardError(fetched));
+                         done(FindUnsavedSubtitles(title, *saved));
                        });
   }
 

@@ -21,7 +21,9 @@ std::optional<Duration> ParseTimestamp(const std::string& text) {
   double seconds = 0;
   for (const std::string& field : fields) {
     double value = 0;
-    if (!absl::SimpleAtod(field, &value) || std::isnan(value) || value < 0 || value > 1e6) return std::nullopt;
+    if (field.find_first_not_of("0123456789. \t") != std::string::npos || !absl::SimpleAtod(field, &value) ||
+        value > 1e6)
+      return std::nullopt;
     seconds = 60 * seconds + value;
   }
   return std::lround(seconds * 1000) * 1ms;

@@ -9,14 +9,31 @@
 #include "media/ts/timestamp_mapper.h"
 #include "media/ts/ts_packet.h"
 
+extern "C" {
+#include <libavcodec/ac3_parser.h>
+}
+
 namespace stripecast {
 namespace {
+
+bool HasOnlyWholeAc3Frames(ByteSpan payload) {
+  uint8_t bitstream_id = 0;
+  for (uint16_t size = 0; !payload.empty(); payload = payload.subspan(size)) {
+    if (av_ac3_parse_header(payload.data(), payload.size(), &bitstream_id, &size) < 0 || size > payload.size())
+      return false;
+  }
+  return true;
+}
 
 // Reassembles the PES packets of one track and converts them to samples.
 class PesConverter {
  public:
-  PesConverter(const proto::MediaTrack& track, const MovieTrack& movie_track, TimestampMapper& mapper)
-      : track_(track), timescale_(movie_track.timescale), mapper_(mapper) {
+  PesConverter(const proto::MediaTrack& track, const MovieTrack& movie_track, TimestampMapper& mapper,
+               uint32_t format_version)
+      : track_(track),
+        timescale_(movie_track.timescale),
+        mapper_(mapper),
+        flushes_parser_(format_version > 1 && track.codec_name().ends_with("ac3")) {
     if (IsSelfFramingAudio(track.codec_name())) {
       audio_parser_.emplace(avcodec_descriptor_get_by_name(track.codec_name().c_str())->id);
     }
@@ -90,7 +107,8 @@ class PesConverter {
   }
 
   void AddAudioFrames(ByteSpan payload, int64_t time) {
-    while (!payload.empty()) {
+    const bool needs_flush = flushes_parser_ && !payload.empty() && HasOnlyWholeAc3Frames(payload);
+    for (bool is_flush_due = needs_flush; !payload.empty() || std::exchange(is_flush_due, false);) {
       ByteSpan frame = audio_parser_->ParseFrame(payload, std::exchange(time, AV_NOPTS_VALUE));
       if (frame.empty()) continue;
       if (const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt) {
@@ -105,6 +123,7 @@ class PesConverter {
           {track_.frame_duration(), static_cast<uint32_t>(frame.size()), Sample::GetFlags(true)});
       sample_data_ += AsText(frame);
     }
+    if (needs_flush) audio_parser_ = FrameParser(audio_parser_->codec().codec_id);
   }
 
   // Makes the fragment continue the previous one, unless there is a gap of at least half a frame.
@@ -120,6 +139,8 @@ class PesConverter {
   const proto::MediaTrack& track_;
   uint32_t timescale_;
   TimestampMapper& mapper_;
+  // The AC-3 parser holds a frame until the next sync word. The sample counts of format version 1 depend on that.
+  bool flushes_parser_;
   std::optional<FrameParser> audio_parser_;
   std::string pes_;
   TrackFragment fragment_;
@@ -154,7 +175,7 @@ class TsUnitDemuxer : public UnitDemuxer {
     converters_.clear();
     mapper_ = {};
     for (const proto::MediaTrack& track : description_.tracks()) {
-      converters_.emplace_back(track, *movie_.FindTrack(track.track_id()), mapper_);
+      converters_.emplace_back(track, *movie_.FindTrack(track.track_id()), mapper_, description_.format_version());
     }
   }
 
