@@ -47,3 +47,14 @@ def test_damaged_backup_is_refused(cluster: LocalCluster, tmp_path: Path) -> Non
     backup.write_bytes(content.replace(b"backup 1", b"backup 2", 1))
     assert_refused(cluster, backup, "upgrade")
     assert cluster.list_title_names() == []
+
+
+def test_title_of_version_0_1_gets_the_attributes_that_its_headers_state(cluster: LocalCluster) -> None:
+    cluster.run("ingest", Path(__file__).with_name("title-0.1.0.stripecast"))
+    title = SavedTitle(cluster, "old")
+    assert [variant["VIDEO-RANGE"] for variant in title.variants] == ["PQ", "HLG", "HLG"] * 2  # Two audio groups.
+    assert "CLOSED-CAPTIONS" not in title.client.master_playlist
+    assert "public.accessibility.describes-video" in title.list_attribute("AUDIO", "CHARACTERISTICS")
+    assert title.list_attribute("SUBTITLES", "FORCED") == ["YES"]
+    assert [title.count_video_frames(rendition) for rendition in range(3)] == [5] * 3
+    assert all(title.count_audio_frames())

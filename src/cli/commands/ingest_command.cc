@@ -11,7 +11,9 @@ namespace {
 
 constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
 
-std::vector<std::string> FindUnsavedSubtitles(const PlannedTitle& title, const proto::MediaDescription& saved) {
+std::vector<std::string> FindUnsavedSubtitles(const PlannedTitle& title, const Manifest& manifest) {
+  proto::MediaDescription saved;
+  saved.ParseFromString(manifest.media_description);
   std::vector<std::string> warnings;
   for (const TrackInput& input : title.subtitles) {
     const Result<std::string> digest = HashSubtitleInput(input);
@@ -81,27 +83,20 @@ class IngestCommand {
     };
     client.IngestTitle(std::move(request), [&client, &title, store_result](Result<IngestResult> result) {
       if (!result || !result->was_already_saved || title.subtitles.empty()) return store_result(std::move(result));
-      CheckSavedSubtitles(client, title, [store_result, result](Result<std::vector<std::string>> warnings) mutable {
-        if (!warnings) return store_result(ForwardError(warnings));
-        result->warnings = std::move(*warnings);
-        store_result(std::move(result));
-      });
+      // A title's source hashes cover only its video and audio.
+      const auto saved = std::make_shared<IngestResult>(std::move(*result));
+      const auto compare_subtitles = [&title, saved](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
+        saved->warnings = FindUnsavedSubtitles(title, manifest);
+        return std::string();
+      };
+      client.ExportTitle({.name = title.name, .on_manifest = compare_subtitles},
+                         [saved, store_result](const Result<proto::TitleInfo>& fetched) {
+                           if (!fetched)
+                             saved->warnings.push_back("cannot check that the title has its subtitle files: " +
+                                                       fetched.error().message);
+                           store_result(*saved);
+                         });
     });
-  }
-
-  // A title's source hashes cover only its video and audio.
-  static void CheckSavedSubtitles(TitleClient& client, const PlannedTitle& title,
-                                  Completion<std::vector<std::string>> done) {
-    const auto saved = std::make_shared<proto::MediaDescription>();
-    const auto store_description = [saved](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
-      saved->ParseFromString(manifest.media_description);
-      return std::string();
-    };
-    client.ExportTitle({.name = title.name, .on_manifest = store_description},
-                       [&title, saved, done = std::move(done)](const Result<proto::TitleInfo>& fetched) mutable {
-                         if (!fetched) return done(ForwardError(fetched));
-                         done(FindUnsavedSubtitles(title, *saved));
-                       });
   }
 
   void UpdateProgress(size_t index, double share) {

@@ -135,7 +135,6 @@ Result<CueList> ReadSubtitleInput(const TrackInput& input, const TrackInput& vid
       CueList document;
       const Result<std::optional<Duration>> origin = ParseDocument(ranges, document);
       if (!origin) return ForwardError(origin);
-      if (document.track.cues().empty() && document.malformed_count == 0) continue;
       const Result<Duration> offset = *origin ? clock.ConvertTime(part_index, **origin) : part.time_offset;
       if (!offset) return ForwardError(offset);
       joiner.AddCues(document, *offset);

@@ -1,10 +1,9 @@
 #include "media/tracks/caption_scanner.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <utility>
 
 #include "media/mp4/box.h"
+#include "media/ts/elementary_stream.h"
 
 namespace stripecast {
 namespace {
@@ -20,7 +19,7 @@ size_t ReadSeiNumber(ByteReader& reader) {
 void CaptionScanner::ScanSei(ByteSpan payload) {
   constexpr size_t kRegisteredUserData = 4;
   constexpr uint64_t kAtscProviderCode = 0xb50031;
-  const std::string unescaped = absl::StrReplaceAll(std::string(AsText(payload)), {{{"\0\0\3", 3}, {"\0\0", 2}}});
+  const std::string unescaped = RemoveEmulationPrevention(payload);
   for (ByteReader reader(AsBytes(unescaped)); reader.remainder().size() > 2;) {
     const size_t type = ReadSeiNumber(reader);
     ByteReader message(reader.ReadBytes(ReadSeiNumber(reader)));

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "media/mp4/sample_entry.h"
+#include "media/tracks/avc_parameter_set.h"
 #include "media/tracks/frame_parser.h"
 #include "media/tracks/track_roles.h"
 
@@ -26,6 +27,8 @@ void CompleteVideo(const MovieTrack& movie_track, proto::MediaTrack& track) {
   if (const ByteSpan box = FindEntryBox(movie_track, "vpcC"); box.size() >= 10 && box[0] == 1) {
     SetMissingColor(box[7], box[8], box[9], (box[6] & 1) != 0, track);
   }
+  const proto::ColorDescription avc = ReadAvcColor(FindEntryBox(movie_track, "avcC"));
+  SetMissingColor(avc.primaries(), avc.transfer(), avc.matrix(), avc.is_full_range(), track);
   ReadSequenceHeaderColor(AV_CODEC_ID_HEVC, FindEntryBox(movie_track, "hvcC"), track);
   ReadSequenceHeaderColor(AV_CODEC_ID_AV1, FindEntryBox(movie_track, "av1C"), track);
   if (ByteReader(FindEntryBox(movie_track, "fiel")).ReadInteger(1) == 2) track.set_is_interlaced(true);

@@ -1,5 +1,6 @@
 #include "media/ts/elementary_stream.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -50,6 +51,10 @@ std::optional<bool> DetectMpegKeyframe(ByteSpan bytes, bool is_mpeg4) {
 }  // namespace
 
 ByteSpan SkipStartCode(ByteSpan bytes) { return bytes.subspan(std::min(FindStartCode(bytes) + 3, bytes.size())); }
+
+std::string RemoveEmulationPrevention(ByteSpan bytes) {
+  return absl::StrReplaceAll(std::string(AsText(bytes)), {{{"\0\0\3", 3}, {"\0\0", 2}}});
+}
 
 bool HasNalUnits(std::string_view codec_name) { return codec_name == "h264" || codec_name == "hevc"; }
 

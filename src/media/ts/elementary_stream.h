@@ -19,6 +19,9 @@ bool IsSelfFramingAudio(std::string_view codec_name);
 // Returns the bytes after the first start code.
 ByteSpan SkipStartCode(ByteSpan bytes);
 
+// Returns the bytes of a NAL unit without those that keep it from containing a start code.
+std::string RemoveEmulationPrevention(ByteSpan bytes);
+
 // Appends the Annex B `frame` to `output`, with a 4-byte length instead of each start code.
 void AppendLengthPrefixedFrame(ByteSpan frame, std::string& output);
 
