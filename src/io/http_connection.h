@@ -25,6 +25,8 @@ class HttpConnection {
   // Buffers the input that follows the current message, and returns whether there is room for more.
   Result<bool> ReadAhead();
 
+  void DiscardInput() { input_.clear(); }
+
   // Sets the next message to write. `head` comes from FormatHttpHead. `body_parts` are not copied.
   void SetOutput(std::string_view head, std::vector<Buffer> body_parts);
   // Returns whether the message is completely written.

@@ -55,6 +55,12 @@ class ServerSession {
     if (*has_room) WaitForInput(&ServerSession::DetectAbort);
   }
 
+  // Most clients read a rejection only after they have sent their whole body.
+  void DiscardInput() {
+    if (http_.ReadAhead()) WaitForInput(&ServerSession::DiscardInput);
+    http_.DiscardInput();
+  }
+
   void AbortRequest() {
     if (!is_aborted_) return;
     *is_aborted_ = true;
@@ -122,7 +128,11 @@ class ServerSession {
     if (!head) return SendResponse(MakeProtocolErrorResponse(500, "internal", head.error().message));
     if (is_head_request_ || response.status == 204) response.body_parts.clear();
     http_.SetOutput(*head, std::move(response.body_parts));
-    WriteOutput([this] { close_delay_ ? close_timer_->StartAfter(*close_delay_) : WaitForRequest(); });
+    WriteOutput([this] {
+      if (!close_delay_) return WaitForRequest();
+      close_timer_->StartAfter(*close_delay_);
+      WaitForInput(&ServerSession::DiscardInput);
+    });
   }
 
   void WriteOutput(Callback<> on_written) {

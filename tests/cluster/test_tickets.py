@@ -13,6 +13,7 @@ from tests.cluster.local_cluster import LocalCluster
 
 # Field numbers in src/protocol/viewer.proto and ticket.proto.
 SUBSCRIBED_FIELD, REJECTION_FIELD, EXPIRY_FIELD = 1, 3, 4
+PROTOCOL_VERSION = 2
 
 
 def encode_varint(number: int) -> bytes:
@@ -31,7 +32,7 @@ def encode_base64(data: bytes) -> str:
 
 def send_subscription(address: str, ticket: str) -> int:
     """Returns the field number of the answer. Nothing may follow a rejection."""
-    message = encode_field(1, encode_field(1, 1) + encode_field(2, ticket.encode()))
+    message = encode_field(1, encode_field(1, PROTOCOL_VERSION) + encode_field(2, ticket.encode()))
     host, port = address.split(":")
     with socket.create_connection((host, int(port)), timeout=30) as connection, connection.makefile("rb") as reader:
         connection.sendall(struct.pack("<II", len(message), 0) + message)

@@ -157,7 +157,8 @@ class Sampler:
     async def _scrape_node(self, node: Server) -> None:
         process_id = node.get_process_id()
         metrics = await self._cluster.http.fetch_metrics(node)
-        if not metrics or not process_id or process_id != node.get_process_id():
+        has_started = "stripecast_subscriptions" in metrics  # A node answers while it still opens its disk.
+        if not has_started or not process_id or process_id != node.get_process_id():
             return
         self._metrics_by_process[process_id] = metrics
         self._other_descriptor_counts[node.name] = count_descriptors(process_id) - int(
