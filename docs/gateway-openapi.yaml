@@ -101,7 +101,7 @@ paths:
               required: [position_s]
               properties:
                 position_s: {type: number, minimum: 0}
-                state: {enum: [playing, paused, stopped], default: playing}
+                state: {enum: [playing, seeking, stalled, paused, stopped], default: playing}
       responses:
         "200":
           description: The playback's stream.

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 
 #include "gateway/routes.h"
+#include "gateway/status_reporter.h"
+#include "protocol/address.h"
 #include "web/player.h"
 
 namespace stripecast {
@@ -19,7 +21,7 @@ bool HasValidToken(const Shard& shard, const HttpRequest& request) {
 class GatewayImpl : public Gateway {
  public:
   GatewayImpl(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers)
-      : pool_(runtime, keys, options, workers) {}
+      : pool_(runtime, keys, options, workers), status_reporter_(runtime, keys, options) {}
 
   Result<> StartServers(const std::string& address) {
     for (const Shard& shard : pool_.shards()) {
@@ -37,6 +39,7 @@ class GatewayImpl : public Gateway {
 
  private:
   ShardPool pool_;
+  StatusReporter status_reporter_;
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
 
@@ -51,6 +54,7 @@ Result<std::string> ResolveFreeAddress(Transport& transport, const std::string& 
 
 Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& keys, const GatewayOptions& options,
                                                 std::span<const Runtime> workers) {
+  if (const auto valid = ValidateServerName(options.name); !valid) return ForwardError(valid);
   if (options.headends.empty()) return MakeError(ErrorCode::kInvalidArgument, "the setting \"headends\" is required");
   if (options.takeover_reserve_mbit >= options.link_mbit) {
     return MakeError(ErrorCode::kInvalidArgument, "takeover_reserve_mbit ({}) must be less than link_mbit ({})",

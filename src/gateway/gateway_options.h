@@ -8,6 +8,7 @@ namespace stripecast {
 
 // The settings of a gateway. VisitFields names the keys of its configuration file.
 struct GatewayOptions {
+  std::string name;  // Stable across restarts; unique in the cluster.
   std::string listen = "127.0.0.1:7420";
   std::vector<std::string> headends;
   // The rate of the gateway's link, each way. New playbacks are refused when their bitrates no longer fit.
@@ -20,6 +21,7 @@ struct GatewayOptions {
   uint32_t worker_threads = 4;
 
   void VisitFields(auto&& visit) {
+    visit("name", name);
     visit("listen", listen);
     visit("headends", headends);
     visit("link_mbit", link_mbit);

@@ -58,8 +58,12 @@ void SendSubtitleFile(const PlayerCall& call, Playback& playback) {
 }
 
 void ReportPosition(const PlayerCall& call, Playback& playback) {
-  static const std::map<std::string, PlayerState> kStates = {
-      {"playing", PlayerState::kPlaying}, {"paused", PlayerState::kPaused}, {"stopped", PlayerState::kStopped}};
+  static const std::map<std::string, std::pair<PlayerState, ViewingState>> kStates = {
+      {"playing", {PlayerState::kPlaying, ViewingState::kPlaying}},
+      {"seeking", {PlayerState::kPlaying, ViewingState::kSeeking}},
+      {"stalled", {PlayerState::kPlaying, ViewingState::kStalled}},
+      {"paused", {PlayerState::kPaused, ViewingState::kPaused}},
+      {"stopped", {PlayerState::kStopped, ViewingState::kEnded}}};
   const Result<Json> body = call.ParseBody({"position_s", "state"});
   if (!body) return call.Fail(ForwardError(body));
   const auto position_s = GetJsonField<double>(*body, "position_s");
@@ -69,13 +73,16 @@ void ReportPosition(const PlayerCall& call, Playback& playback) {
                                kMaxPositionSeconds));
   }
   if (!state || !kStates.contains(*state)) {
-    return call.Fail(MakeError(ErrorCode::kInvalidArgument, "the field \"state\" must be playing, paused or stopped"));
+    return call.Fail(MakeError(ErrorCode::kInvalidArgument,
+                               "the field \"state\" must be playing, seeking, stalled, paused or stopped"));
   }
   const auto send_stream_id = [call, id = StreamId{playback.claims().stream_id()}](const Retryable<>& stored) {
     if (!stored) return call.Fail(stored.error());
     call.ReplyJson({{"stream_id", FormatId(id)}});
   };
-  playback.ReportPosition(FromSeconds(*position_s), kStates.at(*state), send_stream_id);
+  const auto [player_state, viewing_state] = kStates.at(*state);
+  playback.RecordViewingState(viewing_state, FromSeconds(*position_s));
+  playback.ReportPosition(FromSeconds(*position_s), player_state, send_stream_id);
 }
 
 }  // namespace

@@ -14,13 +14,18 @@ inline std::string AdvertiseAddress(const std::string& bound_address, const std:
   return advertise_host.empty() ? bound_address : advertise_host + bound_address.substr(bound_address.rfind(':'));
 }
 
-// Checks the name and the address under which a node or head-end joins the cluster.
-inline Result<> ValidateServerIdentity(std::string_view name, std::string_view advertised_address) {
+inline Result<> ValidateServerName(std::string_view name) {
   const auto is_allowed = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
   if (name.empty() || name.size() > 128 || name.starts_with('.') || !std::ranges::all_of(name, is_allowed)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "invalid name \"{}\": expected 1 to 128 letters, digits, '-', '_' or non-leading '.'", name);
   }
+  return {};
+}
+
+// Checks the name and the address under which a node or head-end joins the cluster.
+inline Result<> ValidateServerIdentity(std::string_view name, std::string_view advertised_address) {
+  if (auto valid = ValidateServerName(name); !valid) return valid;
   if (advertised_address.starts_with("0.0.0.0:") || advertised_address.starts_with("[::]:")) {
     return MakeError(ErrorCode::kInvalidArgument, "other servers cannot connect to {}; set advertise_host",
                      advertised_address);

@@ -50,6 +50,14 @@ void LogEndedStream(const proto::StreamExperience& stream, std::string_view titl
   spdlog::info("stream_ended: {}", SerializeJson(record));
 }
 
+prometheus::Counter& GetRefusalCounter(prometheus::Registry& registry, const std::string& resource) {
+  return prometheus::BuildCounter()
+      .Name("stripecast_refusals_total")
+      .Help("Refused requests, by the resource that was short.")
+      .Register(registry)
+      .Add({{"resource", resource}});
+}
+
 prometheus::Counter& GetStallCounter(prometheus::Registry& registry) {
   return GetCounter(registry, "stalls_total", "Buffer underruns that viewers have reported to this server.");
 }

@@ -20,6 +20,7 @@ bool IsStalled(const proto::Experience& experience);
 // Logs the record "stream_ended", which docs/monitoring.md describes.
 void LogEndedStream(const proto::StreamExperience& stream, std::string_view title);
 
+prometheus::Counter& GetRefusalCounter(prometheus::Registry& registry, const std::string& resource);
 prometheus::Counter& GetStallCounter(prometheus::Registry& registry);
 prometheus::Gauge& GetStalledViewerGauge(prometheus::Registry& registry);
 

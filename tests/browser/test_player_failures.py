@@ -8,11 +8,11 @@ from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.stream_records import read_ended_streams, sum_metric
 
 
 def get_reserved_bitrate(cluster: LocalCluster) -> float:
-    metrics = cluster.request("GET", f"{cluster.gateway_url}/metrics").body.decode()
-    return float(metrics.partition("\nstripecast_gateway_reserved_bits_per_second ")[2].split()[0])
+    return sum_metric(cluster, "gateways", "gateway_reserved_bits_per_second")
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])
@@ -58,3 +58,47 @@ def test_failed_and_repeated_clicks_keep_one_playback(
     other_viewers[0].report_position(0, "stopped")
     page.wait_for("player.innerText.includes('third') && video.played.length > 0 && messages.innerText === ''")
     assert page.evaluate_script("document.activeElement === video")
+
+
+def test_old_tab_does_not_overwrite_a_newer_position(
+    cluster: LocalCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    tabs = []
+    for position_s in (10, 20, 40):
+        browser.switch_to.new_window("window")
+        tabs.append(browser.current_window_handle)
+        page = PlayerPage(browser, cluster, "hls")
+        page.evaluate_script(f"video.pause(), video.currentTime = {position_s}.5")
+        page.wait_for(f"titles.innerText.includes('resume at 0:{position_s}') && !video.seeking")
+
+    browser.switch_to.window(tabs[0])
+    browser.get("about:blank")
+    browser.switch_to.window(tabs[1])
+    page.evaluate_script("void video.play()")
+    page.wait_for_message("It was resumed in another tab")
+    page.click_action("Try again")
+    page.wait_for("video.played.length > 0")
+    assert 38 <= page.evaluate_script("video.played.start(0)") <= 40.5
+
+
+def test_reports_a_stall_with_its_position(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=5, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    for slot in (0, 1):
+        cluster.kill_node(0, slot)
+    page.wait_for_message("is interrupted")
+    stall_position_s = page.evaluate_script("monitor.stalls.at(-1)")
+    assert sum_metric(cluster, "gateways", "stalled_viewers") == 1
+    cluster.up()
+    page.wait_for(f"video.currentTime > {stall_position_s + 1}")
+    browser.get("about:blank")
+
+    [record] = wait_until(lambda: read_ended_streams(cluster, "gateway-0"), "the record is logged")
+    assert (record["title"], record["end"]) == (TITLE, "closed")
+    assert record["watched_s"] == pytest.approx(record["position_s"], abs=1)
+    [stall] = [wait for wait in record["waits"] if wait["duration_s"] > 5]
+    assert (stall["cause"], stall["position_s"]) == ("stall", pytest.approx(stall_position_s, abs=0.2))

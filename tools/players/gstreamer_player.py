@@ -7,6 +7,7 @@ import json
 import socket
 import sys
 import threading
+from collections import deque
 from typing import Any
 
 import gi  # type: ignore[import]
@@ -18,6 +19,8 @@ from gi.repository import GLib, Gst  # type: ignore[import]  # noqa: E402
 class Pipeline:
     def __init__(self, element_name: str) -> None:
         self.speed = 1.0
+        self.pending_seeks: deque[int] = deque(maxlen=1)
+        GLib.timeout_add(20, self.start_pending_seek)
         self.video_sink = Gst.ElementFactory.make("fakevideosink")
         self.playbin = Gst.ElementFactory.make(element_name)
         self.playbin.set_property("video-sink", self.video_sink)
@@ -30,9 +33,13 @@ class Pipeline:
     def handle_buffering(self, _bus: Any, message: Any) -> None:
         self.playbin.set_state(Gst.State.PLAYING if message.parse_buffering() == 100 else Gst.State.PAUSED)
 
-    def seek_to(self, position_ns: int) -> None:
-        flags = Gst.SeekFlags.FLUSH | Gst.SeekFlags.ACCURATE
-        self.playbin.seek(self.speed, Gst.Format.TIME, flags, Gst.SeekType.SET, position_ns, Gst.SeekType.NONE, 0)
+    def start_pending_seek(self) -> bool:
+        """As GStreamer's manual asks, a seek waits for the end of the previous one."""
+        if self.playbin.get_state(0)[0] != Gst.StateChangeReturn.ASYNC and self.pending_seeks:
+            flags = Gst.SeekFlags.FLUSH | Gst.SeekFlags.ACCURATE
+            position_ns = self.pending_seeks.pop()
+            self.playbin.seek(self.speed, Gst.Format.TIME, flags, Gst.SeekType.SET, position_ns, Gst.SeekType.NONE, 0)
+        return True
 
     def run_command(self, command: list[Any]) -> Any:
         match command:
@@ -40,10 +47,10 @@ class Pipeline:
                 self.playbin.set_property("uri", url)
                 self.playbin.set_state(Gst.State.PLAYING)
             case ["seek", position_s, "absolute"]:
-                self.seek_to(round(position_s * Gst.SECOND))
+                self.pending_seeks.append(round(position_s * Gst.SECOND))
             case ["set_property", "speed", speed]:
                 self.speed = speed
-                self.seek_to(self.playbin.query_position(Gst.Format.TIME)[1])
+                self.pending_seeks.append(self.playbin.query_position(Gst.Format.TIME)[1])
             case ["get_property", "time-pos"]:
                 # A position query follows the clock, and would advance during an underrun.
                 if sample := self.video_sink.get_property("last-sample"):

@@ -16,7 +16,7 @@ export interface Playback {
   url: URL;
 }
 
-export type PlayerState = "playing" | "paused" | "stopped";
+export type PlayerState = "playing" | "seeking" | "stalled" | "paused" | "stopped";
 
 const REQUEST_TIMEOUT_MS = 15000;
 

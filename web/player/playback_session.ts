@@ -27,6 +27,7 @@ export class PlaybackSession {
   private positionSeconds: number;
   private savedPositionSeconds: number | null = null;
   private isPaused = false;
+  private reportedState: PlayerState = "seeking";
   /** The buffer may hold media of earlier choices up to this position. */
   private outdatedUntilSeconds = 0;
   private underrunSeconds = 0;
@@ -47,6 +48,9 @@ export class PlaybackSession {
       for (const type of types) target.addEventListener(type, listener, { signal });
     };
     addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
+    addListener(this.video, ["waiting"], () => {
+      if (this.getState() !== this.reportedState) this.reportState();
+    });
     addListener(this.video, ["play", "seeked"], () => {
       if (!this.video.paused && this.video.currentTime < this.outdatedUntilSeconds) this.restartEngine();
     });
@@ -174,14 +178,23 @@ export class PlaybackSession {
     this.savedPositionSeconds = positionSeconds;
   }
 
+  private getState(): PlayerState {
+    if (this.video.ended) return "stopped";
+    if (this.isPaused) return "paused";
+    if (this.getMenus !== null && !this.video.seeking && this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA)
+      return "playing";
+    return this.getMenus === null || this.video.seeking ? "seeking" : "stalled";
+  }
+
   private reportState(state?: PlayerState): void {
     this.readVideoState();
     // A tab that has stayed paused must not overwrite the entry of one that has played since.
     if (this.positionSeconds !== this.savedPositionSeconds) this.saveEntry();
-    this.sendReport(state ?? (this.video.ended ? "stopped" : this.isPaused ? "paused" : "playing"));
+    this.sendReport(state ?? this.getState());
   }
 
   private sendReport(state: PlayerState): void {
+    this.reportedState = state;
     // A failed report needs no retry, because the next one replaces it.
     reportPosition(this.playback, this.positionSeconds, state).catch((error: unknown) => {
       if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.onFailure(error);

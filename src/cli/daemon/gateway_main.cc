@@ -1,3 +1,5 @@
+#include <sys/utsname.h>
+
 #include <thread>
 
 #include "cli/daemon/daemon.h"
@@ -7,6 +9,11 @@ namespace stripecast {
 namespace {
 
 void ServeGateway(Daemon& daemon, GatewayOptions options) {
+  if (options.name.empty()) {
+    utsname host{};
+    uname(&host);
+    options.name = fmt::format("{}-{}", host.nodename, options.listen.substr(options.listen.rfind(':') + 1));
+  }
   std::vector<std::unique_ptr<SystemRuntime>> systems;
   std::vector<Runtime> workers;
   TlsOptions tls = daemon.GetTlsOptions();

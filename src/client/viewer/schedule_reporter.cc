@@ -42,10 +42,17 @@ void ScheduleReporter::QueueReport(SlotMask recipients) {
 
 void ScheduleReporter::Flush() {
   if (recipients_ == 0 || links_.is_closed()) return;
-  const proto::ViewerMessage message = MakeReport();
+  proto::ViewerMessage message = MakeReport();
+  // The schedule of an adaptive session follows a download, not a viewer's playhead.
+  bool needs_experience = !state_.ticket().is_adaptive() && experience_.ObserveSchedule(message.schedule());
   for (SlotIndex slot = 0; slot < links_.group_size(); ++slot) {
     if (!HasSlot(recipients_, slot)) continue;
+    if (needs_experience && !HasSlot(links_.GetFaultySlots(), slot) && links_.GetActivity(slot).has_answered) {
+      *message.mutable_experience() = experience_.TakeReport();
+      needs_experience = false;
+    }
     links_.Send(slot, message);
+    message.clear_experience();
     report_times_[slot] = loop_.Now();
   }
   recipients_ = 0;

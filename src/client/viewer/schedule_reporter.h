@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "client/viewer/experience_reporter.h"
 #include "client/viewer/group_links.h"
 #include "client/viewer/stream_state.h"
 #include "client/viewer/unit_assembler.h"
@@ -32,6 +33,7 @@ class ScheduleReporter {
   const UnitAssembler& assembler_;
   GroupLinks& links_;
   std::unique_ptr<Timer> keepalive_timer_;  // A node closes a connection without reports.
+  ExperienceReporter experience_{loop_};
   SlotMask recipients_ = 0;
   SlotIndex last_quorum_slot_;
   std::array<TimePoint, kMaxGroupSize> report_times_;

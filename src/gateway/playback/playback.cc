@@ -84,6 +84,7 @@ void Playback::TakeOverStream() {
 }
 
 void Playback::OpenSessions(Admission admission, bool is_takeover) {
+  if (!experience_) experience_.emplace(context_.runtime, claims_);
   connection_ = std::make_unique<Connection>(*this, std::move(admission), is_takeover);
   OnSessionOpened();
 }
@@ -106,8 +107,13 @@ void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<Bu
   use_time_ = loop_.Now();
   OpenFiles([this, request, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
-    connection_->fetcher->FetchSegment(request, [this, request, done = std::move(done)](auto segment) mutable {
+    const bool is_video = request.location.track == kVideoTrack;
+    const Timeline& timeline = (*files)->presentation().renditions[request.location.rendition]->timeline;
+    const Duration end_time = timeline.GetStartTime(request.segment.last_unit + 1);
+    if (is_video) experience_->RecordVideoRequest(timeline.GetStartTime(request.segment.first_unit));
+    connection_->fetcher->FetchSegment(request, [=, this, done = std::move(done)](auto segment) mutable {
       if (NeedsTakeover(segment)) return FetchSegment(request, std::move(done));
+      if (segment && is_video) experience_->RecordVideoResponse(end_time);
       done(std::move(segment));
     });
     RenewIfNeeded();
@@ -130,6 +136,10 @@ void Playback::ReportPosition(Duration presentation_time, PlayerState state, Cal
       done(stored);
     });
   });
+}
+
+void Playback::RecordViewingState(ViewingState state, Duration presentation_time) {
+  if (experience_) experience_->RecordState(state, presentation_time);
 }
 
 void Playback::StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
@@ -216,6 +226,10 @@ void Playback::CheckTimeouts(TimePoint now) {
     connection_->pool.CloseIdleSessions(now);
     if (!connection_->position_waiters.empty() && now >= connection_->position_deadline) OnRenewalNeeded();
   }
+  if (!experience_) return;
+  if (reservation_) return experience_->ExportMetrics();
+  experience_->LogRecord(/*is_closed=*/reported_state_ == PlayerState::kStopped);
+  experience_.reset();
 }
 
 void Playback::CloseStream() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/playback/player_experience.h"
 #include "gateway/playback/segment_fetcher.h"
 #include "protocol/url_claims.pb.h"
 
@@ -38,6 +39,8 @@ class Playback final : private SessionPool::Observer {
   void FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk.
   void ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
+
+  void RecordViewingState(ViewingState state, Duration presentation_time);
 
   // Call about once a second.
   void CheckTimeouts(TimePoint now);
@@ -88,6 +91,7 @@ class Playback final : private SessionPool::Observer {
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
   std::optional<PlayerState> reported_state_;
   bool has_requested_segment_ = false;
+  std::optional<PlayerExperience> experience_;  // From the first admission on.
   TimePoint use_time_;
   Lifetime lifetime_;  // Ends at Disconnect.
 };

@@ -54,7 +54,7 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
     const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? ladder.rbegin()->first : 0;
     start.claims.set_renditions(renditions);
     start.claims.set_reserved_bits_per_second(static_cast<uint64_t>(ladder.begin()->first + audio_rate));
-    auto reservation = table_.ReserveGateway(start.claims, is_new_playback);
+    auto reservation = table_.ReserveGateway(start.claims, is_new_playback, /*is_last_attempt=*/ladder.size() == 1);
     if (reservation) {
       start.reservation = std::move(*reservation);
       return ladder.begin()->second;

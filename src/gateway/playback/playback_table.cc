@@ -1,5 +1,6 @@
 #include "gateway/playback/playback_table.h"
 
+#include "gateway/playback/playback_metrics.h"
 #include "protocol/credentials.h"
 
 namespace stripecast {
@@ -23,14 +24,15 @@ void PlaybackTable::UpdateKeys(const KeyRing& keys) { headend_->SetToken(IssueTo
 
 Playback& PlaybackTable::GetPlayback(const proto::PlaybackClaims& claims) {
   const auto reserve_gateway = [this](const proto::PlaybackClaims& reopened_claims) {
-    return ReserveGateway(reopened_claims, /*is_new_playback=*/false);
+    return ReserveGateway(reopened_claims, /*is_new_playback=*/false, /*is_last_attempt=*/true);
   };
   const PlaybackContext context{runtime_, *headend_, link_budget_, media_};
   return playbacks_.try_emplace({StreamId{claims.stream_id()}, claims.resume_epoch()}, context, claims, reserve_gateway)
       .first->second;
 }
 
-Retryable<GatewayReservation> PlaybackTable::ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback) {
+Retryable<GatewayReservation> PlaybackTable::ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback,
+                                                            bool is_last_attempt) {
   const uint64_t link_id = claims.link().link_id();
   if (url_quota_.GetUsage(link_id) >= max_playbacks_per_url_) CloseAbandonedPlayback(link_id);
   Quota::Reservation url_reservation = url_quota_.TryReserve(1, max_playbacks_per_url_, link_id);
@@ -41,6 +43,7 @@ Retryable<GatewayReservation> PlaybackTable::ReserveGateway(const proto::Playbac
         kRefusalRetryDelay);
   }
   auto link_reservation = link_budget_.ReserveBitrate(claims.reserved_bits_per_second(), is_new_playback);
+  if (!link_reservation && is_last_attempt) GetLinkRefusalCounter(runtime_.metrics).Increment();
   if (!link_reservation) return std::unexpected(link_reservation.error());
   return GatewayReservation{std::move(url_reservation), std::move(*link_reservation)};
 }
@@ -67,7 +70,7 @@ void PlaybackTable::RemoveIdlePlaybacks() {
   std::erase_if(media_.renditions, has_expired);
   std::erase_if(media_.presentations, has_expired);
   const auto playback_count = static_cast<double>(playbacks_.size());
-  GetGauge(runtime_.metrics, "gateway_playbacks", "Playbacks that have an open stream.")
+  GetPlaybackGauge(runtime_.metrics)
       .Increment(playback_count - std::exchange(reported_playback_count_, playback_count));
   GetGauge(runtime_.metrics, "gateway_reserved_bits_per_second", "The sum of the open streams' mean bitrates.")
       .Set(static_cast<double>(link_budget_.reserved_bits_per_second()));

@@ -17,7 +17,9 @@ class PlaybackTable {
   // Returns the playback, which another gateway may have served until now.
   Playback& GetPlayback(const proto::PlaybackClaims& claims);
   // Reserves one playback of the link and the bitrate of `claims`; see LinkBudget::ReserveBitrate.
-  Retryable<GatewayReservation> ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback);
+  // Only a failure of the last attempt counts as a refusal.
+  Retryable<GatewayReservation> ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback,
+                                               bool is_last_attempt);
   // Frees what the playbacks of a stream hold in this table, and leaves the stream's reservation in the cluster.
   void DisconnectStream(StreamId id);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/delivery/experience_inbox.h"
 #include "node/delivery/load_monitor.h"
 #include "node/delivery/stream_rate_limiter.h"
 #include "node/position/position_service.h"
@@ -16,6 +17,7 @@ struct DeliveryContext {
   DataPath& data_path;
   LoadMonitor& load_monitor;
   StreamRateLimiter& rate_limiter;
+  ExperienceInbox& experience_inbox;
 };
 
 }  // namespace stripecast

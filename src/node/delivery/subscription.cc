@@ -156,6 +156,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
 }
 
 void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
+  if (message.has_experience()) context_.experience_inbox.AddReport(ticket_, message.experience());
   const proto::Schedule& schedule = message.schedule();
   if (message.has_position() && message.position().unit() < pusher_->timeline().unit_count()) RecordPosition(message);
   if (schedule.state() == proto::Schedule::CLOSED) return End();

@@ -15,7 +15,8 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
                              PositionService& positions, DataPath& data_path)
     : load_monitor_(context.runtime, membership, store, data_path, [this] { RejectAll("this node lags"); }),
       rate_limiter_([&data_path] { return data_path.disk_scheduler().GetBacklog(WorkClass::kScheduled); }),
-      context_{context, membership, store, positions, data_path, load_monitor_, rate_limiter_},
+      experience_inbox_(context),
+      context_{context, membership, store, positions, data_path, load_monitor_, rate_limiter_, experience_inbox_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));

@@ -31,6 +31,7 @@ class ViewerService final : private Subscription::Owner {
 
   LoadMonitor load_monitor_;
   StreamRateLimiter rate_limiter_;
+  ExperienceInbox experience_inbox_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.

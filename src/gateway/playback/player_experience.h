@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "client/viewer/experience_recorder.h"
+#include "io/runtime.h"
+#include "protocol/experience.h"
+#include "protocol/url_claims.pb.h"
+
+namespace stripecast {
+
+// Exports the stalls and waits of one player, and logs its record at the end.
+//
+// A player that reports its state is believed. For any other, the state is that of a model player that plays the served
+// video in real time: it stalls when that runs out while a request is overdue. Not thread-safe.
+class PlayerExperience {
+ public:
+  // `claims` must outlive the object.
+  PlayerExperience(Runtime runtime, const proto::PlaybackClaims& claims);
+
+  void RecordState(ViewingState state, Duration position);
+  void RecordVideoRequest(Duration start_time);
+  void RecordVideoResponse(Duration end_time);
+  // Call about once a second.
+  void ExportMetrics();
+  // Call once, last. `is_closed` means that the player has reported its stop.
+  void LogRecord(bool is_closed);
+
+ private:
+  void AdvanceModel();
+
+  EventLoop& loop_;
+  const proto::PlaybackClaims& claims_;
+  ExperienceMetrics metrics_;
+  prometheus::Gauge& stalled_viewers_;
+  ExperienceRecorder recorder_;
+  bool is_counted_as_stalled_ = false;
+  bool has_reports_ = false;
+  ViewingState state_ = ViewingState::kSeeking;
+  Duration position_{};
+  TimePoint contact_time_;  // Of the last report or video request.
+
+  // The model.
+  TimePoint update_time_;
+  Duration served_end_{};
+  std::optional<TimePoint> request_time_;  // Of the first request since the last response.
+};
+
+}  // namespace stripecast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "base/recent_counter.h"
+#include "client/api/headend_client.h"
+#include "gateway/gateway_options.h"
+#include "protocol/key_ring.h"
+
+namespace stripecast {
+
+// Sends a summary of the gateway's metrics to each head-end once a second, for the dashboard. Failures are ignored.
+class StatusReporter {
+ public:
+  // `keys` must outlive the reporter.
+  StatusReporter(Runtime runtime, const KeyRing& keys, const GatewayOptions& options);
+
+ private:
+  struct RecentIncrease {
+    // Returns the increase of `counter` in the last kRecentPeriod.
+    uint32_t SampleCounter(const prometheus::Counter& counter, TimePoint now);
+
+    RecentCounter recent_count;
+    double last_value = 0;
+  };
+
+  void SendStatus();
+
+  Runtime runtime_;
+  const KeyRing& keys_;
+  std::string name_;
+  std::vector<std::unique_ptr<HeadendClient>> headends_;
+  RecentIncrease stalls_;
+  RecentIncrease refusals_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace stripecast
