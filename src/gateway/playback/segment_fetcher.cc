@@ -10,6 +10,9 @@ constexpr size_t kRecentUnitCount = 32;
 constexpr UnitIndex kMaxAudioLead = kRecentUnitCount / 2;
 // Covers a player that probes a segment before it fetches it. A later repetition is a seek.
 constexpr Duration kServedVideoRetention = 300ms;
+// A player that aborts a waiting request is probably dragging its seek bar, and will abort the next one within this
+// time.
+constexpr Duration kSeekDebounceDelay = 150ms;
 constexpr Duration kRequestTimeout = 25s;
 constexpr size_t kMaxRequestCount = 64;
 
@@ -117,6 +120,7 @@ void SegmentFetcher::CollectFragments(PendingRequest& request) {
 
 bool SegmentFetcher::TryComplete(PendingRequest& request) {
   if (*request.is_aborted) {
+    debounce_end_time_ = loop_.Now() + kSeekDebounceDelay;
     request.done(MakeUnavailableError("the request was aborted"));
     return true;
   }
@@ -153,6 +157,7 @@ bool SegmentFetcher::TryAwaitFeed(const PendingRequest& request) {
 }
 
 TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
+  if (loop_.Now() < debounce_end_time_) return debounce_end_time_;
   const bool is_video = request.location.track == kVideoTrack;
   const RenditionIndex index = ChooseSource(request);
   SessionPool::Session* session = pool_.AcquireSession(index, is_video ? nullptr : FindFeed(video_feed_id_));

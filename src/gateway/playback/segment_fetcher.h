@@ -72,6 +72,7 @@ class SegmentFetcher {
   std::optional<SegmentRequest> latest_video_request_;
   uint64_t video_feed_id_ = 0;  // The source of the latest video fragment.
   uint64_t last_feed_id_ = 0;
+  TimePoint debounce_end_time_;  // No feed starts before it.
   std::unique_ptr<Timer> timer_;
 };
 
