@@ -72,14 +72,17 @@ def test_changes_of_codec_parameters_are_named(cluster: LocalCluster, tmp_path: 
     for codec, change, expected_format in (
         ("aac", "-ar 44100", "to AAC-LC at 44100 Hz with 1 channel;"),
         ("aac", "-ac 2", "to AAC-LC at 48000 Hz with 2 channels"),
-        ("ac3", "-ac 2", "to 48000 Hz with 2 channels"),
-        ("mp2", "-ar 32000", "to 32000 Hz with 1 channel;"),
+        ("ac3", "-ac 2", "to ac3 at 48000 Hz with 2 channels"),
+        ("eac3", "-ac 6", "to eac3 at 48000 Hz with 6 channels"),
+        ("libopus", "-ac 6", "covers only a part of the title"),
+        ("mp2", "-c:a libmp3lame", "to mp3 at 48000 Hz"),
+        ("mp2", "-ar 32000", "to mp2 at 32000 Hz with 1 channel;"),
     ):
         title, warnings = ingest_title(
             cluster, join_parts(tmp_path / "audio.ts", f"-c:a {codec}", f"-c:a {codec} {change}")
         )
         assert expected_format in warnings
-        assert title.list_attribute("AUDIO", "SAMPLE-RATE") == ["48000"]
+        assert title.list_attribute("AUDIO", "SAMPLE-RATE")[0] == "48000"
 
 
 def test_changes_that_cannot_play_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -91,6 +94,7 @@ def test_changes_that_cannot_play_are_refused(cluster: LocalCluster, tmp_path: P
         ("a.mkv", ""),
         ("live.mkv", "-live 1"),
         ("a.avi", ""),
+        ("a.asf", ""),
     ):
         assert_refused(cluster, join_parts(tmp_path / name, arguments, f"{arguments} -s 160x90"), "a second header")
     assert cluster.list_title_names() == []

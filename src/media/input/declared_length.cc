@@ -53,16 +53,22 @@ Result<> CheckRiffLength(const InputFile& file) {
   return {};
 }
 
-// The header and the data are the first two objects. Each starts with a 16-byte id and its size.
+// The header and the data are the first two objects, and indexes may follow. Each starts with a 16-byte id and its
+// size.
 Result<> CheckAsfLength(const InputFile& file) {
-  uint64_t offset = 0;
-  for (const std::string_view name : {"ASF header", "ASF data object"}) {
-    const Result<Buffer> size_field = file.ReadRange(offset + 16, 8);
-    if (!size_field) return ForwardError(size_field);
-    offset += std::byteswap(ByteReader(size_field->span()).ReadInteger(8));
-    if (offset > file.size()) return MakeTruncationError(file, name, offset);
+  constexpr uint64_t kObjectHeaderSize = 24;
+  for (uint64_t offset = 0, index = 0;; ++index) {
+    const Result<Buffer> header = file.ReadRange(offset, kObjectHeaderSize);
+    if (!header) return ForwardError(header);
+    ByteReader reader(header->span());
+    if (reader.ReadUint32() == kAsfHeaderId && offset > 0) return MakeConcatenationError(offset);
+    const uint64_t size = std::byteswap(reader.SkipBytes(12).ReadInteger(8));
+    const bool is_incomplete = size > file.size() - offset;
+    if (is_incomplete && index < 2)
+      return MakeTruncationError(file, index == 0 ? "ASF header" : "ASF data object", offset + size);
+    if (is_incomplete || size < kObjectHeaderSize) return {};
+    offset += size;
   }
-  return {};
 }
 
 }  // namespace

@@ -4,6 +4,20 @@
 #include "media/ts/elementary_stream.h"
 
 namespace stripecast {
+namespace {
+
+// libavcodec's parser does not report the channels of E-AC-3. They are counted without those of dependent substreams.
+std::string DescribeAudioFrame(std::string_view codec_name, const AVCodecContext& codec, ByteSpan frame) {
+  constexpr int kChannelCounts[] = {2, 1, 2, 3, 3, 4, 4, 5};
+  constexpr int kMaxAc3BitstreamId = 10;
+  const bool is_enhanced_ac3 = codec_name == "eac3" && frame.size() > 5 && frame[5] >> 3 > kMaxAc3BitstreamId;
+  const int channel_count =
+      is_enhanced_ac3 ? kChannelCounts[frame[4] >> 1 & 7] + (frame[4] & 1) : codec.ch_layout.nb_channels;
+  return fmt::format("{} at {}", avcodec_get_name(codec.codec_id),
+                     DescribeAudioFormat(codec.sample_rate, channel_count));
+}
+
+}  // namespace
 
 FrameInspector::FrameInspector(proto::MediaTrack& track, const MovieTrack& movie_track)
     : track_(track), is_video_(movie_track.is_video()) {
@@ -97,7 +111,7 @@ void FrameInspector::ParseFormat(ByteSpan frame) {
     track_.set_width(state.width);
     track_.set_height(state.height);
   } else if (const AVCodecContext& codec = parser_->codec(); codec.sample_rate > 0) {
-    RecordFormat(DescribeAudioFormat(codec.sample_rate, codec.ch_layout.nb_channels));
+    RecordFormat(DescribeAudioFrame(track_.codec_name(), codec, frame));
   }
 }
 

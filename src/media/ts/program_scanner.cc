@@ -28,6 +28,8 @@ bool IsValidSection(ByteSpan section) {
 std::vector<PmtEntry> ParsePmtEntries(ByteSpan bytes) {
   constexpr uint64_t kRegistrationTag = 5;
   constexpr uint64_t kLanguageTag = 10;
+  constexpr uint64_t kExtensionTag = 0x7f;
+  constexpr char kOpusLayoutExtension = '\x80';
   // Teletext, subtitles, AC-3, E-AC-3, DTS and AAC in DVB.
   constexpr uint64_t kCodecTags[] = {0x56, 0x59, 0x6a, 0x7a, 0x7b, 0x7c};
   std::vector<PmtEntry> entries;
@@ -40,6 +42,7 @@ std::vector<PmtEntry> ParsePmtEntries(ByteSpan bytes) {
       const std::string_view body = AsText(descriptors.ReadBytes(descriptors.ReadInteger(1)));
       if (tag == kLanguageTag) entry.language = body;
       if (is_private && tag == kRegistrationTag) entry.format += body.substr(0, 4);
+      if (is_private && tag == kExtensionTag && body.starts_with(kOpusLayoutExtension)) entry.format += body;
       if (is_private && std::ranges::count(kCodecTags, tag) > 0) entry.format += static_cast<char>(tag);
     }
     if (std::ranges::count(entries, entry.pid, &PmtEntry::pid) == 0) entries.push_back(std::move(entry));
