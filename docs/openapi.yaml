@@ -143,7 +143,15 @@ paths:
     parameters: [{$ref: "#/components/parameters/Group"}]
     delete:
       summary: Remove a drained group and make its nodes spares
-      description: Fails with 409, and names what remains, until the drain has finished.
+      description: Fails with 409, and names what remains, until the drain has finished. Repeat it after a 503.
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/abandon:
+    parameters: [{$ref: "#/components/parameters/Group"}]
+    post:
+      summary: Remove a group whose disks are lost, with its replicas and positions
+      description: Fails with 409 unless at least two of its nodes are unreachable.
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
@@ -224,6 +232,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     get:
       summary: Get a title's current version and its replicas
+      description: With `confirmed`, a quorum of nodes first confirms that etcd has not been rolled back.
+      parameters: [{name: confirmed, in: query, schema: {type: boolean}}]
       security: [{backend: []}, {ingest: []}]
       responses:
         "200":
@@ -297,10 +307,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog/restore:
     post:
-      summary: Merge the nodes' markers into a catalog from an etcd backup
+      summary: Check that the catalog agrees with the nodes; fails with 503 until it does
       responses:
         "200":
-          description: What has changed.
+          description: The number of titles, and those that a name conflict has left under their title ids.
           content: {application/json: {schema: {$ref: "#/components/schemas/RestoreReport"}}}
         default: {$ref: "#/components/responses/Error"}
 components:

@@ -13,6 +13,7 @@ constexpr const char* kClusterPrefix = "cluster/";
 constexpr const char* kHeadendPrefix = "cluster/headends/";
 constexpr const char* kNodePrefix = "cluster/nodes/";
 constexpr const char* kGroupPrefix = "cluster/groups/";
+constexpr uint64_t kFullReadInterval = 20;  // In reads.
 
 std::string GetRecordId(const proto::HeadendRecord& headend) { return headend.name(); }
 std::string GetRecordId(const proto::NodeRecord& node) { return node.properties().name(); }
@@ -59,33 +60,44 @@ const proto::NodeProperties* ClusterRecords::FindNode(NodeId id) const {
 
 void ClusterStore::ReadChanges(Completion<> done) {
   const auto own_record = records_.headends.find(headend_name_);
-  if (own_record == records_.headends.end()) return ReadAllRecords(std::move(done));
+  if (own_record == records_.headends.end() || records_.read_count >= next_full_read_count_) {
+    return ReadAllRecords(std::move(done));
+  }
   const Revision own_revision = own_record->second.revision;
   RangeRequest request = MakePrefixRange(kClusterPrefix);
   request.min_revision = std::min(read_revision_ + 1, own_revision);
   store_.ReadAllPages(
       request, lifetime_.Bind([this, own_revision, done = std::move(done)](const Result<RangeResult>& range) mutable {
         if (!range) return done(ForwardError(range));
+        // A snapshot from before a wipe has higher revisions than the store that it replaces.
         const bool has_own_record = std::ranges::any_of(range->entries, [&](const KeyValue& entry) {
-          return entry.key == kHeadendPrefix + headend_name_ && entry.revision >= own_revision;
+          return entry.key == kHeadendPrefix + headend_name_ && entry.revision == own_revision;
         });
-        if (!has_own_record) {
-          spdlog::warn("etcd has lost revision {}; reloading the cluster's records", own_revision);
-          return ReadAllRecords(std::move(done));
-        }
+        if (!has_own_record) return ReadAllRecords(std::move(done));
         ApplyRange(*range);
         done({});
       }));
 }
 
 void ClusterStore::ReadAllRecords(Completion<> done) {
-  store_.ReadAllPages(MakePrefixRange(kClusterPrefix),
-                      lifetime_.Bind([this, done = std::move(done)](const Result<RangeResult>& range) mutable {
-                        if (!range) return done(ForwardError(range));
-                        records_ = {.read_count = records_.read_count};
-                        ApplyRange(*range);
-                        done({});
-                      }));
+  auto replace_records = [this, done = std::move(done)](const Result<RangeResult>& range) mutable {
+    const std::vector<KeyValue> own_writes = *std::exchange(concurrent_writes_, std::nullopt);
+    if (!range) return done(ForwardError(range));
+    const auto previous_headends = std::move(records_.headends);
+    records_ = {.read_count = records_.read_count};
+    ApplyRange(*range);
+    for (const KeyValue& entry : own_writes) ApplyEntry(entry);
+    for (auto& [name, record] : records_.headends) {
+      const auto previous = previous_headends.find(name);
+      if (previous != previous_headends.end() && previous->second.revision == record.revision) {
+        record.read_index = previous->second.read_index;
+      }
+    }
+    next_full_read_count_ = records_.read_count + kFullReadInterval;
+    done({});
+  };
+  concurrent_writes_.emplace();
+  store_.ReadAllPages(MakePrefixRange(kClusterPrefix), lifetime_.Bind(std::move(replace_records)));
 }
 
 void ClusterStore::CommitUpdate(const ClusterUpdate& update, Completion<> done) {
@@ -97,7 +109,11 @@ void ClusterStore::CommitUpdate(const ClusterUpdate& update, Completion<> done) 
   auto apply = [this, mutations = transaction.mutations,
                 done = std::move(done)](const Result<Revision>& revision) mutable {
     if (!revision) return done(ForwardError(revision));
-    for (const auto& [key, value] : mutations) ApplyEntry({key, *value, *revision});
+    for (const Mutation& mutation : mutations) {
+      const KeyValue entry{mutation.key, *mutation.value, *revision};
+      ApplyEntry(entry);
+      if (concurrent_writes_) concurrent_writes_->push_back(entry);
+    }
     done({});
   };
   store_.Commit(std::move(transaction), lifetime_.Bind(std::move(apply)));

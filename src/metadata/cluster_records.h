@@ -47,8 +47,9 @@ class ClusterStore {
   ClusterStore(KeyValueStore& store, std::string headend_name, ClusterRecords& records)
       : store_(store), headend_name_(std::move(headend_name)), records_(records) {}
 
-  // Reads the records that have changed. If this head-end's own record has vanished or is older than before, the store
-  // was wiped or restored, and all records are replaced. One call at a time.
+  // Reads the records that have changed. If this head-end's own record is not the one that it wrote, the store may have
+  // been wiped or restored, and all records are replaced. They are also replaced periodically, because a snapshot may
+  // be later than that write. One call at a time.
   void ReadChanges(Completion<> done);
 
   // Writes `update` and its groups' fences atomically, if none of its records differs from the one in `records`.
@@ -63,6 +64,8 @@ class ClusterStore {
   std::string headend_name_;
   ClusterRecords& records_;
   Revision read_revision_ = 0;
+  uint64_t next_full_read_count_ = 0;
+  std::optional<std::vector<KeyValue>> concurrent_writes_;  // Set during ReadAllRecords, whose result may lack them.
   Lifetime lifetime_;
 };
 

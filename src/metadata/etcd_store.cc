@@ -78,6 +78,7 @@ class EtcdStore final : public KeyValueStore {
   [[nodiscard]] json EncodeMutation(const Mutation& mutation) const {
     json operation = {{"key", EncodeKey(mutation.key)}};
     if (mutation.value) operation["value"] = absl::Base64Escape(*mutation.value);
+    if (!mutation.end_key.empty()) operation["range_end"] = EncodeKey(mutation.end_key);
     return {{mutation.value ? "request_put" : "request_delete_range", std::move(operation)}};
   }
 

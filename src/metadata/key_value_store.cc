@@ -45,11 +45,11 @@ Result<> ValidateTransaction(const Transaction& transaction) {
     byte_count += key.size() + (value != nullptr ? value->size() : 0);
   }
   std::set<std::string_view> keys;
-  for (const auto& [key, value] : transaction.mutations) {
+  for (const auto& [key, value, end_key] : transaction.mutations) {
     if (!keys.insert(key).second) {
       return MakeError(ErrorCode::kInvalidArgument, "a transaction mutates the key \"{}\" twice", key);
     }
-    byte_count += key.size() + (value ? value->size() : 0);
+    byte_count += key.size() + end_key.size() + (value ? value->size() : 0);
   }
   const size_t operation_count = std::max(transaction.conditions.size(), transaction.mutations.size());
   if (operation_count > kMaxTransactionOperations || byte_count > kMaxTransactionBytes) {

@@ -46,6 +46,7 @@ struct Condition {
 struct Mutation {
   std::string key;
   std::optional<std::string> value;  // nullopt deletes the key.
+  std::string end_key;               // If set, a deletion covers every key from `key` up to this one, exclusive.
 };
 
 struct Transaction {

@@ -123,6 +123,12 @@ TEST_P(KeyValueStoreTest, AppliesMutationsOnlyIfAllConditionsHold) {
   EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::ElementsAre("one", "three"));
 }
 
+TEST_P(KeyValueStoreTest, DeletesARangeAndWritesItsEndKeyInOneTransaction) {
+  ASSERT_TRUE(CommitTransaction({.mutations = {{"a/1", "one"}, {"a/2", "two"}, {"a/3", "three"}, {"a/4", "four"}}}));
+  ASSERT_TRUE(CommitTransaction({.mutations = {{.key = "a/2", .end_key = "a/4"}, {"a/4", "new"}}}));
+  EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::ElementsAre("one", "new"));
+}
+
 TEST_P(KeyValueStoreTest, AcceptsTransactionsUpToTheLimits) {
   Transaction transaction;
   for (size_t index = 0; index < kMaxTransactionOperations; ++index) {

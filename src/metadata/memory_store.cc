@@ -28,7 +28,12 @@ Result<Revision> MemoryDatabase::Commit(const Transaction& transaction) {
     if (!holds) return MakeError(ErrorCode::kFailedPrecondition, "the metadata key \"{}\" has changed", key);
   }
   if (!transaction.mutations.empty()) ++revision_;
-  for (const auto& [key, value] : transaction.mutations) histories_[key][revision_] = value;
+  for (const auto& [key, value, end_key] : transaction.mutations) {
+    histories_[key][revision_] = value;
+    for (auto it = histories_.upper_bound(key); it != histories_.end() && it->first < end_key; ++it) {
+      it->second[revision_] = std::nullopt;
+    }
+  }
   return revision_;
 }
 

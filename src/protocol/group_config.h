@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/hash.h"
 #include "base/ids.h"
 #include "protocol/group.pb.h"
 
@@ -23,6 +24,26 @@ inline bool IsGroupMember(const proto::GroupConfig& config, NodeId node) {
   return std::ranges::any_of(config.slots(), [&](const proto::SlotAssignment& slot) {
     return is_node(slot) || std::ranges::any_of(slot.former_holders(), is_node);
   });
+}
+
+inline uint64_t GetLastAssignmentEpoch(const proto::GroupConfig& config) {
+  uint64_t epoch = 0;
+  for (const auto& slot : config.slots()) epoch = std::max(epoch, slot.epoch());
+  return epoch;
+}
+
+// Returns whether `config` lacks an assignment or a term of `other`. After a rollback of etcd, it may do so with any
+// version. A removal reverts nothing.
+inline bool WouldRevertConfig(const proto::GroupConfig& config, const proto::GroupConfig& other) {
+  return !config.slots().empty() && (GetLastAssignmentEpoch(config) < GetLastAssignmentEpoch(other) ||
+                                     config.owner().term() < other.owner().term());
+}
+
+// Distinguishes configurations that were given one version before and after a rollback of etcd. It omits the addresses.
+inline uint64_t HashGroupConfig(const proto::GroupConfig& config) {
+  uint64_t hash = MixHash(MixHash(config.version(), config.owner().instance_id()), config.is_draining() ? 1 : 0);
+  for (const auto& slot : config.slots()) hash = MixHash(hash, slot.node_id());
+  return hash;
 }
 
 }  // namespace stripecast

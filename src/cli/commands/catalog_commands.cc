@@ -125,7 +125,8 @@ struct RestoreCommand {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     const auto report = session.Await<proto::RestoreReport>(
         [&](auto done) { CatalogApi(session.GetHeadends()).RestoreCatalog(std::move(done)); });
-    std::string text = fmt::format("Restored {} titles", report.restored_title_count());
+    std::string text =
+        fmt::format("The catalog agrees with the nodes and has {} titles", report.restored_title_count());
     for (const std::string& name : report.renamed_titles()) text += "\nRenamed after a conflict: " + QuoteText(name);
     context.PrintResult(ConvertMessageToJson(report), text);
   }
@@ -139,7 +140,7 @@ void AddCatalogCommands(CLI::App& app, CommandContext& context) {
   AddCommand<VerifyCommand>(app, context, "verify", "Read all data and parity of titles, and repair what is damaged");
   CLI::App& group = AddCommandGroup(app, "catalog", "Summarize or restore the catalog");
   AddCommand<SummaryCommand>(group, context, "summary", "Show the titles and bytes of each group");
-  AddCommand<RestoreCommand>(group, context, "restore", "After a loss of etcd, add the titles that the nodes hold");
+  AddCommand<RestoreCommand>(group, context, "restore", "Wait until the catalog agrees with the nodes");
 }
 
 }  // namespace stripecast

@@ -85,6 +85,23 @@ struct RemoveCommand {
   GroupIndex group = 0;
 };
 
+struct AbandonCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_option("GROUP", group, "The group's index")->required();
+    app.add_flag("--accept-data-loss")
+        ->description("Confirm that the titles and positions on its disks are given up")
+        ->required();
+  }
+
+  void Run(CommandContext& context) const {
+    context.OpenSession(Role::kAdmin)
+        .CallApi({.method = "POST", .target = fmt::format("/v1/groups/{}/abandon", group)});
+    context.PrintResult({{"group", group}}, fmt::format("Abandoned group {}", group));
+  }
+
+  GroupIndex group = 0;
+};
+
 }  // namespace
 
 void AddGroupCommands(CLI::App& app, CommandContext& context) {
@@ -93,6 +110,7 @@ void AddGroupCommands(CLI::App& app, CommandContext& context) {
   AddCommand<DrainCommand>(group, context, "drain", "Move a group's titles and positions to the other groups");
   AddCommand<RebalanceCommand>(group, context, "rebalance", "Move titles until the groups store equal amounts");
   AddCommand<RemoveCommand>(group, context, "remove", "Remove a drained group; its nodes become spares");
+  AddCommand<AbandonCommand>(group, context, "abandon", "Remove a group whose disks are lost, with its titles");
 }
 
 }  // namespace stripecast

@@ -78,8 +78,10 @@ void CatalogApi::LocateTitle(const std::string& name, Completion<proto::TitleLoc
 }
 
 void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {
-  LocateTitle(
-      name, [&client = client_, name, done = std::move(done)](const Result<proto::TitleLocation>& location) mutable {
+  // The deletion of an outdated version would succeed without an effect.
+  CallApi<proto::TitleLocation>(
+      client_, {"GET", GetTitlePath(name) + "?confirmed=true"},
+      [&client = client_, name, done = std::move(done)](const Result<proto::TitleLocation>& location) mutable {
         if (!location) return done(ForwardError(location));
         CallApi(client, {"DELETE", fmt::format("{}?version={}", GetTitlePath(name), location->title().version())},
                 std::move(done));

@@ -6,7 +6,6 @@ namespace stripecast {
 namespace {
 
 constexpr const char* kForwardedHeader = "x-stripecast-forwarded";
-constexpr int kMaxJsonDepth = 32;
 
 Result<> AuthorizeRequest(const KeyRing& keys, const HttpRequest& request, Role required_role) {
   const std::string scheme = "Bearer ";
@@ -19,19 +18,13 @@ Result<> AuthorizeRequest(const KeyRing& keys, const HttpRequest& request, Role 
   return CheckRole(*role, required_role);
 }
 
-Result<Json> ParseBody(const std::string& text) {
-  if (text.empty()) return Json::object();
-  bool is_too_deep = false;
-  const auto check_depth = [&is_too_deep](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    is_too_deep = is_too_deep || depth > kMaxJsonDepth;
-    return !is_too_deep;
-  };
-  Json body = Json::parse(text, check_depth, /*allow_exceptions=*/false);
-  if (is_too_deep || !body.is_object()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the request body must be a JSON object of at most {} levels",
-                     kMaxJsonDepth);
+Result<Json> ParseInputs(const HttpRequest& request, const ApiEndpoint& endpoint) {
+  for (const auto& [name, value] : request.parameters) {
+    if (endpoint.pattern.contains("{" + name + "}")) continue;
+    if (const auto known = CheckKnownName("query parameter", name, endpoint.query_parameters); !known)
+      return ForwardError(known);
   }
-  return body;
+  return ParseJsonObject(request.body, endpoint.body_fields);
 }
 
 HttpResponse EncodeFailure(Error error, Duration retry_after = {}) {
@@ -74,16 +67,17 @@ JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
       [&keys](const HttpRequest& request) { return AuthorizeRequest(keys, request, Role::kAny).has_value(); });
 }
 
-void JsonApi::AddRoute(const std::string& method, const std::string& pattern, Role required_role,
+void JsonApi::AddRoute(const std::string& method, const ApiEndpoint& endpoint, Role required_role,
                        std::function<void(const ApiCall&)> handler) {
-  server_.AddRoute(method, pattern,
-                   [this, required_role, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
-                     const auto allowed = AuthorizeRequest(keys_, request, required_role);
-                     if (!allowed) return responder(EncodeFailure(allowed.error()));
-                     auto body = ParseBody(request.body);
-                     if (!body) return responder(EncodeFailure(body.error()));
-                     handler(ApiCall(std::move(request), std::move(*body), std::move(responder)));
-                   });
+  server_.AddRoute(
+      method, endpoint.pattern,
+      [this, endpoint, required_role, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
+        const auto allowed = AuthorizeRequest(keys_, request, required_role);
+        if (!allowed) return responder(EncodeFailure(allowed.error()));
+        auto body = ParseInputs(request, endpoint);
+        if (!body) return responder(EncodeFailure(body.error()));
+        handler(ApiCall(std::move(request), std::move(*body), std::move(responder)));
+      });
 }
 
 void JsonApi::ForwardCall(const ApiCall& call, const std::string& http_address, Duration timeout) {

@@ -12,6 +12,18 @@
 
 namespace stripecast {
 
+// A route's path and every input that it accepts. A request with any other field or query parameter is refused, because
+// ignoring a misspelled restriction would grant more than the caller asked for.
+struct ApiEndpoint {
+  // NOLINTNEXTLINE(*-explicit-*): most routes have only a path.
+  ApiEndpoint(const char* path, std::vector<std::string> fields = {}, std::vector<std::string> parameters = {})
+      : pattern(path), body_fields(std::move(fields)), query_parameters(std::move(parameters)) {}
+
+  std::string pattern;
+  std::vector<std::string> body_fields;
+  std::vector<std::string> query_parameters;
+};
+
 // One authorized request. Copies share it; the first answer counts, and may be given at once or later.
 class ApiCall {
  public:
@@ -44,7 +56,7 @@ class JsonApi {
   JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys);
 
   // `handler` runs only for a request with a bearer token that includes `required_role` and a well-formed body.
-  void AddRoute(const std::string& method, const std::string& pattern, Role required_role,
+  void AddRoute(const std::string& method, const ApiEndpoint& endpoint, Role required_role,
                 std::function<void(const ApiCall&)> handler);
 
   // Answers `call` with the response of the head-end at `http_address`. It fails with kUnavailable, which clients

@@ -5,14 +5,9 @@
 #include "base/hash.h"
 #include "headend/catalog/placement.h"
 #include "metadata/group_fence.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
-namespace {
-
-// After a loss of etcd, nothing says how many groups there are. Their nodes register within this time of each other.
-constexpr Duration kRegistrationWindow = 8s;
-
-}  // namespace
 
 std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done) {
   struct State {
@@ -28,14 +23,35 @@ std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done) {
 
 bool CatalogContext::IsRestored(const GroupView& group) const { return store.IsGroupRestored(group.config.group_id()); }
 
-Result<> CatalogContext::CheckComplete() const {
+Result<> CatalogContext::CheckGroupsAreRestored() const {
   if (!cluster.IsLoaded()) return MakeError(ErrorCode::kUnavailable, "the head-end is starting");
-  for (const auto& [index, group] : cluster.GetGroups()) {
-    if (!IsRestored(group) && std::popcount(group.unreachable_slots) <= 1) {
-      return MakeError(ErrorCode::kUnavailable, "the catalog is reading the markers of group {}", index);
-    }
+  const proto::CatalogStamp& stamp = store.state().stamp();
+  const auto make_error = [](GroupIndex index) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the catalog has not read the markers of group {0} yet, which needs all its nodes but one; start "
+                     "them, or run `stripecast groups abandon {0}` if their disks are lost",
+                     index);
+  };
+  for (const proto::GroupEntry& entry : stamp.groups()) {
+    const GroupView* group = cluster.FindGroup(entry.group());
+    if (!entry.is_removed() && (group == nullptr || !store.IsGroupRestored(entry.group_id())))
+      return make_error(entry.group());
   }
-  return store.CheckRestoreAge(kRegistrationWindow);
+  for (const auto& [index, group] : cluster.GetGroups()) {
+    if (FindGroupEntry(stamp, index) == nullptr) return make_error(index);
+  }
+  if (stamp.groups().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
+  return {};
+}
+
+Result<> CatalogContext::CheckGroupIsEmpty(GroupIndex group) const {
+  if (auto complete = CheckComplete(); !complete) return complete;
+  const size_t replica_count = store.index().GetGroupContents(group).replicas.size();
+  if (replica_count == 0) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "group {} still holds {} replicas; each leaves when a healthy group of the same size has a copy "
+                   "and its streams have ended",
+                   group, replica_count);
 }
 
 const GroupView* CatalogContext::FindOwnedGroup(const proto::ReplicaRecord& replica) const {

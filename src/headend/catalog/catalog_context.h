@@ -21,8 +21,11 @@ std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done);
 struct CatalogContext {
   // Returns whether the catalog lists everything that was ever published to `group`.
   [[nodiscard]] bool IsRestored(const GroupView& group) const;
-  // Fails while titles may be missing because a restore is in progress or a reachable group awaits one.
-  [[nodiscard]] Result<> CheckComplete() const;
+  // Fails unless that holds for every group that the cluster's records or the group directory list as present.
+  [[nodiscard]] Result<> CheckGroupsAreRestored() const;
+  // Fails while titles may be missing or outdated. No title may be changed then.
+  [[nodiscard]] Result<> CheckComplete() const { return store.CheckComplete(); }
+  [[nodiscard]] Result<> CheckGroupIsEmpty(GroupIndex group) const;
   // Returns null unless this head-end owns the replica's group and that group is restored.
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;
   [[nodiscard]] bool IsIntact(const proto::ReplicaRecord& replica) const;

@@ -18,8 +18,12 @@ const proto::TitleRecord* FindTitle(const auto& titles, auto id) {
 const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint64_t sequence) {
   Entry& entry = entries_[title.name()];
   CountBytes(entry.title, -1);
+  // A renamed title is stored under its new name before its old record is replaced.
+  const TitleId previous_id{entry.title.title_id()};
+  if (FindById(previous_id) == &entry.title) titles_by_id_.erase(previous_id);
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);
+    if (FindByReplica(id) != &entry.title) continue;
     GroupContents& group = groups_[replica.info().group()];
     group.replicas.erase(id);
     group.damaged_replicas.erase(id);

@@ -43,6 +43,7 @@ Task<CatalogChanges> CatalogReader::ReadChanges(uint64_t known_sequence) {
   if (!changes.state.ParseFromString(changes.state_value) || changes.state.format_version() > kCatalogFormatVersion) {
     co_return ReportUnknownFormat(kCatalogStateKey);
   }
+  changes.state.DiscardUnknownFields();
   changes.first_page = std::move(*page);
   co_return changes;
 }

@@ -2,39 +2,34 @@
 
 #include <set>
 
-#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/rollback_detector.h"
 
 namespace stripecast {
 
-// Merges the markers that the nodes keep into the catalog. It is safe while the cluster is in use.
+// Merges the markers that the nodes of each group keep into the catalog, once in each epoch. The nodes first store the
+// epoch's stamp, so no head-end can add a marker of an earlier epoch afterward. Not thread-safe.
 class CatalogRestorer {
  public:
-  explicit CatalogRestorer(const CatalogContext& context) : context_(context) {}
+  CatalogRestorer(const CatalogContext& context, RollbackDetector& detector) : context_(context), detector_(detector) {}
 
-  // Restores each owned group that this catalog has not seen: a new group, or any group after etcd was wiped. Call it
-  // periodically.
+  // Restores each owned group that this catalog has not seen: a new group, or any group after a rollback of etcd. Call
+  // it periodically.
   void RestoreUnknownGroups();
-  void RestoreAllGroups(Completion<proto::RestoreReport> done);
-  void RestoreReplica(const proto::GroupConfig& group, ReplicaId id, Completion<> done);
 
  private:
   struct Scan;
-  struct Outcome {
-    std::set<std::string> restored_names;
-    std::set<std::string> renamed_names;
-  };
 
-  void MergeAllGroups(Completion<proto::RestoreReport> done);
-  void RestoreGroup(const proto::GroupConfig& group, std::shared_ptr<Outcome> outcome, Completion<> done);
-  void ReadMarkers(const std::shared_ptr<Scan>& scan, const std::string& address,
-                   const google::protobuf::MessageLite& request);
-  void MergeNextTitles(const std::shared_ptr<Scan>& scan);
-  void MergeTitle(std::vector<proto::ReplicaMarker> markers, Outcome& outcome, Completion<> done);
+  Task<> RunAttempt(proto::GroupConfig group);
+  Task<> RestoreGroup(Scan& scan);
+  Task<> ReadMarkers(Scan& scan, SlotIndex slot);
+  Task<> MergeTitle(const Scan& scan, std::vector<proto::ReplicaMarker> markers);
+  // Updates the record `name` unless the scan is obsolete.
+  Task<> UpdateTitle(const Scan& scan, const std::string& name, CatalogStore::TitleEdit edit);
 
   const CatalogContext& context_;
-  // For each group that is being restored or has failed: when the next attempt may start.
-  std::map<GroupIndex, TimePoint> next_attempt_times_;
-  Lifetime lifetime_;
+  RollbackDetector& detector_;
+  std::set<GroupIndex> running_groups_;
+  TaskGroup attempts_;
 };
 
 }  // namespace stripecast

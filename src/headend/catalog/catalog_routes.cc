@@ -2,6 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include <bit>
+#include <ranges>
+
 #include "headend/catalog/url_signing.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
@@ -46,19 +49,15 @@ Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*
   return ConvertMessageToJson(SummarizeCatalog(context));
 }
 
-// Adds a route whose handler sees every change that was acknowledged before the request.
-void AddReadRoute(const CatalogContext& context, const std::string& pattern,
-                  Result<Json> (*handler)(const CatalogContext&, const ApiCall&), const std::string& method = "GET",
-                  Role required_role = Role::kAny) {
-  context.headend.api.AddRoute(method, pattern, required_role, [&context, handler](const ApiCall& call) {
-    context.store.Refresh([&context, handler, call](const Result<>& refreshed) {
-      if (!refreshed) return call.Fail(ForwardError(refreshed));
-      if (const auto complete = context.CheckComplete(); !complete) return call.Fail(ForwardError(complete));
-      Result<Json> response = handler(context, call);
-      if (!response) return call.Fail(ForwardError(response));
-      call.Reply(std::move(*response));
-    });
-  });
+Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*/) {
+  proto::RestoreReport report;
+  report.set_restored_title_count(context.store.index().totals().title_count);
+  for (const auto& [name, entry] : context.store.index().entries()) {
+    if (entry.title.current_version() != 0 && name == FormatId(TitleId{entry.title.title_id()})) {
+      report.add_renamed_titles(name);
+    }
+  }
+  return ConvertMessageToJson(report);
 }
 
 size_t CountDamagedTitles(const CatalogContext& context) {
@@ -76,25 +75,61 @@ size_t CountDamagedTitles(const CatalogContext& context) {
 
 }  // namespace
 
-void AddCatalogRoutes(const CatalogContext& context, CatalogRestorer& restorer) {
-  AddReadRoute(context, "/v1/titles", HandleList);
-  AddReadRoute(context, "/v1/titles/{name}", HandleLocate);
-  AddReadRoute(context, "/v1/catalog", HandleSummary);
-  AddReadRoute(context, "/v1/urls", HandleSignUrls, "POST", Role::kBackend);
+CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector)
+    : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin, [&context](const ApiCall& call) {
-    context.store.UpdateState([](proto::CatalogState& state) { state.set_is_rebalancing(true); },
-                              [call](const Result<>& result) {
-                                if (!result) return call.Fail(ForwardError(result));
-                                call.Reply(Json::object());
-                              });
+  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged"}}, Role::kAny,
+               MakeReadRoute(HandleList, Requirement::kAllGroups));
+  api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed"}}, Role::kAny, [this](const ApiCall& call) {
+    const bool is_confirmed = call.GetParameter("confirmed") == "true";
+    MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
   });
-  api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, [&restorer](const ApiCall& call) {
-    restorer.RestoreAllGroups([call](const Result<proto::RestoreReport>& report) {
-      if (!report) return call.Fail(ForwardError(report));
-      call.Reply(ConvertMessageToJson(*report));
+  api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kAllGroups));
+  api.AddRoute("POST", {"/v1/urls", {"title", "account", "expires_in_s"}}, Role::kBackend,
+               MakeReadRoute(HandleSignUrls, Requirement::kReachableGroups));
+  api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
+  api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin, [&context](const ApiCall& call) {
+    const auto start_rebalance = [](CatalogStore::StateDraft& draft) {
+      draft.state.set_is_rebalancing(true);
+      return Result<>();
+    };
+    context.store.UpdateState(start_rebalance, [call](const Result<>& result) {
+      if (!result) return call.Fail(ForwardError(result));
+      call.Reply(Json::object());
     });
   });
+}
+
+std::function<void(const ApiCall&)> CatalogRoutes::MakeReadRoute(Handler handler, Requirement requirement) {
+  return [=, this](const ApiCall& call) { calls_.AddTask(AnswerCall(call, handler, requirement)); };
+}
+
+Task<> CatalogRoutes::AnswerCall(ApiCall call, Handler handler, Requirement requirement) {
+  const Result<> prepared = co_await PrepareRead(requirement);
+  Result<Json> response = prepared ? handler(context_, call) : ForwardError(prepared);
+  if (!response && response.error().code == ErrorCode::kNotFound) {
+    if (const auto complete = context_.CheckComplete(); !complete) response = ForwardError(complete);
+  }
+  response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
+  co_return {};
+}
+
+Task<> CatalogRoutes::PrepareRead(Requirement requirement) {
+  if (requirement == Requirement::kWitnessQuorum) co_return co_await detector_.ConfirmLatestState();
+  const auto check_groups = [this, requirement] {
+    const auto groups = context_.cluster.GetGroups() | std::views::values;
+    const auto is_restored = std::bind_front(&CatalogContext::IsRestored, &context_);
+    const auto is_due = [&](const GroupView& group) {
+      return !is_restored(group) && std::popcount(group.unreachable_slots) <= 1;
+    };
+    const bool is_sufficient = requirement == Requirement::kReachableGroups &&
+                               std::ranges::any_of(groups, is_restored) && std::ranges::none_of(groups, is_due);
+    return is_sufficient ? Result<>() : context_.CheckComplete();
+  };
+  Result<> result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+  // A head-end that has just started has yet to compare the catalog with the nodes.
+  if (result && !check_groups()) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  co_return result ? check_groups() : result;
 }
 
 proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {

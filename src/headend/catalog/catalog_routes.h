@@ -1,12 +1,31 @@
 #pragma once
 
-#include "headend/catalog/catalog_context.h"
-#include "headend/catalog/catalog_restorer.h"
+#include "headend/catalog/rollback_detector.h"
 
 namespace stripecast {
 
-// Adds the HTTP routes that read the catalog, and those that start a rebalance or a restore.
-void AddCatalogRoutes(const CatalogContext& context, CatalogRestorer& restorer);
+// The HTTP routes that read the catalog, and the one that starts a rebalance.
+class CatalogRoutes {
+ public:
+  CatalogRoutes(const CatalogContext& context, RollbackDetector& detector);
+
+ private:
+  // What an answer needs. With each, it reflects every change that etcd had before the request.
+  enum class Requirement : uint8_t {
+    kReachableGroups,  // Their markers. Only kNotFound needs those of the other groups too.
+    kAllGroups,
+    kWitnessQuorum,  // Also the proof that etcd has not been rolled back.
+  };
+  using Handler = Result<Json> (*)(const CatalogContext&, const ApiCall&);
+
+  std::function<void(const ApiCall&)> MakeReadRoute(Handler handler, Requirement requirement);
+  Task<> AnswerCall(ApiCall call, Handler handler, Requirement requirement);
+  Task<> PrepareRead(Requirement requirement);
+
+  const CatalogContext& context_;
+  RollbackDetector& detector_;
+  TaskGroup calls_;
+};
 
 proto::CatalogSummary SummarizeCatalog(const CatalogContext& context);
 

@@ -1,7 +1,10 @@
 #include "headend/catalog/catalog_service.h"
 
+#include "headend/catalog/catalog_restorer.h"
 #include "headend/catalog/catalog_routes.h"
+#include "headend/catalog/group_directory.h"
 #include "headend/catalog/ingest_routes.h"
+#include "headend/catalog/orphan_collector.h"
 #include "headend/catalog/repair_service.h"
 #include "headend/catalog/replica_planner.h"
 #include "headend/catalog/replica_reconciler.h"
@@ -14,10 +17,12 @@ constexpr Duration kMonitoringInterval = 1s;
 
 class CatalogServiceImpl final : public CatalogService {
  public:
-  CatalogServiceImpl(CatalogContext context, ViewerXor viewer_xor)
-      : context_(std::move(context)), planner_(context_, viewer_xor) {
-    AddCatalogRoutes(context_, restorer_);
-    context_.cluster.AddRemovalCheck([this](GroupIndex group) { return CheckRemoval(group); });
+  CatalogServiceImpl(CatalogContext context, ClusterController& controller, ViewerXor viewer_xor)
+      : context_(std::move(context)),
+        detector_(context_, controller.state()),
+        directory_(context_, controller, detector_),
+        planner_(context_, viewer_xor) {
+    context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
         Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });
     work_timer_->StartAfter(kWorkInterval);
@@ -28,15 +33,24 @@ class CatalogServiceImpl final : public CatalogService {
   void StartDueWork() {
     work_timer_->StartAfter(kWorkInterval);
     if (!context_.store.IsLoaded()) return;
+    directory_.StartStep();
     restorer_.RestoreUnknownGroups();
     reconciler_.StartSteps();
     marker_sender_.SendPendingMarkers();
+    if (is_confirming_ || !marker_sender_.NeedsConfirmation()) return;
+    is_confirming_ = true;
+    detector_.ConfirmState([this](const Result<>&) {
+      is_confirming_ = false;
+      reconciler_.StartSteps();
+      marker_sender_.SendPendingMarkers();
+    });
   }
 
   void MonitorCatalog() {
     monitoring_timer_->StartAfter(kMonitoringInterval);
     if (!context_.store.IsLoaded()) return;
     repair_service_.RecordDamage();
+    orphan_collector_.CollectOrphans();
     const proto::CatalogSummary summary = SummarizeCatalog(context_);
     SetGauge("catalog_titles", "Published titles.", summary.title_count());
     SetGauge("catalog_damaged_titles", "Titles with a rendition that has no intact replica.",
@@ -53,36 +67,29 @@ class CatalogServiceImpl final : public CatalogService {
     return report;
   }
 
-  [[nodiscard]] Result<> CheckRemoval(GroupIndex group) const {
-    if (!context_.IsRestored(*context_.cluster.FindGroup(group))) {
-      return MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet", group);
-    }
-    const size_t replica_count = context_.store.index().GetGroupContents(group).replicas.size();
-    if (replica_count == 0) return {};
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     "group {} still holds {} replicas; each leaves when a healthy group of the same size has a copy "
-                     "and its streams have ended",
-                     group, replica_count);
-  }
-
   void SetGauge(const std::string& name, const std::string& help, uint64_t value) const {
     GetGauge(context_.headend.runtime.metrics, name, help).Set(static_cast<double>(value));
   }
 
   CatalogContext context_;
+  RollbackDetector detector_;
+  GroupDirectory directory_;
   ReplicaPlanner planner_;
-  CatalogRestorer restorer_{context_};
-  MarkerSender marker_sender_{context_};
-  ReplicaReconciler reconciler_{context_, restorer_};
-  RepairService repair_service_{context_};
-  IngestRoutes ingest_routes_{context_, marker_sender_};
+  CatalogRestorer restorer_{context_, detector_};
+  MarkerSender marker_sender_{context_, detector_};
+  ReplicaReconciler reconciler_{context_, marker_sender_};
+  RepairService repair_service_{context_, detector_, marker_sender_};
+  OrphanCollector orphan_collector_{context_, detector_};
+  CatalogRoutes catalog_routes_{context_, detector_};
+  IngestRoutes ingest_routes_{context_, detector_, marker_sender_};
+  bool is_confirming_ = false;
   std::unique_ptr<Timer> work_timer_ = context_.loop.CreateTimer([this] { StartDueWork(); });
   std::unique_ptr<Timer> monitoring_timer_ = context_.loop.CreateTimer([this] { MonitorCatalog(); });
 };
 
 }  // namespace
 
-Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterView& cluster,
+Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterController& cluster,
                                                               CatalogStore& store, DemandSource& demand,
                                                               CatalogOptions options, ViewerXor viewer_xor) {
   if (options.mirrors != "graded" && options.mirrors != "full" && options.mirrors != "off") {
@@ -90,7 +97,8 @@ Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext hea
                      options.mirrors);
   }
   return std::make_unique<CatalogServiceImpl>(
-      CatalogContext{headend, headend.runtime.loop, cluster, store, demand, std::move(options)}, viewer_xor);
+      CatalogContext{headend, headend.runtime.loop, cluster.view(), store, demand, std::move(options)}, cluster,
+      viewer_xor);
 }
 
 }  // namespace stripecast

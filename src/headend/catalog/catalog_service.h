@@ -5,7 +5,7 @@
 #include "headend/catalog/catalog_options.h"
 #include "headend/catalog/catalog_store.h"
 #include "headend/catalog/demand_source.h"
-#include "headend/cluster/cluster_view.h"
+#include "headend/cluster/cluster_controller.h"
 #include "headend/headend_context.h"
 #include "layout/reconstruction_plan.h"
 
@@ -16,7 +16,7 @@ class CatalogService {
  public:
   // The referents must outlive the service, and must be destroyed before the event loop runs again after it is.
   // Mirror layers are chosen for viewers with `viewer_xor`. With kNone, none are built.
-  static Result<std::unique_ptr<CatalogService>> Start(HeadendContext headend, ClusterView& cluster,
+  static Result<std::unique_ptr<CatalogService>> Start(HeadendContext headend, ClusterController& cluster,
                                                        CatalogStore& store, DemandSource& demand,
                                                        CatalogOptions options, ViewerXor viewer_xor);
   virtual ~CatalogService() = default;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "headend/catalog/title_edits.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 namespace {
@@ -10,16 +11,21 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kMaxWriteDelay = 50ms;
-// kNotFound ends a stream for good, so it waits for groups that a fault delays.
-constexpr Duration kMaxRestoreDelay = 90s;
-constexpr Duration kMaxClockSkew = 5min;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
+
+Condition MakeStateCondition(const std::string& state_value) {
+  return state_value.empty() ? Condition{kCatalogStateKey, Revision{0}} : Condition{kCatalogStateKey, state_value};
+}
 
 }  // namespace
 
 CatalogStore::CatalogStore(EventLoop& loop, KeyValueStore& store)
-    : loop_(loop), store_(store), reader_(loop, store), timer_(loop.CreateTimer([this] { RunNextOperation(); })) {
+    : loop_(loop),
+      store_(store),
+      reader_(loop, store),
+      writer_id_(loop.GenerateRandom()),
+      timer_(loop.CreateTimer([this] { RunNextOperation(); })) {
   timer_->StartAfter({});
 }
 
@@ -34,7 +40,9 @@ void CatalogStore::UpdateTitle(std::string name, TitleEdit edit, Completion<> do
           previous = &new_title;
         }
         Draft draft{*previous};
-        if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title)) return edited;
+        if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title, state_.stamp().epoch())) {
+          return edited;
+        }
         for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
         batch_.byte_count += draft.title.ByteSizeLong();
         batch_.titles[name] = std::move(draft.title);
@@ -46,25 +54,32 @@ void CatalogStore::UpdateTitle(std::string name, TitleEdit edit, Completion<> do
 void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
   QueueUpdate(
       [this, edit = std::move(edit)]() -> Result<> {
-        edit(batch_.state);
+        StateDraft draft{batch_.state};
+        if (auto edited = edit(draft); !edited) return edited;
+        for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
+        batch_.state = std::move(draft.state);
         return {};
       },
       std::move(done));
 }
 
-Result<> CatalogStore::CheckComplete() const { return CheckRestoreAge(kMaxRestoreDelay); }
-
-Result<> CatalogStore::CheckRestoreAge(Duration min_age) const {
-  if (state_.restored_group_ids().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
-  if (!HasUnobservedRestore() && std::chrono::abs(loop_.GetWallTime() - restore_observation_time_) >= min_age)
-    return {};
-  return MakeError(ErrorCode::kUnavailable, "the catalog is being restored from the nodes");
+Result<> CatalogStore::CheckComplete() const {
+  if (auto restored = check_groups_(); !restored) return restored;
+  if (state_.is_complete() && is_compared_with_nodes_) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the catalog is being compared with the nodes, which needs a majority of each group");
 }
 
-// The age of a restore counts from when this head-end observes it, since another one's clock dated it.
-bool CatalogStore::HasUnobservedRestore() const {
-  const WallTime restore_time{Duration(state_.restore_time_unix_us())};
-  return restore_time != observed_restore_time_ && std::chrono::abs(loop_.GetWallTime() - restore_time) < kMaxClockSkew;
+Result<> CatalogStore::CheckEpoch(uint64_t epoch) const {
+  if (is_loaded_ && state_.stamp().epoch() == epoch) return {};
+  return MakeError(ErrorCode::kUnavailable, "etcd was rolled back, so the catalog is being restored from the nodes");
+}
+
+void CatalogStore::ObserveStamp(const proto::CatalogStamp& stamp) {
+  const auto includes_stamp = [&stamp](const proto::CatalogStamp& other) { return IncludesStamp(other, stamp); };
+  if (includes_stamp(state_.stamp()) || std::ranges::any_of(unexplained_stamps_, includes_stamp)) return;
+  std::erase_if(unexplained_stamps_, std::bind_front(IncludesStamp, std::cref(stamp)));
+  unexplained_stamps_.push_back(stamp);
 }
 
 void CatalogStore::Refresh(Completion<> done) {
@@ -84,8 +99,6 @@ void CatalogStore::ScheduleNextOperation(Duration write_delay) {
 }
 
 void CatalogStore::RunNextOperation() {
-  if (HasUnobservedRestore()) restore_observation_time_ = loop_.GetWallTime();
-  observed_restore_time_ = WallTime(Duration(state_.restore_time_unix_us()));
   is_busy_ = true;
   // A transaction that succeeds also proves that the copy is current.
   active_refreshes_ = std::exchange(queued_refreshes_, {});
@@ -95,7 +108,7 @@ void CatalogStore::RunNextOperation() {
         MakeError(ErrorCode::kUnavailable, "cannot update the catalog in etcd within {} s", ToSeconds(kUpdateTimeout)));
     queued_updates_.pop_front();
   }
-  if (needs_read_ || queued_updates_.empty()) return reads_.AddTask(RunRead());
+  if (needs_read_ || HasUnexplainedStamp() || queued_updates_.empty()) return reads_.AddTask(RunRead());
   CommitBatch();
 }
 
@@ -109,25 +122,70 @@ Task<> CatalogStore::RunRead() {
 }
 
 Task<> CatalogStore::UpdateIndex() {
-  // The records of an interrupted load may be those of a catalog that was wiped since.
+  // The records of an interrupted load may be those of a catalog that was replaced since.
   if (state_value_.empty()) index_ = {};
+  // Only a stamp that existed before the read can prove a rollback.
+  std::vector<proto::CatalogStamp> lost_stamps = unexplained_stamps_;
+  lost_stamps.push_back(state_.stamp());
   auto changes = co_await reader_.ReadChanges(state_.sequence());
   if (!changes) co_return ForwardError(changes);
-  const bool is_other_catalog = changes->state.catalog_id() != state_.catalog_id();
-  if (!state_value_.empty() && (is_other_catalog || changes->state.sequence() < state_.sequence())) {
-    spdlog::warn("the catalog in etcd was wiped or restored from a backup; reloading it");
-    if (is_other_catalog) restore_observation_time_ = loop_.GetWallTime();
-    state_.Clear();
-    state_value_.clear();
+  std::erase_if(lost_stamps, std::bind_front(IncludesStamp, std::cref(changes->state.stamp())));
+
+  const bool is_replaced =
+      changes->state.catalog_id() != state_.catalog_id() || changes->state.sequence() < state_.sequence();
+  if (!lost_stamps.empty() || (is_replaced && !state_value_.empty())) {
+    SetState({}, "");
+    index_ = {};
     is_loaded_ = false;
+    for (const proto::CatalogStamp& stamp : lost_stamps) ObserveStamp(stamp);
+    if (!lost_stamps.empty()) {
+      const auto started = co_await StartEpoch(*changes, lost_stamps);
+      if (!started && started.error().code != ErrorCode::kFailedPrecondition) co_return ForwardError(started);
+    }
     co_return co_await UpdateIndex();
   }
   const Result<> applied = co_await reader_.ApplyChanges(*changes, index_);
   if (!applied) co_return applied;
-  state_ = std::move(changes->state);
-  state_value_ = std::move(changes->state_value);
-  is_loaded_ = true;
+  SetState(std::move(changes->state), std::move(changes->state_value));
+  if (!std::exchange(is_loaded_, true)) load_time_ = loop_.Now();
   co_return {};
+}
+
+Task<Revision> CatalogStore::StartEpoch(const CatalogChanges& changes, std::span<const proto::CatalogStamp> stamps) {
+  proto::CatalogState state;
+  state.set_catalog_id(loop_.GenerateRandom());
+  proto::CatalogStamp& new_stamp = *state.mutable_stamp();
+  new_stamp.set_epoch(changes.state.stamp().epoch() + 1);
+  MergeGroupEntries(new_stamp, changes.state.stamp());
+  for (const proto::CatalogStamp& stamp : stamps) {
+    new_stamp.set_epoch(std::max(new_stamp.epoch(), stamp.epoch() + 1));
+    MergeGroupEntries(new_stamp, stamp);
+  }
+  spdlog::warn("etcd was wiped or restored from a snapshot; restoring the catalog from the nodes in epoch {}",
+               new_stamp.epoch());
+  writer_id_ = loop_.GenerateRandom();
+  Transaction transaction{
+      {MakeStateCondition(changes.state_value)},
+      {{.key = GetCatalogRecordKey(0), .end_key = kCatalogStateKey}, MakeStateMutation(state, /*sequence=*/1)}};
+  writer_id_ = loop_.GenerateRandom();  // This process never holds the state above, so it would not notice its loss.
+  return CallAsync<Revision>(&KeyValueStore::Commit, store_, std::move(transaction));
+}
+
+void CatalogStore::SetState(proto::CatalogState state, std::string state_value) {
+  state_ = std::move(state);
+  state_value_ = std::move(state_value);
+  std::erase_if(unexplained_stamps_, std::bind_front(IncludesStamp, std::cref(state_.stamp())));
+  usable_group_ids_ = {state_.restored_group_ids().begin(), state_.restored_group_ids().end()};
+  for (const proto::GroupEntry& entry : state_.stamp().groups()) {
+    if (entry.is_removed()) usable_group_ids_.erase(entry.group_id());
+  }
+}
+
+Mutation CatalogStore::MakeStateMutation(proto::CatalogState& state, uint64_t sequence) const {
+  state.set_format_version(kCatalogFormatVersion);
+  state.set_sequence(sequence);
+  AdvanceStamp(*state.mutable_stamp(), writer_id_, sequence);
+  return {kCatalogStateKey, state.SerializeAsString()};
 }
 
 void CatalogStore::CommitBatch() {
@@ -139,8 +197,7 @@ void CatalogStore::CommitBatch() {
     update.result = update.add_to_batch();
   }
 
-  Transaction transaction{
-      {state_value_.empty() ? Condition{kCatalogStateKey, Revision{0}} : Condition{kCatalogStateKey, state_value_}}};
+  Transaction transaction{{MakeStateCondition(state_value_)}};
   for (const auto& [key, condition] : batch_.conditions) transaction.conditions.push_back(condition);
   uint64_t sequence = state_.sequence();
   for (const auto& [name, title] : batch_.titles) {
@@ -150,15 +207,8 @@ void CatalogStore::CommitBatch() {
     transaction.mutations.push_back({GetCatalogRecordKey(++sequence), title.SerializeAsString()});
   }
   if (!batch_.titles.empty() || batch_.state.SerializeAsString() != state_value_) {
-    if (state_value_.empty()) {
-      batch_.state.set_catalog_id(loop_.GenerateRandom());
-      // Records an observed wipe for the head-ends that start after it.
-      if (restore_observation_time_ != WallTime())
-        batch_.state.set_restore_time_unix_us(loop_.GetWallTime().time_since_epoch().count());
-    }
-    batch_.state.set_format_version(kCatalogFormatVersion);
-    batch_.state.set_sequence(sequence + 1);
-    transaction.mutations.push_back({kCatalogStateKey, batch_.state.SerializeAsString()});
+    if (state_value_.empty()) batch_.state.set_catalog_id(loop_.GenerateRandom());
+    transaction.mutations.push_back(MakeStateMutation(batch_.state, sequence + 1));
   }
   store_.Commit(std::move(transaction),
                 lifetime_.Bind([this, start_time = loop_.Now()](const Result<Revision>& result) {
@@ -171,8 +221,7 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
   needs_read_ = !revision;
   if (revision) {
     uint64_t sequence = state_.sequence();
-    state_ = std::move(batch.state);
-    state_value_ = state_.SerializeAsString();
+    SetState(batch.state, batch.state.SerializeAsString());
     for (auto& [name, title] : batch.titles) index_.PutTitle(std::move(title), ++sequence);
     for (Update& update : batch.updates) update.done(update.result);
     for (Completion<>& done : active_refreshes_) done({});
@@ -181,6 +230,7 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
     if (revision.error().code == ErrorCode::kFailedPrecondition) {
       std::move(batch.updates.rbegin(), batch.updates.rend(), std::front_inserter(queued_updates_));
     } else {
+      writer_id_ = loop_.GenerateRandom();
       for (Update& update : batch.updates) update.done(ForwardError(revision));
     }
   }

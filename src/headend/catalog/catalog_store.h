@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "headend/catalog/catalog_reader.h"
@@ -15,6 +16,9 @@ namespace stripecast {
 // Each record's key is a sequence number, and a change moves the record to the next one. One range read from the last
 // known number therefore returns every change, with no watch and no log to trim. Each transaction is conditional on the
 // state key, so an edit counts only if it saw the whole current catalog; otherwise it runs again.
+//
+// A catalog in etcd that lacks a state which this head-end or a node has seen was rolled back. It is replaced with an
+// empty one of a later epoch, which CatalogRestorer fills from the nodes.
 class CatalogStore final : public CatalogView {
  public:
   // What an edit may change. `title` is a copy of the record, or has only a name and a new id.
@@ -22,9 +26,13 @@ class CatalogStore final : public CatalogView {
     proto::TitleRecord title;
     std::vector<Condition> conditions;
   };
+  struct StateDraft {
+    proto::CatalogState state;
+    std::vector<Condition> conditions;
+  };
   // May run several times. A failure discards the draft.
   using TitleEdit = std::function<Result<>(Draft&)>;
-  using StateEdit = std::function<void(proto::CatalogState&)>;
+  using StateEdit = std::function<Result<>(StateDraft&)>;
 
   CatalogStore(EventLoop& loop, KeyValueStore& store);
 
@@ -37,9 +45,25 @@ class CatalogStore final : public CatalogView {
   // During an edit: the records that earlier edits of the same transaction changed, which index() lacks.
   [[nodiscard]] const std::map<std::string, proto::TitleRecord>& uncommitted_titles() const { return batch_.titles; }
 
+  // Reports a node's stamp. The next read discards the catalog unless it includes `stamp`.
+  void ObserveStamp(const proto::CatalogStamp& stamp);
+  // Returns whether that read is pending.
+  [[nodiscard]] bool HasUnexplainedStamp() const { return !unexplained_stamps_.empty(); }
+  // Until the first call, this process may have read a restored snapshot, so no group counts as restored.
+  void MarkComparedWithNodes() { is_compared_with_nodes_ = true; }
+  // CheckComplete also requires `check_groups`, which compares the catalog with the cluster's records.
+  void SetGroupCheck(std::function<Result<>()> check_groups) { check_groups_ = std::move(check_groups); }
+  // Fails with kUnavailable if the catalog of `epoch` has been discarded.
+  [[nodiscard]] Result<> CheckEpoch(uint64_t epoch) const;
+  [[nodiscard]] bool HasMarkersOfGroup(uint64_t group_id) const {
+    return std::ranges::count(state_.restored_group_ids(), group_id) != 0;
+  }
+  // When this process first read the catalog of the present epoch.
+  [[nodiscard]] TimePoint load_time() const { return load_time_; }
+
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
   [[nodiscard]] bool IsGroupRestored(uint64_t group_id) const override {
-    return std::ranges::count(state_.restored_group_ids(), group_id) != 0;
+    return is_compared_with_nodes_ && usable_group_ids_.contains(group_id);
   }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
     return index_.FindByName(name);
@@ -49,8 +73,6 @@ class CatalogStore final : public CatalogView {
     return index_.FindByReplica(id);
   }
   [[nodiscard]] Result<> CheckComplete() const override;
-  // Fails with kUnavailable within `min_age` of a wipe of etcd or a restore from the nodes.
-  [[nodiscard]] Result<> CheckRestoreAge(Duration min_age) const;
   void Refresh(Completion<> done) override;
 
  private:
@@ -70,10 +92,14 @@ class CatalogStore final : public CatalogView {
 
   void QueueUpdate(std::function<Result<>()> add_to_batch, Completion<> done);
   void ScheduleNextOperation(Duration write_delay = {});
-  [[nodiscard]] bool HasUnobservedRestore() const;
   void RunNextOperation();
   Task<> RunRead();
   Task<> UpdateIndex();
+  // Replaces the catalog that `changes` was read from with an empty one that includes each of `stamps`.
+  Task<Revision> StartEpoch(const CatalogChanges& changes, std::span<const proto::CatalogStamp> stamps);
+  void SetState(proto::CatalogState state, std::string state_value);
+  // Completes `state` as that of a transaction that ends at `sequence`, and returns its write.
+  Mutation MakeStateMutation(proto::CatalogState& state, uint64_t sequence) const;
   void CommitBatch();
   void FinishCommit(const Result<Revision>& revision, Duration latency);
 
@@ -85,8 +111,12 @@ class CatalogStore final : public CatalogView {
   // The stored form of `state_`; empty if the key does not exist.
   std::string state_value_;
   bool is_loaded_ = false;
-  WallTime observed_restore_time_;
-  WallTime restore_observation_time_;
+  TimePoint load_time_;
+  std::set<uint64_t> usable_group_ids_;  // Of the groups that are restored and not removed.
+  uint64_t writer_id_;
+  std::vector<proto::CatalogStamp> unexplained_stamps_;  // Observed, and not included in that of `state_`.
+  bool is_compared_with_nodes_ = false;
+  std::function<Result<>()> check_groups_ = [] { return Result<>(); };
   bool needs_read_ = true;
   // One read or transaction runs at a time.
   bool is_busy_ = false;

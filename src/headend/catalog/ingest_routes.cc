@@ -5,6 +5,7 @@
 #include "headend/catalog/placement.h"
 #include "headend/catalog/refresh.pb.h"
 #include "protocol/proto_json.h"
+#include "protocol/rpc_tasks.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
@@ -37,87 +38,79 @@ Result<Json> HandleAbort(const ApiCall& call, Draft& draft) {
   return Json::object();
 }
 
-// With the `version` parameter, a repeated request succeeds and leaves a later version in place.
-Result<Json> HandleDelete(const ApiCall& call, Draft& draft) {
-  uint64_t version = draft.title.current_version();
-  if (const std::string text = call.GetParameter("version"); !text.empty() && !absl::SimpleAtoi(text, &version)) {
-    return MakeError(ErrorCode::kInvalidArgument, "the parameter \"version\" must be a positive integer");
-  }
-  if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
-  if (version == draft.title.current_version()) draft.title.clear_current_version();
-  return Json::object();
-}
-
 }  // namespace
 
-IngestRoutes::IngestRoutes(const CatalogContext& context, MarkerSender& marker_sender)
-    : context_(context), marker_sender_(marker_sender) {
-  AddRoute("POST", "/ingests", Role::kIngest, std::bind_front(&IngestRoutes::HandleBegin, this));
+IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender)
+    : context_(context), detector_(detector), marker_sender_(marker_sender) {
+  AddRoute("POST", {"/ingests", ListFieldNames(proto::BeginIngestRequest())}, Role::kIngest,
+           std::bind_front(&IngestRoutes::HandleBegin, this));
   AddRoute("POST", "/ingests/{ingest_id}/renew", Role::kIngest, HandleRenew);
-  AddRoute("POST", "/ingests/{ingest_id}/publish", Role::kIngest, std::bind_front(&IngestRoutes::HandlePublish, this));
+  AddRoute("POST", {"/ingests/{ingest_id}/publish", ListFieldNames(proto::PublishIngestRequest())}, Role::kIngest,
+           std::bind_front(&IngestRoutes::HandlePublish, this));
   AddRoute("DELETE", "/ingests/{ingest_id}", Role::kIngest, HandleAbort);
-  AddRoute("DELETE", "", Role::kAdmin, HandleDelete);
+  AddRoute("DELETE", {"", {}, {"version"}}, Role::kAdmin, std::bind_front(&IngestRoutes::HandleDelete, this));
   context.headend.rpc_server.AddMethod<proto::RefreshCatalogRequest>(
       Role::kServer, [this](const auto& /*request*/, const RpcResponder& responder) {
         context_.store.Refresh([responder](const Result<>&) { responder.Reply(proto::Empty()); });
       });
 }
 
-void IngestRoutes::AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler) {
-  const bool changes_version = suffix.empty() || suffix.ends_with("/publish");
-  context_.headend.api.AddRoute(
-      method, "/v1/titles/{name}" + suffix, role, [this, handler, changes_version](const ApiCall& call) {
-        const std::string name = call.GetParameter("name");
-        if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
-        const auto response = std::make_shared<Json>();
-        const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
-          const Result<> complete = context_.CheckComplete();
-          Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
-          if (!result) return ForwardError(result);
-          *response = std::move(*result);
-          return {};
-        };
-        context_.store.UpdateTitle(name, edit, [this, name, call, response, changes_version](const Result<>& result) {
-          if (!result) return call.Fail(ForwardError(result));
-          const auto reply = [call, response](const Result<>& replicated) {
-            replicated ? call.Reply(std::move(*response)) : call.Fail(ForwardError(replicated));
-          };
-          // The answer that the title exists acknowledges an ingest too.
-          if (changes_version || response->value("existing_title", Json()).is_object())
-            return ReplicateChange(name, reply);
-          AnnounceChange(name, [reply](const Result<>&) { reply({}); });
-        });
-      });
+void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler) {
+  const bool changes_version = endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish");
+  endpoint.pattern.insert(0, "/v1/titles/{name}");
+  context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
+    const std::string name = call.GetParameter("name");
+    if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
+    const auto response = std::make_shared<Json>();
+    const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
+      const Result<> complete = context_.CheckComplete();
+      Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
+      if (!result) return ForwardError(result);
+      *response = std::move(*result);
+      return {};
+    };
+    context_.store.UpdateTitle(name, edit, [this, call, response, changes_version](const Result<>& result) {
+      if (!result) return call.Fail(ForwardError(result));
+      // The answer that the title exists acknowledges an ingest too.
+      if (changes_version || response->value("existing_title", Json()).is_object()) {
+        return replications_.AddTask(ReplicateChange(call, std::move(*response)));
+      }
+      call.Reply(std::move(*response));
+    });
+  });
 }
 
-void IngestRoutes::ReplicateChange(const std::string& name, Completion<> done) {
-  const auto get_revision = [this, name] {
-    const proto::TitleRecord* title = context_.store.FindByName(name);
-    return title == nullptr ? 0 : title->revision();
-  };
-  // After a loss of etcd, the restore may have read the nodes' markers just before these arrived.
-  auto confirm = [get_revision, revision = get_revision(), done = std::move(done)](const Result<>& result) mutable {
-    if (!result || get_revision() >= revision) return done(result);
-    done(MakeError(ErrorCode::kUnavailable, "etcd has lost revision {} of the title", revision));
-  };
-  AnnounceChange(name, lifetime_.Bind([this, confirm = std::move(confirm)](const Result<>& announced) mutable {
-    if (!announced) return confirm(announced);
-    context_.store.Refresh(std::move(confirm));
-  }));
-}
-
-void IngestRoutes::AnnounceChange(const std::string& name, Completion<> done) {
-  const proto::TitleRecord* title = context_.store.FindByName(name);
-  if (title == nullptr) return done({});
-  const bool has_old_version = title->last_version() > 0 && title->current_version() != 1;
-  const auto headends = has_old_version ? context_.cluster.GetLiveHeadends() : std::vector<proto::HeadendRecord>();
-  const auto on_reply = JoinCompletions(headends.size() + 1, std::move(done));
-  for (const proto::HeadendRecord& headend : headends) {
-    context_.headend.rpc_client.Call<proto::Empty>(headend.rpc_address(), proto::RefreshCatalogRequest(),
-                                                   kRefreshTimeout,
-                                                   [on_reply](const Result<proto::Empty>&) { on_reply({}); });
+Task<> IngestRoutes::ReplicateChange(ApiCall call, Json response) {
+  const proto::TitleRecord& title = *context_.store.FindByName(call.GetParameter("name"));
+  std::vector<Task<>> refreshes;
+  if (title.current_version() != 1) {
+    for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
+      refreshes.push_back(
+          CallRpc(context_.headend.rpc_client, headend.rpc_address(), proto::RefreshCatalogRequest(), kRefreshTimeout));
+    }
   }
-  marker_sender_.SendTitleMarkers(*title, on_reply);
+  const Result<> replicated = co_await marker_sender_.SendTitleMarkers(title);
+  for (const Task<>& refresh : refreshes) co_await refresh;
+  replicated ? call.Reply(std::move(response)) : call.Fail(ForwardError(replicated));
+  co_return {};
+}
+
+Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const {
+  const Result<> confirmed = detector_.CheckQuorum();
+  if (confirmed) return {};
+  return MakeError(ErrorCode::kUnavailable, "cannot change \"{}\": {}", title.name(), confirmed.error().message);
+}
+
+// With the `version` parameter, a repeated request succeeds and leaves a later version in place.
+Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
+  uint64_t version = draft.title.current_version();
+  if (const std::string text = call.GetParameter("version"); !text.empty() && !absl::SimpleAtoi(text, &version)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the parameter \"version\" must be a positive integer");
+  }
+  if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
+  if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
+  if (version == draft.title.current_version()) draft.title.clear_current_version();
+  return Json::object();
 }
 
 Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
@@ -132,6 +125,9 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
     return ConvertMessageToJson(grant);
   }
 
+  if (draft.title.last_version() != 0 && (request.replace() || draft.title.current_version() != 1)) {
+    if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
+  }
   const auto index = ChooseGroup(request);
   if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);
   const proto::GroupConfig& group = *grant.mutable_group() = context_.cluster.FindGroup(*index)->config;
@@ -167,6 +163,7 @@ Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
   }
   const auto version = PublishIngest(draft.title, *id, request, context_.GetIntactPredicate());
   if (!version) return ForwardError(version);
+  if (const auto known = CheckOrderIsKnown(draft.title); !known && version->version() != 1) return ForwardError(known);
   return ConvertMessageToJson(*version);
 }
 

@@ -8,25 +8,27 @@ namespace stripecast {
 // The HTTP routes that change titles: ingest and deletion.
 class IngestRoutes {
  public:
-  IngestRoutes(const CatalogContext& context, MarkerSender& marker_sender);
+  IngestRoutes(const CatalogContext& context, RollbackDetector& detector, MarkerSender& marker_sender);
 
  private:
   using Handler = std::function<Result<Json>(const ApiCall&, CatalogStore::Draft&)>;
 
   // Adds a route under /v1/titles/{name} whose handler runs as a catalog edit.
-  void AddRoute(const std::string& method, const std::string& suffix, Role role, const Handler& handler);
-  // Succeeds once a committed publication or deletion would survive the loss of etcd.
-  void ReplicateChange(const std::string& name, Completion<> done);
-  // Makes one attempt to tell the nodes of a committed change, and the other head-ends if they may admit to an old
-  // version.
-  void AnnounceChange(const std::string& name, Completion<> done);
+  void AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler);
+  // Answers `call` with `response` once a committed publication or deletion would survive the loss of etcd, and the
+  // other head-ends admit no viewer to an old version.
+  Task<> ReplicateChange(ApiCall call, Json response);
   Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
+  Result<Json> HandleDelete(const ApiCall& call, CatalogStore::Draft& draft);
+  // Fails if the order of a change relative to earlier versions of `title` cannot be known.
+  [[nodiscard]] Result<> CheckOrderIsKnown(const proto::TitleRecord& title) const;
   [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::BeginIngestRequest& request) const;
 
   const CatalogContext& context_;
+  RollbackDetector& detector_;
   MarkerSender& marker_sender_;
-  Lifetime lifetime_;
+  TaskGroup replications_;
 };
 
 }  // namespace stripecast

@@ -1,6 +1,9 @@
 #include "headend/catalog/marker_sender.h"
 
+#include <bit>
+
 #include "protocol/quorum.h"
+#include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
@@ -18,36 +21,73 @@ bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, Sl
   return missing_slots == 0;
 }
 
-// Waits for every node of `group`, and fails unless `min_node_count` of them have stored the markers.
-void PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request,
-                uint32_t min_node_count, Completion<> done) {
-  const auto on_reply = JoinCompletions(group.slots_size(), std::move(done));
-  const auto possible_count = std::make_shared<uint32_t>(group.slots_size());
+// Waits for every node of `group`, and fails unless a write quorum has stored the markers.
+Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::PutMarkersRequest request) {
+  std::vector<Task<>> calls;
   for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
     *request.mutable_target() = GetSlotTarget(group, slot);
-    client.Call<proto::Empty>(
-        GetSlotAddress(group, slot), request, kAttemptTimeout,
-        [=, index = group.group()](const Result<proto::Empty>& reply) {
-          if (reply || --*possible_count >= min_node_count) return on_reply({});
-          on_reply(MakeError(ErrorCode::kUnavailable,
-                             "the change is in the catalog, but on fewer than {} nodes of group {}: {}", min_node_count,
-                             index, reply.error().message));
-        });
+    calls.push_back(CallRpc(client, GetSlotAddress(group, slot), request, kAttemptTimeout));
   }
+  const uint32_t quorum = GetWriteQuorum(calls.size());
+  size_t possible_count = calls.size();
+  for (const Task<>& call : calls) {
+    const Result<> stored = co_await call;
+    if (stored || --possible_count >= quorum) continue;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the change is in the catalog, but on fewer than {} nodes of group {}: {}", quorum,
+                        request.target().group(), stored.error().message);
+  }
+  co_return {};
 }
 
 }  // namespace
+
+struct MarkerSender::NodeRequest {
+  // The markers of one title travel together, so that a node does not learn of only some of its renditions.
+  void AddTitle(const MarkerSender& sender, const proto::TitleRecord& title) {
+    if (message.markers_size() >= kMaxMarkersPerRequest || !title_ids.insert(title.title_id()).second) return;
+    for (const auto& replica : title.replicas()) {
+      if (replica.info().group() == message.target().group() && replica.pending_marker_revision() != 0 &&
+          sender.IsSendable(title, replica)) {
+        *message.add_markers() = MakeMarker(title, replica);
+      }
+    }
+  }
+
+  std::string address;
+  proto::PutMarkersRequest message;
+  std::set<uint64_t> title_ids;
+};
+
+bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
+  return detector_.IsConfirmed(context_.store.state().sequence()) ||
+         detector_.IsConfirmed(context_.store.index().entries().at(title.name()).sequence);
+}
+
+bool MarkerSender::IsSendable(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
+  return IsConfirmed(title) && (IsServing(replica) || IsCurrentVersionDurable(title));
+}
+
+bool MarkerSender::NeedsConfirmation() const {
+  const proto::CatalogState& state = context_.store.state();
+  if (!state.is_complete() || detector_.IsConfirmed(state.sequence())) return false;
+  return std::ranges::any_of(context_.store.index().pending_replicas(), [this](const auto& entry) {
+    const proto::ReplicaRecord& replica = *FindReplica(*entry.second, entry.first);
+    return !IsWriting(replica) && context_.FindOwnedGroup(replica) != nullptr && !IsConfirmed(*entry.second);
+  });
+}
 
 void MarkerSender::SendPendingMarkers() {
   const auto& pending_replicas = context_.store.index().pending_replicas();
   std::erase_if(deliveries_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
   std::erase_if(next_send_times_, [&](const auto& item) { return item.second <= context_.loop.Now(); });
+  if (!context_.store.state().is_complete()) return;
 
-  std::map<uint64_t, std::pair<std::string, proto::PutMarkersRequest>> requests;
+  std::map<uint64_t, NodeRequest> requests;
   for (const auto& [id, title] : pending_replicas) {
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
     const GroupView* group = context_.FindOwnedGroup(replica);
-    if (group == nullptr || replica.pending_marker_revision() == 0) continue;
+    if (group == nullptr || replica.pending_marker_revision() == 0 || !IsSendable(*title, replica)) continue;
     Delivery& delivery = deliveries_[id];
     if (delivery.revision != replica.pending_marker_revision()) delivery = {replica.pending_marker_revision()};
 
@@ -57,41 +97,66 @@ void MarkerSender::SendPendingMarkers() {
       if (delivery.acknowledging_node_ids.contains(target.node_id())) continue;
       missing_slots |= GetSlotBit(slot);
       if (next_send_times_.contains(target.node_id())) continue;
-      auto& [address, request] = requests[target.node_id()];
-      address = GetSlotAddress(group->config, slot);
-      *request.mutable_target() = target;
-      if (request.markers_size() < kMaxMarkersPerRequest) *request.add_markers() = MakeMarker(*title, replica);
+      NodeRequest& request = requests[target.node_id()];
+      request.address = GetSlotAddress(group->config, slot);
+      *request.message.mutable_target() = target;
+      request.AddTitle(*this, *title);
     }
-    if (IsDelivered(replica, *group, missing_slots) && !std::exchange(delivery.is_finishing, true)) {
-      FinishDelivery(id, delivery.revision);
+    const bool is_delivered = IsDelivered(replica, *group, missing_slots);
+    const bool has_quorum = group->slots.size() - std::popcount(missing_slots) >= GetWriteQuorum(group->slots.size());
+    if ((is_delivered || (has_quorum && replica.needs_marker_quorum())) &&
+        !std::exchange(delivery.is_being_recorded, true)) {
+      RecordDelivery(id, delivery.revision, is_delivered);
     }
   }
-  for (const auto& [node_id, call] : requests) SendRequest(call.first, call.second);
+  for (auto& [node_id, request] : requests) {
+    *request.message.mutable_stamp() = context_.store.state().stamp();
+    SendRequest(request.address, request.message);
+  }
 }
 
-void MarkerSender::SendTitleMarkers(const proto::TitleRecord& title, Completion<> done) {
+Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
+  const proto::CatalogStamp stamp = context_.store.state().stamp();
+  Result<> result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  if (result) result = context_.store.CheckEpoch(stamp.epoch());
+  if (result) result = context_.CheckComplete();
+  if (!result) co_return result;
+  // A first version has a new title id and withdraws nothing, so its order among other changes does not matter.
+  const Result<> confirmed = detector_.CheckQuorum();
+  if (!confirmed && (title.current_version() != 1 || title.last_version() != 1)) co_return confirmed;
+
+  result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
+  if (!IsCurrentVersionDurable(title)) co_return result;
+  if (confirmed) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/false);
+  co_return IsDeletionPending(title) ? result : Result<>();
+}
+
+Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
-  std::set<GroupIndex> required_groups;
   for (const auto& replica : title.replicas()) {
-    if (replica.pending_marker_revision() == 0) continue;
+    if (replica.pending_marker_revision() == 0 || IsServing(replica) != is_serving) continue;
     *requests[replica.info().group()].add_markers() = MakeMarker(title, replica);
-    if (replica.version() == title.last_version() &&
-        (replica.state() == proto::REPLICA_STATE_SERVING || title.current_version() == 0)) {
-      required_groups.insert(replica.info().group());
-    }
   }
-  if (requests.empty()) return done({});
-  const auto on_sent = JoinCompletions(requests.size(), std::move(done));
+  Result<> result;
+  std::map<GroupIndex, Task<>> calls;
   for (auto& [index, request] : requests) {
-    const GroupView* group = context_.cluster.FindGroup(index);
-    const bool is_required = required_groups.contains(index);
-    if (group == nullptr) {
-      on_sent(is_required ? MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", index) : Result<>());
-      continue;
+    *request.mutable_stamp() = stamp;
+    if (const GroupView* group = context_.cluster.FindGroup(index)) {
+      calls.emplace(index, PutMarkers(context_.headend.rpc_client, group->config, std::move(request)));
+    } else {
+      result = MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", index);
     }
-    PutMarkers(context_.headend.rpc_client, group->config, std::move(request),
-               is_required ? GetWriteQuorum(group->config.slots_size()) : 0, on_sent);
   }
+  for (const auto& call : calls) {
+    const Result<> stored = co_await call.second;
+    if (!stored) result = stored;
+    for (auto& replica : *title.mutable_replicas()) {
+      if (stored && replica.info().group() == call.first && IsServing(replica) == is_serving) {
+        replica.clear_needs_marker_quorum();
+      }
+    }
+  }
+  co_return result;
 }
 
 void MarkerSender::SendRequest(const std::string& address, const proto::PutMarkersRequest& request) {
@@ -115,16 +180,17 @@ void MarkerSender::SendRequest(const std::string& address, const proto::PutMarke
       }));
 }
 
-void MarkerSender::FinishDelivery(ReplicaId id, uint64_t revision) {
+void MarkerSender::RecordDelivery(ReplicaId id, uint64_t revision, bool is_on_every_node) {
   context_.UpdateReplica(
       id,
-      [id, revision](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
+      [=](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
         if (replica.pending_marker_revision() != revision) return;
+        replica.clear_needs_marker_quorum();
+        if (!is_on_every_node) return;
         replica.clear_pending_marker_revision();
-        if (replica.state() != proto::REPLICA_STATE_DELETED) return;
-        EraseIf(*draft.title.mutable_replicas(), [id](const auto& other) { return GetReplicaId(other) == id; });
+        if (replica.state() == proto::REPLICA_STATE_DELETED) EraseReplica(draft.title, id);
       },
-      lifetime_.Bind([this, id](const Result<>&) { deliveries_[id].is_finishing = false; }));
+      lifetime_.Bind([this, id](const Result<>&) { deliveries_[id].is_being_recorded = false; }));
 }
 
 }  // namespace stripecast

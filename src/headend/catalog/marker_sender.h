@@ -3,34 +3,48 @@
 #include <map>
 #include <set>
 
-#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/rollback_detector.h"
 
 namespace stripecast {
 
 // Delivers commit markers and tombstones to the nodes. A marker stays pending in the catalog until every current holder
 // of a slot has it, so delivery survives the failure of nodes and head-ends.
+//
+// The nodes' markers must describe a valid catalog at every moment, since etcd may be lost at any. So a marker is sent
+// only from a confirmed state, and one that withdraws a replica only after its successor's is on a write quorum.
 class MarkerSender {
  public:
-  explicit MarkerSender(const CatalogContext& context) : context_(context) {}
+  MarkerSender(const CatalogContext& context, RollbackDetector& detector) : context_(context), detector_(detector) {}
+
+  // Returns whether a node may be given the present marker of `replica`.
+  [[nodiscard]] bool IsSendable(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const;
+  // Returns whether a pending marker of an owned group waits for RollbackDetector::ConfirmState.
+  [[nodiscard]] bool NeedsConfirmation() const;
 
   // Sends each node of the owned groups the pending markers that it has not acknowledged. Call it periodically.
   void SendPendingMarkers();
 
-  // Makes one attempt to send the pending markers of one title, in any group. It fails unless a write quorum
-  // has those that publish or delete the last version, so that this change survives the loss of etcd.
-  void SendTitleMarkers(const proto::TitleRecord& title, Completion<> done);
+  // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
+  // publication or deletion of the last version would survive the loss of etcd.
+  Task<> SendTitleMarkers(proto::TitleRecord title);
 
  private:
   struct Delivery {
     uint64_t revision = 0;
     std::set<uint64_t> acknowledging_node_ids;
-    bool is_finishing = false;
+    bool is_being_recorded = false;
   };
+  struct NodeRequest;
 
+  [[nodiscard]] bool IsConfirmed(const proto::TitleRecord& title) const;
+  // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
+  // for those that reach a write quorum.
+  Task<> SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving);
   void SendRequest(const std::string& address, const proto::PutMarkersRequest& request);
-  void FinishDelivery(ReplicaId id, uint64_t revision);
+  void RecordDelivery(ReplicaId id, uint64_t revision, bool is_on_every_node);
 
   const CatalogContext& context_;
+  RollbackDetector& detector_;
   std::map<ReplicaId, Delivery> deliveries_;
   // For each node that has a request in progress or has failed one: when the next may be sent.
   std::map<uint64_t, TimePoint> next_send_times_;

@@ -1,5 +1,7 @@
 #include "headend/catalog/repair_service.h"
 
+#include "protocol/rpc_tasks.h"
+
 namespace stripecast {
 namespace {
 
@@ -8,15 +10,12 @@ constexpr size_t kMaxConcurrentUpdates = 256;
 
 }  // namespace
 
-RepairService::RepairService(const CatalogContext& context) : context_(context) {
+RepairService::RepairService(const CatalogContext& context, RollbackDetector& detector,
+                             const MarkerSender& marker_sender)
+    : context_(context), detector_(detector), marker_sender_(marker_sender) {
   RpcServer& server = context.headend.rpc_server;
   server.AddMethod<proto::ListGroupReplicasRequest>(Role::kServer, [this](auto request, RpcResponder responder) {
-    context_.store.Refresh(lifetime_.Bind(
-        [this, request = std::move(request), responder = std::move(responder)](const Result<>& refreshed) {
-          const auto page = refreshed ? ListGroupReplicas(request) : ForwardError(refreshed);
-          if (!page) return responder.Fail(ForwardError(page));
-          responder.Reply(*page);
-        }));
+    listings_.AddTask(RespondWithResult(std::move(responder), ListGroupReplicas(std::move(request))));
   });
   server.AddMethod<proto::LocateAlternatesRequest>(Role::kServer, [this](const auto& request, const auto& responder) {
     responder.Reply(LocateAlternates(request.marker()));
@@ -41,10 +40,16 @@ void RepairService::RecordDamage() {
   }
 }
 
-Result<proto::MarkerPage> RepairService::ListGroupReplicas(const proto::ListGroupReplicasRequest& request) {
+Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplicasRequest request) {
+  Result<> refreshed = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+  if (refreshed && !detector_.IsConfirmed(context_.store.state().sequence())) {
+    refreshed = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  }
+  if (!refreshed) co_return ForwardError(refreshed);
   const GroupView* group = context_.cluster.FindGroup(request.group());
   if (group == nullptr || !context_.IsRestored(*group)) {
-    return MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet", request.group());
+    co_return MakeError(ErrorCode::kUnavailable, "the catalog has not read the markers of group {} yet",
+                        request.group());
   }
   std::map<ReplicaId, double> popularities;
   const proto::GroupDemand demand = context_.demand.GetGroupDemand(request.group()).value_or(proto::GroupDemand());
@@ -57,7 +62,7 @@ Result<proto::MarkerPage> RepairService::ListGroupReplicas(const proto::ListGrou
   for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
     const auto& [id, title] = *it;
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-    if (IsWriting(replica)) continue;
+    if (IsWriting(replica) || !marker_sender_.IsSendable(*title, replica)) continue;
     *page.add_markers() = MakeMarker(*title, replica);
     page.add_popularities(popularities[id]);
     if (page.markers_size() == kMarkerPageSize) {
@@ -65,7 +70,7 @@ Result<proto::MarkerPage> RepairService::ListGroupReplicas(const proto::ListGrou
       break;
     }
   }
-  return page;
+  co_return page;
 }
 
 proto::TitleLocation RepairService::LocateAlternates(const proto::ReplicaMarker& marker) const {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "headend/catalog/catalog_context.h"
+#include "headend/catalog/marker_sender.h"
 
 namespace stripecast {
 
@@ -10,19 +10,22 @@ namespace stripecast {
 // and records the replicas that they cannot recover.
 class RepairService {
  public:
-  explicit RepairService(const CatalogContext& context);
+  RepairService(const CatalogContext& context, RollbackDetector& detector, const MarkerSender& marker_sender);
 
   // Copies the damage reports of the owned groups' nodes into the catalog. Call it periodically.
   void RecordDamage();
 
  private:
-  Result<proto::MarkerPage> ListGroupReplicas(const proto::ListGroupReplicasRequest& request);
+  Task<proto::MarkerPage> ListGroupReplicas(proto::ListGroupReplicasRequest request);
   [[nodiscard]] proto::TitleLocation LocateAlternates(const proto::ReplicaMarker& marker) const;
   void SetDamaged(ReplicaId id, bool is_damaged);
 
   const CatalogContext& context_;
+  RollbackDetector& detector_;
+  const MarkerSender& marker_sender_;
   std::set<ReplicaId> updating_replicas_;
   Lifetime lifetime_;
+  TaskGroup listings_;
 };
 
 }  // namespace stripecast

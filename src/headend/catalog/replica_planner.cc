@@ -100,7 +100,12 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (!balanced_since_) balanced_since_ = now;
   if (now - *balanced_since_ < kMinBalancedDuration) return on_recorded({});
   balanced_since_.reset();
-  context_.store.UpdateState([](proto::CatalogState& state) { state.set_is_rebalancing(false); }, on_recorded);
+  context_.store.UpdateState(
+      [](CatalogStore::StateDraft& draft) {
+        draft.state.set_is_rebalancing(false);
+        return Result<>();
+      },
+      on_recorded);
 }
 
 DemandSnapshot ReplicaPlanner::BuildSnapshot(const proto::DemandReport& report) {

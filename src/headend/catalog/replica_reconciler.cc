@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "headend/catalog/marker_evidence.h"
 #include "metadata/group_fence.h"
 
 namespace stripecast {
@@ -23,30 +24,38 @@ bool IsIndispensable(const CatalogContext& context, const proto::TitleRecord& ti
                               [&](const auto* other) { return context.IsIntact(*other); });
 }
 
+// Returns whether `replica` retires although no replica serves its rendition, as after a group was abandoned.
+bool HasLostSuccessor(const CatalogContext& context, const proto::TitleRecord& title,
+                      const proto::ReplicaRecord& replica) {
+  return replica.state() == proto::REPLICA_STATE_RETIRING && replica.version() == title.current_version() &&
+         ListServingReplicas(title, replica.info().rendition()).empty() && context.CheckComplete();
+}
+
 }  // namespace
 
 void ReplicaReconciler::StartSteps() {
   const TimePoint now = context_.loop.Now();
   const auto& pending_replicas = context_.store.index().pending_replicas();
-  std::erase_if(tasks_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
+  std::erase_if(progress_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
   for (const auto& [id, title] : pending_replicas) {
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
     const GroupView* group = context_.FindOwnedGroup(replica);
     if (group == nullptr) continue;
-    const decltype(Task::phase) phase(replica.state(), replica.write().renewal_count(), replica.info().mirror_level());
-    Task& task = tasks_.try_emplace(id, phase, now, now).first->second;
-    if (std::exchange(task.phase, phase) != phase) task.phase_start_time = now;
-    if (task.next_step_time > now) continue;
+    const decltype(Progress::phase) phase(replica.state(), replica.write().renewal_count(),
+                                          replica.info().mirror_level());
+    Progress& progress = progress_.try_emplace(id, phase, now, now).first->second;
+    if (std::exchange(progress.phase, phase) != phase) progress.phase_start_time = now;
+    if (progress.next_step_time > now) continue;
 
     auto on_done = [this, id = id](const Result<>& result) {
       if (!result) spdlog::info("replica {}: {}", FormatId(id), result.error().message);
-      if (const auto finished = tasks_.find(id); finished != tasks_.end()) {
+      if (const auto finished = progress_.find(id); finished != progress_.end()) {
         finished->second.phase_start_time = context_.loop.Now();
         finished->second.next_step_time = context_.loop.Now() + (result ? Duration() : kRetryDelay);
       }
     };
-    if (StartStep(*title, replica, *group, now - task.phase_start_time, lifetime_.Bind(on_done))) {
-      task.next_step_time = TimePoint::max();
+    if (StartStep(*title, replica, *group, now - progress.phase_start_time, lifetime_.Bind(on_done))) {
+      progress.next_step_time = TimePoint::max();
     }
   }
 }
@@ -59,7 +68,13 @@ bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
   } else if (replica.target_mirror_level() != 0 && is_healthy) {
+    if (!marker_sender_.IsSendable(title, replica)) return false;
     BuildMirror(title, replica, group, std::move(done));
+  } else if (HasLostSuccessor(context_, title, replica)) {
+    const auto reinstate = [this](Draft& draft, proto::ReplicaRecord& current) {
+      if (HasLostSuccessor(context_, draft.title, current)) current.set_state(proto::REPLICA_STATE_SERVING);
+    };
+    context_.UpdateReplica(GetReplicaId(replica), reinstate, std::move(done));
   } else {
     const bool has_expired_layers =
         IsServing(replica) && replica.retained_mirror_level() != 0 && phase_age >= kLayerReleaseDelay;
@@ -73,7 +88,8 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
                                         const GroupView& group, Completion<> done) {
   const auto pins = context_.demand.GetReplicaPins(group.config.group(), GetReplicaId(replica));
   if (!pins || (IsServing(replica) ? pins->max_mirror_level > replica.info().mirror_level()
-                                   : pins->reservation_count > 0 || IsIndispensable(context_, title, replica))) {
+                                   : pins->reservation_count > 0 || replica.needs_marker_quorum() ||
+                                         IsIndispensable(context_, title, replica))) {
     return false;
   }
   // Only the owner admits, so the pins are valid only if this head-end still is the owner.
@@ -84,21 +100,29 @@ bool ReplicaReconciler::ReleaseUnpinned(const proto::TitleRecord& title, const p
     current.clear_retained_mirror_level();
     if (!IsServing(current)) current.set_state(proto::REPLICA_STATE_DELETED);
   };
-  context_.UpdateReplica(GetReplicaId(replica), std::move(release), std::move(done));
+  if (IsServing(replica) || replica.version() != title.current_version()) {
+    context_.UpdateReplica(GetReplicaId(replica), std::move(release), std::move(done));
+  } else {
+    checks_.AddTask(UpdateAfterCheck(CheckSuccessorIsCommitted(context_, title, replica), GetReplicaId(replica),
+                                     std::move(release), std::move(done)));
+  }
   return true;
+}
+
+Task<> ReplicaReconciler::UpdateAfterCheck(Task<> check, ReplicaId id,
+                                           std::function<void(Draft&, proto::ReplicaRecord&)> edit, Completion<> done) {
+  Result<> result = co_await check;
+  if (result) result = co_await CallAsync(&CatalogContext::UpdateReplica, context_, id, edit);
+  PostResult(context_.loop, std::move(done), std::move(result));
+  co_return {};
 }
 
 void ReplicaReconciler::ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done) {
   const auto abort = [renewal_count = replica.write().renewal_count()](Draft& draft, proto::ReplicaRecord& current) {
     if (current.write().renewal_count() == renewal_count) AbortIngest(draft.title, current.ingest_id());
   };
-  // A catalog from an etcd backup may show an ingest as unfinished that was published afterward.
   const ReplicaId id = GetReplicaId(replica);
-  restorer_.RestoreReplica(group.config, id,
-                           lifetime_.Bind([this, id, abort, done = std::move(done)](const Result<>& result) mutable {
-                             if (!result) return done(result);
-                             context_.UpdateReplica(id, abort, std::move(done));
-                           }));
+  checks_.AddTask(UpdateAfterCheck(CheckReplicaIsUnpublished(context_, group.config, id), id, abort, std::move(done)));
 }
 
 bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
@@ -164,6 +188,7 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
   };
   proto::BuildMirrorRequest request;
   *request.mutable_marker() = MakeMarker(title, replica);
+  *request.mutable_stamp() = context_.store.state().stamp();
   context_.CallAllSlots(group.config, std::move(request), kJobTimeout, lifetime_.Bind(std::move(on_built)));
 }
 

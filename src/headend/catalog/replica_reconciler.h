@@ -3,7 +3,7 @@
 #include <map>
 
 #include "headend/catalog/catalog_context.h"
-#include "headend/catalog/catalog_restorer.h"
+#include "headend/catalog/marker_sender.h"
 
 namespace stripecast {
 
@@ -12,14 +12,14 @@ namespace stripecast {
 // repeat, so a new owner continues from the records alone.
 class ReplicaReconciler {
  public:
-  ReplicaReconciler(const CatalogContext& context, CatalogRestorer& restorer)
-      : context_(context), restorer_(restorer) {}
+  ReplicaReconciler(const CatalogContext& context, const MarkerSender& marker_sender)
+      : context_(context), marker_sender_(marker_sender) {}
 
   // Starts the steps that are due. Call it periodically.
   void StartSteps();
 
  private:
-  struct Task {
+  struct Progress {
     // Identifies the state in which the replica has been since `phase_start_time`.
     std::tuple<int, uint32_t, uint32_t> phase;
     TimePoint phase_start_time;
@@ -34,15 +34,19 @@ class ReplicaReconciler {
   bool ReleaseUnpinned(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                        Completion<> done);
 
+  // Runs `edit` on the replica `id` if the check of the nodes' markers succeeds.
+  Task<> UpdateAfterCheck(Task<> check, ReplicaId id,
+                          std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit, Completion<> done);
   void FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done);
   void ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done);
   void BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,
                    Completion<> done);
 
   const CatalogContext& context_;
-  CatalogRestorer& restorer_;
-  std::map<ReplicaId, Task> tasks_;
+  const MarkerSender& marker_sender_;
+  std::map<ReplicaId, Progress> progress_;
   Lifetime lifetime_;
+  TaskGroup checks_;
 };
 
 }  // namespace stripecast

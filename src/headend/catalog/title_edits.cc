@@ -11,6 +11,16 @@ namespace {
 
 constexpr uint64_t kMaxTitleBytes = uint64_t{1} << 50;
 constexpr int kMaxUnpublishedReplicaCount = 256;
+// Each epoch has its own version numbers, because an earlier one may have left a version on an unreachable node.
+constexpr uint64_t kVersionsPerEpoch = 1'000'000;
+constexpr int kRevisionEpochShift = 32;
+
+uint64_t GetEpoch(uint64_t revision) { return revision >> kRevisionEpochShift; }
+
+uint64_t GetNextVersion(const proto::TitleRecord& title) {
+  if (title.last_version() == 0) return 1;
+  return std::max(title.last_version(), GetEpoch(title.revision()) * kVersionsPerEpoch) + 1;
+}
 
 bool IsSha256(std::string_view text) {
   return text.size() == 64 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
@@ -82,6 +92,29 @@ void NormalizeReplica(uint64_t current_version, proto::ReplicaRecord& replica) {
   }
   if (replica.retained_mirror_level() <= level) replica.clear_retained_mirror_level();
   if (!IsWriting(replica)) replica.clear_write();
+}
+
+// Within an epoch, versions only rise and a deleted version never returns. A later epoch has read every group, so it
+// overrides an unacknowledged change that it did not find.
+void MergeCurrentVersion(proto::TitleRecord& title, const proto::ReplicaMarker& marker) {
+  const auto get_rank = [](uint64_t epoch, uint64_t current_version, uint64_t deleted_version) {
+    return std::tuple(epoch, current_version != 0 ? current_version : deleted_version, current_version == 0);
+  };
+  const uint64_t version = marker.title().version();
+  if (get_rank(GetEpoch(marker.revision()), marker.current_version(), version) >
+      get_rank(title.marker_epoch(), title.current_version(), title.last_version())) {
+    title.set_marker_epoch(GetEpoch(marker.revision()));
+    title.set_current_version(marker.current_version());
+  }
+  title.set_last_version(std::max({title.last_version(), version, marker.current_version()}));
+}
+
+// Catalogs of format version 1 could give one version number to different contents.
+bool HasOtherContent(const proto::TitleRecord& title, const proto::TitleInfo& info) {
+  const proto::TitleInfo* known = FindVersion(title, info.version());
+  constexpr auto kGetChecksum = &proto::RenditionInfo::manifest_sha256;
+  return known != nullptr &&
+         !std::ranges::equal(known->renditions(), info.renditions(), {}, kGetChecksum, kGetChecksum);
 }
 
 }  // namespace
@@ -167,7 +200,7 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
     if (!is_damaged || !matches_current(&proto::RenditionInfo::source_sha256)) return MakeExistsError(title);
   }
 
-  title.set_last_version(title.last_version() + 1);
+  title.set_last_version(GetNextVersion(title));
   title.set_current_version(title.last_version());
   for (proto::ReplicaRecord* replica : replicas) {
     replica->set_version(title.current_version());
@@ -192,13 +225,41 @@ void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id) {
   for (auto* replica : ListUnpublishedReplicas(title, ingest_id)) replica->set_state(proto::REPLICA_STATE_DELETED);
 }
 
+bool IsCurrentVersionDurable(const proto::TitleRecord& title) {
+  uint32_t served_renditions = 0;
+  uint32_t durable_renditions = 0;
+  for (const auto& replica : title.replicas()) {
+    if (!IsServing(replica)) continue;
+    served_renditions |= 1U << replica.info().rendition();
+    if (!replica.needs_marker_quorum()) durable_renditions |= 1U << replica.info().rendition();
+  }
+  return durable_renditions == served_renditions;
+}
+
+bool IsDeletionPending(const proto::TitleRecord& title) {
+  uint64_t version = 0;
+  for (const auto& replica : title.replicas()) version = std::max(version, replica.version());
+  return title.current_version() == 0 && std::ranges::any_of(title.replicas(), [version](const auto& replica) {
+           return replica.version() == version && replica.state() == proto::REPLICA_STATE_RETIRING &&
+                  replica.needs_marker_quorum();
+         });
+}
+
+void EraseReplica(proto::TitleRecord& title, ReplicaId id) {
+  EraseIf(*title.mutable_replicas(), [id](const auto& replica) { return GetReplicaId(replica) == id; });
+}
+
+proto::TitleRecord RenameTitle(proto::TitleRecord title, const std::string& name) {
+  title.set_name(name);
+  for (proto::TitleInfo& version : *title.mutable_versions()) version.set_name(name);
+  return title;
+}
+
 void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers) {
   const uint64_t known_revision = title.revision();
-  // Versions only rise and a deleted version never returns, so the greatest (version, is_deleted) is the latest state.
-  std::pair latest(title.last_version(), title.current_version() == 0);
   for (const proto::ReplicaMarker& marker : markers) {
     const uint64_t version = marker.title().version();
-    latest = std::max(latest, {std::max(version, marker.current_version()), marker.current_version() == 0});
+    MergeCurrentVersion(title, marker);
     title.set_revision(std::max(title.revision(), marker.revision()));
     if (marker.has_home_group()) title.set_home_group(marker.home_group());
 
@@ -207,9 +268,11 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
       if (replica != nullptr) replica->set_state(marker.state());
       continue;
     }
+    if (HasOtherContent(title, marker.title())) continue;
     if (replica == nullptr) {
       replica = title.add_replicas();
-    } else if (marker.revision() <= known_revision || replica->state() == proto::REPLICA_STATE_DELETED) {
+    } else if ((marker.revision() <= known_revision && !IsWriting(*replica)) ||
+               replica->state() == proto::REPLICA_STATE_DELETED) {
       continue;
     }
     *replica->mutable_info() = marker.replica();
@@ -221,11 +284,9 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
       info.set_name(title.name());
     }
   }
-  title.set_last_version(latest.first);
-  title.set_current_version(latest.second ? 0 : latest.first);
 }
 
-bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title) {
+bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, uint64_t epoch) {
   for (auto& replica : *title.mutable_replicas()) NormalizeReplica(title.current_version(), replica);
   if (title.SerializeAsString() == previous.SerializeAsString()) return false;
 
@@ -237,13 +298,16 @@ bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title) {
     title.set_home_group(GetTitleHomeGroup(previous.current_version() != 0 ? previous : title));
   }
 
-  const uint64_t revision = title.revision() + 1;
+  const uint64_t revision = std::max(title.revision(), epoch << kRevisionEpochShift) + 1;
   for (auto& replica : *title.mutable_replicas()) {
     if (IsWriting(replica)) continue;
     const proto::ReplicaRecord* old = FindReplica(previous, GetReplicaId(replica));
     if (old == nullptr ||
         MakeMarker(previous, *old).SerializeAsString() != MakeMarker(title, replica).SerializeAsString()) {
       replica.set_pending_marker_revision(revision);
+    }
+    if (old == nullptr || old->state() != replica.state() || previous.current_version() != title.current_version()) {
+      replica.set_needs_marker_quorum(true);
     }
   }
   title.set_revision(revision);

@@ -40,12 +40,20 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
 Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id);
 void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id);
 
+// Returns whether a write quorum has the commit marker of a serving replica, for each rendition that has one.
+bool IsCurrentVersionDurable(const proto::TitleRecord& title);
+// Returns whether `title` is deleted, and a group with a replica of its last version may not know that.
+bool IsDeletionPending(const proto::TitleRecord& title);
+
+void EraseReplica(proto::TitleRecord& title, ReplicaId id);
+proto::TitleRecord RenameTitle(proto::TitleRecord title, const std::string& name);
+
 // Merges the newest marker of each of several replicas of `title`. The resulting current version does not depend on the
 // order in which groups are merged.
 void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarker> markers);
 
 // Completes any edit of `previous` into `title`: retires the replicas of superseded versions, raises the revision and
-// flags the markers that changed. Returns false if the edit changed nothing.
-bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title);
+// flags the markers that changed. Returns false if the edit changed nothing. `epoch` is that of the catalog.
+bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, uint64_t epoch = 0);
 
 }  // namespace stripecast

@@ -9,6 +9,14 @@
 
 namespace stripecast {
 
+// Makes the set of groups independent of etcd. Each guard fails with kUnavailable until the nodes have stored that set.
+struct GroupGuards {
+  // Runs before groups are formed, and again before their formation is acknowledged.
+  std::function<void(Completion<>)> guard_formation = [](Completion<> done) { done({}); };
+  // Runs after every removal check has succeeded.
+  std::function<Result<>(GroupIndex)> guard_removal = [](GroupIndex) { return Result<>(); };
+};
+
 // One head-end's control loop. In each kControlInterval it reads etcd, writes its heartbeat and commits what the
 // ownership and spare policies decide. Every write is a compare-and-swap, so a decision on stale records has no effect.
 class ClusterController {
@@ -18,6 +26,12 @@ class ClusterController {
   [[nodiscard]] const ClusterState& state() const { return state_; }
   [[nodiscard]] const EventLog& events() const { return events_; }
   [[nodiscard]] ViewPublisher& view() { return view_; }
+
+  [[nodiscard]] const GroupGuards& group_guards() const { return group_guards_; }
+  void SetGroupGuards(GroupGuards guards) { group_guards_ = std::move(guards); }
+  void SetStampSource(std::function<const proto::CatalogStamp&()> get_stamp) {
+    state_.get_catalog_stamp = std::move(get_stamp);
+  }
 
   // Each writes to etcd and then sends any new configuration to the nodes.
   void CommitChange(const GroupChange& change, Completion<> done);
@@ -41,6 +55,7 @@ class ClusterController {
   ViewPublisher view_;
   NodePoller node_poller_;
   HeadendPoller headend_poller_;
+  GroupGuards group_guards_;
 
   std::unique_ptr<Timer> round_timer_;
   TimePoint round_start_time_;

@@ -29,22 +29,15 @@ Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message
 ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size)
     : context_(context), loop_(context.runtime.loop), controller_(controller), group_size_(group_size) {
   AddRoute("GET", "/v1/status", std::bind_front(&ClusterRoutes::ReplyWithStatus, this));
-  AddRoute("POST", "/v1/groups", std::bind_front(&ClusterRoutes::FormGroups, this));
+  AddRoute("POST", {"/v1/groups", {"count"}}, std::bind_front(&ClusterRoutes::FormGroups, this));
   AddRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
   AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
 
   AddGroupRoute("PUT", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, true); });
   AddGroupRoute("DELETE", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, false); });
-  AddGroupRoute("DELETE", "/v1/groups/{group}", [this](const GroupView& group) -> Result<GroupChange> {
-    const GroupIndex index = group.config.group();
-    if (!group.config.is_draining()) {
-      return MakeError(ErrorCode::kFailedPrecondition, "cannot remove group {}: drain it first", index);
-    }
-    if (const auto empty = controller_.view().RunRemovalChecks(index); !empty) return ForwardError(empty);
-    return PlanGroupRemoval(group);
-  });
+  AddRoute("DELETE", "/v1/groups/{group}", std::bind_front(&ClusterRoutes::RemoveGroup, this));
 
-  AddSlotRoute("PUT", "/v1/nodes/{name}/maintenance",
+  AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}},
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
                  const auto duration_s = call.GetField<double>("duration_s");
                  if (!duration_s) return ForwardError(duration_s);
@@ -57,7 +50,7 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
   AddSlotRoute("DELETE", "/v1/nodes/{name}/maintenance", [this](const ApiCall&, const GroupView& group, int slot) {
     return PlanMaintenance(group, slot, loop_.GetWallTime(), 0s);
   });
-  AddSlotRoute("POST", "/v1/nodes/{name}/replace",
+  AddSlotRoute("POST", {"/v1/nodes/{name}/replace", {"force"}},
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
                  const auto is_forced = call.GetField<bool>("force", false);
                  if (!is_forced) return ForwardError(is_forced);
@@ -66,9 +59,9 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
                });
 }
 
-void ClusterRoutes::AddRoute(const std::string& method, const std::string& pattern,
+void ClusterRoutes::AddRoute(const std::string& method, const ApiEndpoint& endpoint,
                              std::function<void(const ApiCall&)> handler) {
-  context_.api.AddRoute(method, pattern, Role::kAdmin, [this, handler = std::move(handler)](const ApiCall& call) {
+  context_.api.AddRoute(method, endpoint, Role::kAdmin, [this, handler = std::move(handler)](const ApiCall& call) {
     if (!controller_.view().IsLoaded()) {
       return call.Fail(MakeError(ErrorCode::kUnavailable, "the head-end has not reached etcd since its start"));
     }
@@ -77,18 +70,36 @@ void ClusterRoutes::AddRoute(const std::string& method, const std::string& patte
   });
 }
 
-void ClusterRoutes::AddGroupRoute(const std::string& method, const std::string& pattern, GroupPlanner plan) {
-  AddRoute(method, pattern, [this, plan = std::move(plan)](const ApiCall& call) {
-    const std::string text = call.GetParameter("group");
-    GroupIndex index = 0;
-    const GroupView* group = absl::SimpleAtoi(text, &index) ? controller_.view().FindGroup(index) : nullptr;
-    if (group == nullptr) return call.Fail(MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text));
-    ChangeGroup(call, *group, plan);
+void ClusterRoutes::AddGroupRoute(const std::string& method, const ApiEndpoint& endpoint, GroupPlanner plan) {
+  AddRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call) { ChangeNamedGroup(call, plan); });
+}
+
+void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan) {
+  const std::string text = call.GetParameter("group");
+  GroupIndex index = 0;
+  const GroupView* group = absl::SimpleAtoi(text, &index) ? controller_.view().FindGroup(index) : nullptr;
+  if (group == nullptr) return call.Fail(MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text));
+  ChangeGroup(call, *group, plan);
+}
+
+// A removal takes several requests, and the last one finds it complete.
+void ClusterRoutes::RemoveGroup(const ApiCall& call) {
+  GroupIndex index = 0;
+  if (absl::SimpleAtoi(call.GetParameter("group"), &index) && controller_.view().IsGroupRemoved(index)) {
+    return call.Reply({{"message", fmt::format("group {}: removed; its nodes are spares", index)}});
+  }
+  ChangeNamedGroup(call, [this, index](const GroupView& group) -> Result<GroupChange> {
+    if (!group.config.is_draining()) {
+      return MakeError(ErrorCode::kFailedPrecondition, "cannot remove group {}: drain it first", index);
+    }
+    if (const auto empty = controller_.view().RunRemovalChecks(index); !empty) return ForwardError(empty);
+    if (const auto recorded = controller_.group_guards().guard_removal(index); !recorded) return ForwardError(recorded);
+    return PlanGroupRemoval(index, group.config.group_id());
   });
 }
 
-void ClusterRoutes::AddSlotRoute(const std::string& method, const std::string& pattern, SlotPlanner plan) {
-  AddRoute(method, pattern, [this, plan = std::move(plan)](const ApiCall& call) {
+void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan) {
+  AddRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call) {
     const std::string name = call.GetParameter("name");
     for (const auto& [index, group] : controller_.view().GetGroups()) {
       for (int slot = 0; slot < group.config.slots_size(); ++slot) {
@@ -117,14 +128,25 @@ void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
 void ClusterRoutes::FormGroups(const ApiCall& call) {
   const auto target_count = call.GetField<uint32_t>("count");
   if (!target_count) return call.Fail(ForwardError(target_count));
+  controller_.group_guards().guard_formation([this, call, target_count](const Result<>& allowed) {
+    if (!allowed) return call.Fail(ForwardError(allowed));
+    FormMissingGroups(call, *target_count);
+  });
+}
+
+void ClusterRoutes::FormMissingGroups(const ApiCall& call, uint32_t target_count) {
   const size_t group_count = controller_.state().GetGroupConfigs().size();
-  if (group_count >= *target_count) return call.Reply({{"count", group_count}});
-  const auto change = PlanNextGroup(controller_.state(), loop_.Now(), *target_count - group_count, group_size_,
+  if (group_count >= target_count) {
+    return controller_.group_guards().guard_formation([call, group_count](const Result<>& recorded) {
+      recorded ? call.Reply({{"count", group_count}}) : call.Fail(ForwardError(recorded));
+    });
+  }
+  const auto change = PlanNextGroup(controller_.state(), loop_.Now(), target_count - group_count, group_size_,
                                     std::max<uint64_t>(loop_.GenerateRandom(), 1));
   if (!change) return call.Fail(ForwardError(change));
-  controller_.CommitChange(*change, [this, call](const Result<>& committed) {
+  controller_.CommitChange(*change, [this, call, target_count](const Result<>& committed) {
     if (!committed) return FailCommit(call, committed.error());
-    FormGroups(call);
+    FormMissingGroups(call, target_count);
   });
 }
 

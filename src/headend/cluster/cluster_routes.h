@@ -13,13 +13,16 @@ class ClusterRoutes {
   using GroupPlanner = std::function<Result<GroupChange>(const GroupView&)>;
   using SlotPlanner = std::function<Result<GroupChange>(const ApiCall&, const GroupView&, int slot)>;
 
-  void AddRoute(const std::string& method, const std::string& pattern, std::function<void(const ApiCall&)> handler);
-  void AddGroupRoute(const std::string& method, const std::string& pattern, GroupPlanner plan);
-  void AddSlotRoute(const std::string& method, const std::string& pattern, SlotPlanner plan);
+  void AddRoute(const std::string& method, const ApiEndpoint& endpoint, std::function<void(const ApiCall&)> handler);
+  void AddGroupRoute(const std::string& method, const ApiEndpoint& endpoint, GroupPlanner plan);
+  void AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan);
+  void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan);
   void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);
 
   void ReplyWithStatus(const ApiCall& call);
   void FormGroups(const ApiCall& call);
+  void FormMissingGroups(const ApiCall& call, uint32_t target_count);
+  void RemoveGroup(const ApiCall& call);
   void RetireNode(const ApiCall& call);
   void RetireHeadend(const ApiCall& call);
 

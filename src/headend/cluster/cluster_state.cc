@@ -51,13 +51,15 @@ std::vector<const proto::GroupConfig*> ClusterState::GetGroupConfigs() const {
 }
 
 bool ClusterState::OwnsGroup(const proto::GroupConfig& config) const {
-  const auto has_later_term = [&](const proto::SlotAssignment& slot) {
+  const auto has_later_config = [&](const proto::SlotAssignment& slot) {
     const auto node = nodes.find(NodeId{slot.node_id()});
     if (node == nodes.end()) return false;
     const proto::GroupConfig& reported = node->second.report.config();
-    return reported.group_id() == config.group_id() && reported.owner().term() > config.owner().term();
+    return reported.group_id() == config.group_id() && WouldRevertConfig(config, reported);
   };
-  return config.owner().instance_id() == self.instance_id() && std::ranges::none_of(config.slots(), has_later_term);
+  const proto::GroupEntry* entry = FindGroupEntry(get_catalog_stamp(), config.group());
+  return config.owner().instance_id() == self.instance_id() && (entry == nullptr || !entry->is_removed()) &&
+         std::ranges::none_of(config.slots(), has_later_config);
 }
 
 std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
 #include "metadata/cluster_records.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 
@@ -39,7 +40,7 @@ struct ClusterState {
 
   // Returns the groups that have not been removed.
   [[nodiscard]] std::vector<const proto::GroupConfig*> GetGroupConfigs() const;
-  // Returns whether `config` names this process and no node of the group has reported a later term.
+  // Returns whether `config` names this process, is not being removed, and lacks nothing that its nodes have reported.
   [[nodiscard]] bool OwnsGroup(const proto::GroupConfig& config) const;
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
@@ -59,6 +60,8 @@ struct ClusterState {
   // The spares and rebuilding nodes that have neither a recent report nor a failed poll, as after a start or a pause of
   // this process.
   std::set<NodeId> awaited_nodes;
+  // Its group directory may list groups that `records` has lost, and removals that `records` does not have yet.
+  std::function<const proto::CatalogStamp&()> get_catalog_stamp = proto::CatalogStamp::default_instance;
   std::map<std::string, TimePoint> headend_response_times;
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };

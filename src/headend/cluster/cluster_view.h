@@ -47,7 +47,8 @@ class ClusterView {
     const auto it = GetGroups().find(group);
     return it == GetGroups().end() ? nullptr : &it->second;
   }
-  // Returns true if etcd has a record of the removal. Any other unknown group may return after a loss of etcd.
+  // Returns true if etcd has a record of the removal, and GetGroups() lacks no group that may be the successor. Any
+  // other unknown group may return after a loss of etcd.
   [[nodiscard]] virtual bool IsGroupRemoved(GroupIndex group) const = 0;
   // Returns the live head-ends, this one included, sorted by name.
   [[nodiscard]] virtual std::vector<proto::HeadendRecord> GetLiveHeadends() const = 0;

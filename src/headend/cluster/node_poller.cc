@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/group_config.h"
+
 namespace stripecast {
 namespace {
 
@@ -111,7 +113,7 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   proto::PollNode poll;
   poll.set_node_id(std::to_underlying(id));
   poll.set_needs_registration(state_.records.FindNode(id) == nullptr);
-  if (reported_config != nullptr) poll.set_known_version(reported_config->version());
+  if (reported_config != nullptr) poll.set_known_config_hash(HashGroupConfig(*reported_config));
   // A node must learn that it has left its previous group before it accepts another.
   if (reported_config != nullptr && reported_config->version() > report.config_version()) {
     *poll.mutable_config() = *reported_config;

@@ -27,10 +27,13 @@ GroupChange PlanDrain(const GroupView& group, bool is_draining) {
   return change;
 }
 
-GroupChange PlanGroupRemoval(const GroupView& group) {
-  GroupChange change(group.config, "group_removed", "removed; its nodes are spares");
-  change.config.clear_slots();
-  return change;
+GroupChange PlanGroupRemoval(GroupIndex group, uint64_t group_id) {
+  constexpr uint64_t kFinalVersion = uint64_t{1} << 52;
+  proto::GroupConfig config;
+  config.set_group(group);
+  config.set_group_id(group_id);
+  config.set_version(kFinalVersion);
+  return {std::move(config), "group_removed", "removed; its nodes are spares"};
 }
 
 Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime wall_time, Duration duration) {

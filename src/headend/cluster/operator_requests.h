@@ -10,8 +10,8 @@ namespace stripecast {
 
 GroupChange PlanDrain(const GroupView& group, bool is_draining);
 
-// The nodes of a removed group become spares.
-GroupChange PlanGroupRemoval(const GroupView& group);
+// The nodes of a removed group become spares. The version exceeds any that a node can have, whatever etcd has lost.
+GroupChange PlanGroupRemoval(GroupIndex group, uint64_t group_id);
 
 // Refused while another slot is faulty or in maintenance. A `duration` of zero ends the period and is never refused.
 Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime wall_time, Duration duration);

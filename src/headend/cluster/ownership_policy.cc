@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/group_config.h"
+
 namespace stripecast {
 namespace {
 
@@ -38,10 +40,23 @@ GroupChange TakeGroup(const ClusterState& state, const proto::GroupConfig& confi
 }
 
 // A report from before a loss of etcd names its version, but has no configuration if this head-end knew that version.
-bool IsLaterVersionReported(const ClusterState& state, const proto::GroupConfig& config, TimePoint now) {
+bool IsLaterVersionReported(const ClusterState& state, const proto::GroupConfig& config, uint64_t version,
+                            TimePoint now) {
   return std::ranges::any_of(state.GetGroupReports(config, now), [&](const proto::NodeReport* report) {
-    return report->config_version() > config.version();
+    return !report->has_config() && report->config_version() > version;
   });
+}
+
+std::pair<uint64_t, uint64_t> GetConfigRank(const proto::GroupConfig& config) {
+  return {GetLastAssignmentEpoch(config), config.version()};
+}
+
+// Returns whether a node has a configuration that does not precede the recorded one.
+bool IsConfigLost(const proto::GroupConfig* recorded, const proto::GroupConfig& reported) {
+  if (recorded == nullptr) return true;
+  if (recorded->group_id() != reported.group_id()) return recorded->slots().empty();
+  return WouldRevertConfig(*recorded, reported) ||
+         (recorded->version() <= reported.version() && HashGroupConfig(*recorded) != HashGroupConfig(reported));
 }
 
 }  // namespace
@@ -110,23 +125,26 @@ std::vector<GroupChange> PlanTakeovers(const ClusterState& state, TimePoint now,
 std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now) {
   std::map<uint64_t, const proto::GroupConfig*> latest_configs;
   for (const auto& [id, node] : state.nodes) {
-    if (!node.report.has_config()) continue;
+    if (!node.report.has_config() || !IsConfigLost(state.records.FindGroup(node.report.group()), node.report.config()))
+      continue;
     const proto::GroupConfig*& latest = latest_configs[node.report.group_id()];
-    if (latest == nullptr || latest->version() < node.report.config().version()) latest = &node.report.config();
+    if (latest == nullptr || GetConfigRank(*latest) < GetConfigRank(node.report.config()))
+      latest = &node.report.config();
   }
 
   std::vector<GroupChange> changes;
   for (const auto& [group_id, config] : latest_configs) {
     const proto::GroupConfig* recorded = state.records.FindGroup(config->group());
-    const bool is_lost =
-        recorded == nullptr ||
-        (recorded->group_id() == group_id ? recorded->version() < config->version() : recorded->slots().empty());
-    if (!is_lost || !state.CanReachMajority(*config, now) || IsLaterVersionReported(state, *config, now)) continue;
-    GroupChange& change = changes.emplace_back(*config, "group_adopted",
+    if (recorded == nullptr || recorded->group_id() != group_id) recorded = config;
+    const uint64_t version = std::max(config->version(), recorded->version());
+    if (!state.CanReachMajority(*config, now) || IsLaterVersionReported(state, *config, version, now)) continue;
+    const bool has_later_assignment = GetLastAssignmentEpoch(*recorded) > GetLastAssignmentEpoch(*config);
+    GroupChange& change = changes.emplace_back(has_later_assignment ? *recorded : *config, "group_adopted",
                                                fmt::format("restored from version {} on its nodes", config->version()));
     change.config.set_is_adopted(true);
-    change.config.set_version(config->version() + kAdoptionIncrement);
-    change.config.mutable_owner()->set_term(config->owner().term() + kAdoptionIncrement);
+    change.config.set_version(version + kAdoptionIncrement);
+    change.config.mutable_owner()->set_term(std::max(config->owner().term(), recorded->owner().term()) +
+                                            kAdoptionIncrement);
     change.SetOwner(state.self);
   }
   return changes;

@@ -80,7 +80,9 @@ ViewPublisher::ViewPublisher(EventLoop& loop, ClusterState& state, EventLog& eve
 
 bool ViewPublisher::IsGroupRemoved(GroupIndex group) const {
   const proto::GroupConfig* config = state_.records.FindGroup(group);
-  return config != nullptr && config->slots().empty();
+  const auto is_missing = [this](const auto& entry) { return !entry.is_removed() && !groups_.contains(entry.group()); };
+  return config != nullptr && config->slots().empty() &&
+         std::ranges::none_of(state_.get_catalog_stamp().groups(), is_missing);
 }
 
 void ViewPublisher::ScheduleRefresh() {

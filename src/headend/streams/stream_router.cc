@@ -18,7 +18,8 @@ constexpr double kLoadJitter = 0.05;
 
 bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
-  return title != nullptr && title->current_version() != 0 && title->current_version() == ticket.title_version();
+  return title != nullptr && FindCurrentVersion(*title) != nullptr &&
+         title->current_version() == ticket.title_version();
 }
 
 }  // namespace

@@ -112,18 +112,19 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
       renewal_count_(GetCounter(headend.runtime.metrics, "ticket_renewals_total", "Tickets renewed.")),
       refusal_count_(GetCounter(headend.runtime.metrics, "refusals_total", "Requests refused for lack of capacity.")) {
   JsonApi& api = headend.api;
-  api.AddRoute("POST", "/v1/streams", Role::kBackend, [this](const ApiCall& call) { HandleAdmission(call); });
-  api.AddRoute("POST", "/v1/streams/{stream_id}/resume", Role::kBackend, [this](const ApiCall& call) {
-    SendForPath(call, Operation::RESUME, ReplyWithGrant(call, resume_count_));
-  });
+  api.AddRoute("POST", {"/v1/streams", ListFieldNames(proto::AdmitRequest())}, Role::kBackend,
+               [this](const ApiCall& call) { HandleAdmission(call); });
+  api.AddRoute(
+      "POST", {"/v1/streams/{stream_id}/resume", ListFieldNames(proto::ResumeRequest())}, Role::kBackend,
+      [this](const ApiCall& call) { SendForPath(call, Operation::RESUME, ReplyWithGrant(call, resume_count_)); });
   api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend,
                [this](const ApiCall& call) { SendForPath(call, Operation::LOOK_UP, ReplyWithInfo(call)); });
   api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
     SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call)));
   });
-  api.AddRoute("POST", "/v1/streams/{stream_id}/renew", Role::kBackend, [this](const ApiCall& call) {
-    SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_));
-  });
+  api.AddRoute(
+      "POST", {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover"}}, Role::kBackend,
+      [this](const ApiCall& call) { SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_)); });
 }
 
 void StreamRoutes::HandleAdmission(const ApiCall& call) {

@@ -128,8 +128,9 @@ class MembershipImpl final : public Membership {
 
   // A node leaves a group only through a later configuration of that group, so no head-end can make it drop its data.
   void OfferConfig(const proto::GroupConfig& config) {
-    const bool is_accepted = config.group_id() == config_.group_id() ? config.version() > config_.version()
-                                                                     : IsSpare() && IsGroupMember(config, GetNodeId());
+    const bool is_accepted = config.group_id() == config_.group_id()
+                                 ? config.version() > config_.version() && !WouldRevertConfig(config, config_)
+                                 : IsSpare() && IsGroupMember(config, GetNodeId());
     if (!is_accepted) return;
     const auto previous_slot = slot_;
     InstallConfig(config);
@@ -277,10 +278,10 @@ class MembershipImpl final : public Membership {
     }
     registration_->RecordPoll(poll.needs_registration());
     if (poll.has_config()) OfferConfig(poll.config());
-    responder.Reply(MakeReport(poll.known_version()));
+    responder.Reply(MakeReport(poll.known_config_hash()));
   }
 
-  [[nodiscard]] proto::NodeReport MakeReport(uint64_t known_version) const {
+  [[nodiscard]] proto::NodeReport MakeReport(uint64_t known_config_hash) const {
     proto::NodeReport report;
     report.set_node_id(properties_.node_id());
     *report.mutable_status() = get_status_();
@@ -290,7 +291,7 @@ class MembershipImpl final : public Membership {
     report.set_group(config_.group());
     report.set_group_id(config_.group_id());
     report.set_config_version(config_.version());
-    if (config_.version() > known_version) *report.mutable_config() = config_;
+    if (HashGroupConfig(config_) != known_config_hash) *report.mutable_config() = config_;
     for (const Duration duration : detector_.GetSuspicionDurations(loop_.Now()))
       report.add_suspicion_ms(duration / 1ms);
     report.set_is_lagging(is_lagging_);

@@ -5,6 +5,11 @@
 #include "io/loop_tasks.h"
 
 namespace stripecast {
+namespace {
+
+constexpr size_t kMaxUnmarkedReplicaCount = 256;
+
+}  // namespace
 
 void GarbageCollector::CollectReplica(ReplicaId id) {
   for (const ReplicaFile& file : store_.directory().ListFiles(id)) QueueIfGarbage(file);
@@ -12,7 +17,14 @@ void GarbageCollector::CollectReplica(ReplicaId id) {
 
 void GarbageCollector::CollectAllReplicas() {
   if (store_.membership().GetSlot()) store_.marker_log().EraseOtherGroups(store_.membership().GetGroupConfig().group());
-  for (const auto& [file, size] : store_.directory().file_sizes()) QueueIfGarbage(file);
+  unmarked_replicas_.clear();
+  for (const auto& [file, size] : store_.directory().file_sizes()) {
+    QueueIfGarbage(file);
+    if (unmarked_replicas_.size() < kMaxUnmarkedReplicaCount &&
+        store_.marker_log().FindMarker(file.key.id) == nullptr && store_.CheckKey(file.key)) {
+      unmarked_replicas_.insert(file.key.id);
+    }
+  }
 }
 
 bool GarbageCollector::IsGarbage(const ReplicaFile& file) const {

@@ -19,6 +19,9 @@ class GarbageCollector {
   void CollectReplica(ReplicaId id);
   void CollectAllReplicas();
 
+  // Some of the replicas that the last CollectAllReplicas found without a marker. The group's owner decides on them.
+  [[nodiscard]] const std::set<ReplicaId>& unmarked_replicas() const { return unmarked_replicas_; }
+
  private:
   [[nodiscard]] bool IsGarbage(const ReplicaFile& file) const;
   void QueueIfGarbage(const ReplicaFile& file);
@@ -26,6 +29,7 @@ class GarbageCollector {
 
   ReplicaStore& store_;
   std::set<ReplicaFile> queued_files_;
+  std::set<ReplicaId> unmarked_replicas_;
   TaskGroup removal_;
 };
 

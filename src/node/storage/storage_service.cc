@@ -48,6 +48,9 @@ class StorageServiceImpl final : public StorageService {
       status.set_complete_epoch(slot_state_->assignment.epoch);
     }
     slot_state_->rebuilder.FillStatus(status);
+    for (const ReplicaId id : collector_.unmarked_replicas()) {
+      if (store_.marker_log().FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
+    }
     for (const ReplicaKey& key : directory.flagged_keys()) {
       if (store_.CheckKey(key) && store_.HasReplica(key.id)) status.add_damaged_replica_ids(std::to_underlying(key.id));
     }

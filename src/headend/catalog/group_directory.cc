@@ -1,0 +1,228 @@
+#include "headend/catalog/group_directory.h"
+
+#include <absl/strings/numbers.h>
+
+#include <bit>
+#include <ranges>
+
+#include "headend/cluster/operator_requests.h"
+#include "io/loop_tasks.h"
+#include "metadata/group_fence.h"
+#include "protocol/catalog_stamp.h"
+#include "protocol/group_config.h"
+
+namespace stripecast {
+namespace {
+
+using StateDraft = CatalogStore::StateDraft;
+
+// The nodes of all groups register within this time of each other.
+constexpr Duration kRegistrationWindow = 8s;
+constexpr Duration kFormationTimeout = 5s;
+constexpr Duration kFormationPollInterval = 50ms;
+constexpr size_t kMaxErasedRecordsPerStep = 256;
+
+void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id) {
+  proto::GroupEntry entry;
+  entry.set_group(index);
+  entry.set_group_id(group_id);
+  entry.set_is_removed(true);
+  entry.set_epoch(state.stamp().epoch());
+  MergeGroupEntry(*state.mutable_stamp(), entry);
+  state.set_is_complete(false);
+}
+
+bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& second) {
+  const auto serialize = [](const proto::GroupEntry& entry) { return entry.SerializeAsString(); };
+  return first.epoch() == second.epoch() &&
+         std::ranges::equal(first.groups(), second.groups(), {}, serialize, serialize);
+}
+
+}  // namespace
+
+GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController& controller, RollbackDetector& detector)
+    : context_(context), controller_(controller), detector_(detector) {
+  controller.SetGroupGuards({[this](Completion<> done) { formations_.AddTask(GuardFormation(std::move(done))); },
+                             std::bind_front(&GroupDirectory::StartRemoval, this)});
+  controller.SetStampSource([&store = context.store]() -> const auto& { return store.state().stamp(); });
+  context.store.SetGroupCheck(std::bind_front(&CatalogContext::CheckGroupsAreRestored, &context));
+  context.headend.api.AddRoute("POST", "/v1/groups/{group}/abandon", Role::kAdmin,
+                               std::bind_front(&GroupDirectory::AbandonGroup, this));
+}
+
+void GroupDirectory::StartStep() {
+  if (!context_.cluster.IsLoaded()) return;
+  if (step_.running_count() != 0) return;
+  step_.AddTask(context_.store.state().is_complete() ? ApplyRemovals() : CompleteCatalog());
+}
+
+Task<> GroupDirectory::CompleteCatalog() {
+  if (MayHaveUnlistedGroups() || !context_.CheckGroupsAreRestored()) co_return {};
+  const CatalogStore::StateEdit adopt_entries = [this](StateDraft& draft) -> Result<> {
+    if (auto restored = context_.CheckGroupsAreRestored(); !restored) return restored;
+    // Format version 1 recorded removals only in the cluster's records.
+    for (const auto& [index, record] : controller_.state().records.groups) {
+      if (record.value.slots().empty() && FindGroupEntry(draft.state.stamp(), index) == nullptr) {
+        MarkRemoved(draft.state, index, record.value.group_id());
+      }
+    }
+    proto::CatalogStamp& stamp = *draft.state.mutable_stamp();
+    for (proto::GroupEntry& entry : *stamp.mutable_groups()) entry.set_epoch(stamp.epoch());
+    return {};
+  };
+  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, adopt_entries);
+  if (result) result = context_.CheckGroupsAreRestored();
+
+  const CatalogStore::StateEdit mark_complete = [stamp = context_.store.state().stamp()](StateDraft& draft) {
+    if (HasSameGroups(draft.state.stamp(), stamp)) draft.state.set_is_complete(true);
+    return Result<>();
+  };
+  if (result) result = co_await StoreOnEveryGroup(/*includes_spares=*/false);
+  if (result) result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, mark_complete);
+  co_return result;
+}
+
+// Nodes that 0.1.0 left have no stamp. If etcd is lost before they get one, nothing says how many groups there are.
+bool GroupDirectory::MayHaveUnlistedGroups() {
+  const size_t count = std::ranges::count_if(context_.cluster.GetGroups() | std::views::values,
+                                             [](const GroupView& group) { return group.config.is_adopted(); });
+  if (std::exchange(adopted_group_count_, count) < count) last_adoption_time_ = context_.loop.Now();
+  return context_.store.state().stamp().epoch() == 0 && count > 0 &&
+         context_.loop.Now() - last_adoption_time_ < kRegistrationWindow;
+}
+
+Task<> GroupDirectory::StoreOnEveryGroup(bool includes_spares) {
+  std::set<GroupIndex> groups;
+  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
+    if (!entry.is_removed()) groups.insert(entry.group());
+  }
+  const auto check_majorities = [this, groups](const RollbackDetector::AcceptingSlots& accepting_slots) -> Result<> {
+    for (const GroupIndex index : groups) {
+      const GroupView* group = context_.cluster.FindGroup(index);
+      const auto slots = accepting_slots.find(index);
+      if (group == nullptr || slots == accepting_slots.end() ||
+          std::popcount(slots->second) < GetMajority(group->config.slots_size())) {
+        return MakeError(ErrorCode::kUnavailable,
+                         "no majority of the nodes of group {} answers; start them, or abandon the group", index);
+      }
+    }
+    return {};
+  };
+  std::function<bool(const RollbackDetector::AcceptingSlots&)> is_sufficient;
+  if (!includes_spares) is_sufficient = [=](const auto& slots) { return check_majorities(slots).has_value(); };
+  const auto accepting_slots = co_await detector_.ExchangeStamp(groups, includes_spares, is_sufficient);
+  co_return accepting_slots ? check_majorities(*accepting_slots) : ForwardError(accepting_slots);
+}
+
+std::vector<proto::GroupEntry> GroupDirectory::ListUnappliedRemovals() const {
+  std::vector<proto::GroupEntry> entries;
+  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
+    const proto::GroupConfig* config = controller_.state().records.FindGroup(entry.group());
+    if (entry.is_removed() && (config == nullptr || !config->slots().empty())) entries.push_back(entry);
+  }
+  return entries;
+}
+
+Task<> GroupDirectory::ApplyRemovals() {
+  TaskGroup commits;
+  for (const proto::GroupEntry& entry : ListUnappliedRemovals()) {
+    commits.AddTask(
+        CallAsync(&ClusterController::CommitChange, controller_, PlanGroupRemoval(entry.group(), entry.group_id())));
+  }
+  // Only an abandoned group still has replicas.
+  const auto erase_record = [](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
+    EraseReplica(draft.title, GetReplicaId(replica));
+  };
+  std::vector<ReplicaId> replica_ids;
+  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
+    if (!entry.is_removed()) continue;
+    for (const auto& [id, title] : context_.store.index().GetGroupContents(entry.group()).replicas) {
+      if (replica_ids.size() == kMaxErasedRecordsPerStep) break;
+      replica_ids.push_back(id);
+    }
+  }
+  for (const ReplicaId id : replica_ids) {
+    commits.AddTask(CallAsync(&CatalogContext::UpdateReplica, context_, id, erase_record));
+  }
+  co_return co_await commits.WaitForResult();
+}
+
+Task<> GroupDirectory::GuardFormation(Completion<> done) {
+  const auto check_records = [this]() -> Result<> {
+    const bool is_new_cluster = context_.store.state().stamp().groups().empty() && context_.cluster.GetGroups().empty();
+    if (is_new_cluster) return {};
+    if (!ListUnappliedRemovals().empty()) return MakeError(ErrorCode::kUnavailable, "a group is being removed");
+    return context_.CheckComplete();
+  };
+  const TimePoint deadline = context_.loop.Now() + kFormationTimeout;
+  while (true) {
+    Result<> result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+    controller_.view().RefreshView();
+    if (result) result = check_records();
+    if (result) result = co_await StoreOnEveryGroup(/*includes_spares=*/true);
+    if (result) result = check_records();
+    if (result || context_.loop.Now() >= deadline) {
+      done(std::move(result));
+      co_return {};
+    }
+    co_await SleepFor(context_.loop, kFormationPollInterval);
+  }
+}
+
+Result<> GroupDirectory::StartRemoval(GroupIndex index) {
+  const auto check_group = [this, index]() -> Result<> {
+    if (auto complete = context_.CheckComplete(); !complete) return complete;
+    for (const auto& [other_index, other] : context_.cluster.GetGroups()) {
+      const int slot_count = other.config.slots_size();
+      if (slot_count - std::popcount(other.unreachable_slots) >= GetMajority(slot_count)) continue;
+      return MakeError(ErrorCode::kUnavailable, "cannot remove group {}: no majority of group {} answers", index,
+                       other_index);
+    }
+    // The group's tombstones may be the only record on any node that these replicas are withdrawn.
+    for (const auto& [id, title] : context_.store.index().pending_replicas()) {
+      const proto::ReplicaRecord& replica = *FindReplica(*title, id);
+      if (IsServing(replica) || !replica.needs_marker_quorum()) continue;
+      return MakeError(ErrorCode::kUnavailable, "group {} has not stored the last change of \"{}\" yet",
+                       replica.info().group(), title->name());
+    }
+    return context_.CheckGroupIsEmpty(index);
+  };
+  if (auto removable = check_group(); !removable) return removable;
+  context_.store.UpdateState(
+      [check_group, config = context_.cluster.FindGroup(index)->config](StateDraft& draft) {
+        draft.conditions.push_back(MakeOwnerCondition(config));
+        MarkRemoved(draft.state, config.group(), config.group_id());
+        return check_group();
+      },
+      [](const Result<>&) {});
+  return MakeError(ErrorCode::kUnavailable, "the removal of group {} is being recorded on the nodes; retry", index);
+}
+
+void GroupDirectory::AbandonGroup(const ApiCall& call) {
+  const std::string text = call.GetParameter("group");
+  const auto abandon = [this, text](StateDraft& draft) -> Result<> {
+    GroupIndex index = 0;
+    const bool is_number = absl::SimpleAtoi(text, &index);
+    const proto::GroupEntry* entry = FindGroupEntry(draft.state.stamp(), index);
+    const GroupView* group = context_.cluster.FindGroup(index);
+    if (!is_number || (entry == nullptr && group == nullptr)) {
+      return MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text);
+    }
+    if (entry != nullptr && entry->is_removed()) return {};
+    if (group != nullptr && std::popcount(group->unreachable_slots) <= 1) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
+    }
+    if (context_.loop.Now() - context_.store.load_time() < kRegistrationWindow) {
+      return MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
+    }
+    MarkRemoved(draft.state, index, entry != nullptr ? entry->group_id() : group->config.group_id());
+    return {};
+  };
+  context_.store.UpdateState(abandon, [call, text](const Result<>& result) {
+    if (!result) return call.Fail(ForwardError(result));
+    call.Reply({{"message", fmt::format("group {} is abandoned", text)}});
+  });
+}
+
+}  // namespace stripecast

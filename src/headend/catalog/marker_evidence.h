@@ -1,0 +1,16 @@
+#pragma once
+
+#include "headend/catalog/catalog_context.h"
+
+// Checks of the nodes' own markers, which precede the erasure of a replica. Each needs all nodes but one of a group.
+namespace stripecast {
+
+// Succeeds if no node of `group` has a commit marker of the replica `id`.
+Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConfig group, ReplicaId id);
+
+// Succeeds if the nodes of another intact replica of the rendition of `replica` have its commit marker, and none of
+// them has seen it withdrawn.
+Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::TitleRecord& title,
+                                 const proto::ReplicaRecord& replica);
+
+}  // namespace stripecast

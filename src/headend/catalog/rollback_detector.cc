@@ -1,0 +1,180 @@
+#include "headend/catalog/rollback_detector.h"
+
+#include <bit>
+
+#include "protocol/catalog_stamp.h"
+
+namespace stripecast {
+namespace {
+
+// Bounds the requests and syncs that each change costs in a large cluster.
+constexpr size_t kMaxWitnessGroupCount = 5;
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kFullRoundInterval = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+using StampTargets = std::vector<std::pair<std::string, proto::SlotTarget>>;
+
+void AddUnassignedNodes(const ClusterState& state, StampTargets& targets) {
+  std::set<uint64_t> holder_ids;
+  for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
+    for (const auto& slot : config->slots()) holder_ids.insert(slot.node_id());
+  }
+  for (const auto& [name, record] : state.records.nodes) {
+    const proto::NodeProperties& node = record.value.properties();
+    if (record.value.is_retired() || holder_ids.contains(node.node_id())) continue;
+    targets.emplace_back(node.internal_address(), proto::SlotTarget());
+  }
+}
+
+}  // namespace
+
+RollbackDetector::RollbackDetector(const CatalogContext& context, const ClusterState& cluster_state)
+    : context_(context),
+      cluster_state_(cluster_state),
+      timer_(context.loop.CreateTimer([this] { rounds_.AddTask(RunRound()); })) {
+  timer_->StartAfter(kRetryDelay);
+}
+
+void RollbackDetector::ConfirmState(Completion<> done) {
+  queued_confirmations_.push_back(std::move(done));
+  if (!is_round_running_) timer_->StartAfter({});
+}
+
+Task<> RollbackDetector::ConfirmLatestState() {
+  Result<> result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, this);
+  if (result) result = context_.CheckComplete();
+  co_return result ? CheckQuorum() : result;
+}
+
+bool RollbackDetector::IsConfirmed(uint64_t sequence) const {
+  const proto::CatalogState& state = context_.store.state();
+  return state.is_complete() && state.catalog_id() == confirmed_catalog_id_ && sequence <= confirmed_sequence_;
+}
+
+Result<> RollbackDetector::CheckQuorum() const {
+  if (has_quorum_) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "cannot confirm that etcd has the latest catalog: no majority of the nodes of groups {} answers; "
+                   "start them",
+                   fmt::join(ListWitnessGroups(), ", "));
+}
+
+Task<> RollbackDetector::RunRound() {
+  is_round_running_ = true;
+  auto confirmations = std::exchange(queued_confirmations_, {});
+  const uint64_t catalog_id = context_.store.state().catalog_id();
+  const uint64_t sequence = context_.store.state().sequence();
+  const std::set<GroupIndex> witness_groups = ListWitnessGroups();
+  const auto is_quorum = std::bind_front(&RollbackDetector::IsQuorum, this, witness_groups);
+
+  std::set<GroupIndex> groups = witness_groups;
+  const bool is_full_round = context_.loop.Now() >= next_full_round_time_;
+  if (is_full_round) {
+    next_full_round_time_ = context_.loop.Now() + kFullRoundInterval;
+    for (const auto& [index, group] : context_.cluster.GetGroups()) {
+      if (group.is_owned) groups.insert(index);
+    }
+  }
+  const auto accepting_slots = co_await ExchangeStamp(groups, is_full_round, is_quorum);
+  has_quorum_ = accepting_slots && is_quorum(*accepting_slots);
+  if (has_quorum_) {
+    confirmed_catalog_id_ = catalog_id;
+    confirmed_sequence_ = sequence;
+  }
+
+  for (Completion<>& done : confirmations) done(accepting_slots ? Result<>() : ForwardError(accepting_slots));
+  is_round_running_ = false;
+  timer_->StartAt(has_quorum_ ? next_full_round_time_ : context_.loop.Now() + kRetryDelay);
+  if (!queued_confirmations_.empty()) timer_->StartAfter({});
+  co_return {};
+}
+
+Task<RollbackDetector::AcceptingSlots> RollbackDetector::ExchangeStamp(
+    std::set<GroupIndex> groups, bool includes_spares, std::function<bool(const AcceptingSlots&)> is_sufficient) {
+  CatalogStore& store = context_.store;
+  if (!store.IsLoaded()) co_return MakeError(ErrorCode::kUnavailable, "the head-end is reading the catalog");
+  const uint64_t epoch = store.state().stamp().epoch();
+  auto accepting_slots =
+      co_await CallAsync<AcceptingSlots>(&RollbackDetector::SendStamp, this, groups, includes_spares, is_sufficient);
+  if (store.HasUnexplainedStamp()) {
+    const Result<> refreshed = co_await CallAsync(&CatalogStore::Refresh, store);
+    if (!refreshed) co_return ForwardError(refreshed);
+  }
+  if (const auto same = store.CheckEpoch(epoch); !same) co_return ForwardError(same);
+  if (!accepting_slots->empty()) store.MarkComparedWithNodes();
+  co_return accepting_slots;
+}
+
+void RollbackDetector::SendStamp(const std::set<GroupIndex>& groups, bool includes_spares,
+                                 std::function<bool(const AcceptingSlots&)> is_sufficient,
+                                 Completion<AcceptingSlots> done) {
+  StampTargets targets;
+  for (const GroupIndex index : groups) {
+    const GroupView* group = context_.cluster.FindGroup(index);
+    for (SlotIndex slot = 0; group != nullptr && slot < group->slots.size(); ++slot) {
+      targets.emplace_back(GetSlotAddress(group->config, slot), GetSlotTarget(group->config, slot));
+    }
+  }
+  if (includes_spares) AddUnassignedNodes(cluster_state_, targets);
+  if (targets.empty()) return done(AcceptingSlots());
+
+  struct Exchange {
+    proto::ExchangeStampRequest request;
+    size_t pending_count = 0;
+    std::function<bool(const AcceptingSlots&)> is_sufficient;
+    Completion<AcceptingSlots> done;
+    AcceptingSlots accepting_slots;
+  };
+  const auto exchange =
+      std::make_shared<Exchange>(Exchange{{}, targets.size(), std::move(is_sufficient), std::move(done)});
+  *exchange->request.mutable_stamp() = context_.store.state().stamp();
+  // A report that arrives after the completion is still evidence.
+  const auto handle_report = [this, exchange](const proto::SlotTarget& target,
+                                              const Result<proto::StampReport>& report) {
+    const proto::CatalogStamp& stamp = exchange->request.stamp();
+    if (report) context_.store.ObserveStamp(report->stamp());
+    if (report && report->holds_slot() && report->stamp().epoch() == stamp.epoch() &&
+        IncludesStamp(report->stamp(), stamp)) {
+      exchange->accepting_slots[target.group()] |= GetSlotBit(target.slot());
+    }
+    const bool is_last = --exchange->pending_count == 0;
+    if (exchange->done &&
+        (is_last || (exchange->is_sufficient && exchange->is_sufficient(exchange->accepting_slots)))) {
+      std::exchange(exchange->done, nullptr)(exchange->accepting_slots);
+    }
+  };
+  for (const auto& [address, target] : targets) {
+    *exchange->request.mutable_target() = target;
+    context_.headend.rpc_client.Call<proto::StampReport>(address, exchange->request, kRequestTimeout,
+                                                         lifetime_.Bind(std::bind_front(handle_report, target)));
+  }
+}
+
+std::set<GroupIndex> RollbackDetector::ListWitnessGroups() const {
+  std::set<GroupIndex> groups;
+  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
+    if (!entry.is_removed() && groups.size() < kMaxWitnessGroupCount) groups.insert(entry.group());
+  }
+  return groups;
+}
+
+// The first slot of the first group breaks a tie.
+bool RollbackDetector::IsQuorum(const std::set<GroupIndex>& witness_groups,
+                                const AcceptingSlots& accepting_slots) const {
+  size_t slot_count = 0;
+  size_t vote_count = 0;
+  for (const GroupIndex index : witness_groups) {
+    const GroupView* group = context_.cluster.FindGroup(index);
+    if (group == nullptr) return false;
+    slot_count += group->slots.size();
+    const auto slots = accepting_slots.find(index);
+    if (slots == accepting_slots.end()) continue;
+    vote_count += 2 * static_cast<size_t>(std::popcount(slots->second));
+    if (index == *witness_groups.begin() && HasSlot(slots->second, 0)) ++vote_count;
+  }
+  return vote_count > slot_count;
+}
+
+}  // namespace stripecast

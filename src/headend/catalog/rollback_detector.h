@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "headend/catalog/catalog_context.h"
+#include "headend/cluster/cluster_state.h"
+
+namespace stripecast {
+
+// Compares the catalog's stamp with those of the nodes, which store the newest one that they have seen.
+//
+// A state of the catalog is *confirmed* once a quorum of the witnesses, the nodes of the lowest groups, has stored its
+// stamp. Any two quorums intersect, so a catalog that etcd has rolled back past a confirmed state is never confirmed;
+// CatalogStore discards it instead. Markers reach the nodes only from confirmed states. Not thread-safe.
+class RollbackDetector {
+ public:
+  // For each group, the slots whose holders have stored a stamp.
+  using AcceptingSlots = std::map<GroupIndex, SlotMask>;
+
+  RollbackDetector(const CatalogContext& context, const ClusterState& cluster_state);
+
+  // Tries to confirm the present state. It succeeds also without a quorum, and after it has discarded the catalog.
+  // Concurrent calls share one round of requests.
+  void ConfirmState(Completion<> done);
+  // Succeeds if the catalog is complete and has every change that was acknowledged before this call.
+  Task<> ConfirmLatestState();
+
+  // Returns whether the present catalog's state at `sequence` is confirmed.
+  [[nodiscard]] bool IsConfirmed(uint64_t sequence) const;
+  // Fails if the last round reached no quorum.
+  [[nodiscard]] Result<> CheckQuorum() const;
+
+  // Sends the present stamp to the nodes of `groups`, and with `includes_spares` to every node without a known slot.
+  // Waits for all answers, or until `is_sufficient` holds. Fails if the catalog is discarded meanwhile.
+  Task<AcceptingSlots> ExchangeStamp(std::set<GroupIndex> groups, bool includes_spares,
+                                     std::function<bool(const AcceptingSlots&)> is_sufficient = nullptr);
+
+ private:
+  Task<> RunRound();
+  void SendStamp(const std::set<GroupIndex>& groups, bool includes_spares,
+                 std::function<bool(const AcceptingSlots&)> is_sufficient, Completion<AcceptingSlots> done);
+  [[nodiscard]] std::set<GroupIndex> ListWitnessGroups() const;
+  [[nodiscard]] bool IsQuorum(const std::set<GroupIndex>& witness_groups, const AcceptingSlots& accepting_slots) const;
+
+  const CatalogContext& context_;
+  const ClusterState& cluster_state_;
+  std::vector<Completion<>> queued_confirmations_;
+  bool is_round_running_ = false;
+  bool has_quorum_ = false;
+  uint64_t confirmed_catalog_id_ = 0;
+  uint64_t confirmed_sequence_ = 0;
+  // From then on, a round also includes the owned groups and the spares.
+  TimePoint next_full_round_time_;
+  std::unique_ptr<Timer> timer_;
+  Lifetime lifetime_;
+  TaskGroup rounds_;
+};
+
+}  // namespace stripecast
