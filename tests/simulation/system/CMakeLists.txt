@@ -6,4 +6,6 @@ target_link_libraries(stripecast-simulate PRIVATE stripecast_system_simulation)
 # The sanitizer presets run other seeds, and fewer.
 add_test(NAME system_simulation COMMAND stripecast-simulate --seed $<IF:$<CONFIG:Release>,1,1001>
                                         --count $<IF:$<CONFIG:Release>,300,30>)
-set_tests_properties(system_simulation PROPERTIES RUN_SERIAL ON)
+add_test(NAME rollback_simulation COMMAND stripecast-simulate --rollbacks --seed $<IF:$<CONFIG:Release>,1,1001>
+                                          --count $<IF:$<CONFIG:Release>,100,10>)
+set_tests_properties(system_simulation rollback_simulation PROPERTIES RUN_SERIAL ON)

@@ -19,17 +19,18 @@ constexpr int kViolationExitCode = 3;
 constexpr uint64_t kDeterminismCheckInterval = 16;
 
 struct Options {
+  Workload workload = Workload::kPlayback;
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
   bool is_verbose = false;
 };
 
-int RunSeed(uint64_t seed, bool is_verbose) {
+int RunSeed(uint64_t seed, const Options& options) {
   setrlimit(RLIMIT_CPU, &kCpuSecondsLimit);
-  Result<uint64_t> trace_hash = RunSimulation(seed, is_verbose);
+  Result<uint64_t> trace_hash = RunSimulation(options.workload, seed, options.is_verbose);
   if (trace_hash && seed % kDeterminismCheckInterval == 0 &&
-      RunSimulation(seed, is_verbose).value_or(0) != *trace_hash) {
+      RunSimulation(options.workload, seed, options.is_verbose).value_or(0) != *trace_hash) {
     trace_hash = MakeError(ErrorCode::kInternal, "Determinism: a second run has another trace");
   }
   if (!trace_hash) fmt::print("seed {}: {}\n", seed, trace_hash.error().message);
@@ -44,7 +45,7 @@ uint64_t CountFailingSeeds(const Options& options) {
       const uint64_t seed = options.first_seed + started_count++;
       const pid_t child = fork();
       if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
-      if (child == 0) std::exit(RunSeed(seed, options.is_verbose));
+      if (child == 0) std::exit(RunSeed(seed, options));
       running_seeds[child] = seed;
       continue;
     }
@@ -68,6 +69,9 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", options.seed_count, "The number of seeds")->capture_default_str();
   app.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
+  app.add_flag_callback(
+      "--rollbacks", [&options] { options.workload = stripecast::Workload::kRollback; },
+      "Change titles and groups while etcd is wiped and restored, instead of playing");
   app.add_flag("--verbose", options.is_verbose, "Print the logs of all simulated processes");
   CLI11_PARSE(app, argc, argv);
   const uint64_t failure_count = stripecast::CountFailingSeeds(options);

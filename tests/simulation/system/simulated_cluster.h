@@ -66,6 +66,7 @@ class SimulatedCluster {
   // Moves the titles and positions of a random group to the others.
   void DrainGroup();
   void EraseMetadata();
+  MemoryDatabase& database() { return database_; }
 
   // Polls the status API, and calls `done` when `predicate` has held for the entry of `group` for a few seconds.
   void WaitForGroupStatus(GroupIndex group, std::function<bool(const Json&)> predicate, Callback<> done,

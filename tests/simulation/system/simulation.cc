@@ -6,6 +6,7 @@
 #include "tests/simulation/system/fencing_check.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
+#include "tests/simulation/system/rollback_simulation.h"
 #include "tests/simulation/system/simulation_log.h"
 #include "tests/simulation/system/viewer_workload.h"
 
@@ -62,11 +63,11 @@ void RunPhases(SimulatedWorld& world) {
 
 }  // namespace
 
-Result<uint64_t> RunSimulation(uint64_t seed, bool is_verbose) {
+Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, bool is_verbose) {
   SimulatedWorld world(seed);
   ConfigureSimulationLog(world, is_verbose);
   try {
-    RunPhases(world);
+    workload == Workload::kRollback ? RunRollbackPhases(world) : RunPhases(world);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

@@ -4,8 +4,13 @@
 
 namespace stripecast {
 
+enum class Workload : uint8_t {
+  kPlayback,  // Viewers, under faults of every kind.
+  kRollback,  // Changes of titles and groups, under wipes and restores of etcd.
+};
+
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first
 // violation. With `is_verbose`, prints the logs of all processes with the simulated time.
-Result<uint64_t> RunSimulation(uint64_t seed, bool is_verbose);
+Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, bool is_verbose);
 
 }  // namespace stripecast
