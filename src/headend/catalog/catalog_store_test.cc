@@ -132,7 +132,7 @@ TEST_F(CatalogStoreTest, FalseConditionPreventsTheWrite) {
   EXPECT_EQ(first.catalog.FindByName("a"), nullptr);
 }
 
-TEST_F(CatalogStoreTest, ReloadsAfterAWipeThatReusedItsSequenceNumbers) {
+TEST_F(CatalogStoreTest, StartsAnEpochAfterAWipeThatReusedItsSequenceNumbers) {
   ASSERT_TRUE(first.UpdateTitle("old"));
   first.process.SetPaused(true);
   database = {};
@@ -140,7 +140,29 @@ TEST_F(CatalogStoreTest, ReloadsAfterAWipeThatReusedItsSequenceNumbers) {
   first.process.SetPaused(false);
   ASSERT_TRUE(first.RefreshCatalog());
   EXPECT_EQ(first.catalog.FindByName("old"), nullptr);
-  EXPECT_EQ(first.catalog.index().entries().size(), 3);
+  EXPECT_EQ(first.catalog.state().stamp().epoch(), 1);
+  ASSERT_TRUE(second.UpdateTitle("new"));
+  ASSERT_TRUE(first.RefreshCatalog());
+  for (const TestHeadend* headend : {&first, &second}) EXPECT_EQ(headend->catalog.index().entries().size(), 1);
+}
+
+TEST_F(CatalogStoreTest, ANodesStampDiscardsARestoredSnapshotButNotALaterCatalog) {
+  ASSERT_TRUE(second.UpdateTitle("a"));
+  const MemoryDatabase snapshot = database;
+  ASSERT_TRUE(first.UpdateTitle("b"));
+  const proto::CatalogStamp node_stamp = first.catalog.state().stamp();
+  second.catalog.ObserveStamp(node_stamp);
+  ASSERT_TRUE(second.RefreshCatalog());
+  EXPECT_EQ(second.catalog.index().entries().size(), 2);
+
+  for (TestHeadend* headend : {&first, &second}) headend->process.Kill();
+  database = snapshot;
+  TestHeadend restarted(world, database, "restarted");
+  restarted.AddTitles("diverged", 10);
+  restarted.catalog.ObserveStamp(node_stamp);
+  ASSERT_TRUE(restarted.RefreshCatalog());
+  EXPECT_TRUE(restarted.catalog.index().entries().empty());
+  EXPECT_FALSE(restarted.catalog.CheckEpoch(0));
 }
 
 }  // namespace
