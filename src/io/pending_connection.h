@@ -15,9 +15,6 @@ class PendingConnection : public Connection {
   Result<size_t> Write(std::span<const ByteSpan> sources) final;
   void WaitReadable(Callback<> on_ready) final;
   void WaitWritable(Callback<> on_ready) final;
-  [[nodiscard]] Congestion GetCongestion() const final {
-    return connection_ && *connection_ ? (*connection_)->GetCongestion() : Congestion::kNone;
-  }
   [[nodiscard]] SendStatistics GetSendStatistics() const final {
     return connection_ && *connection_ ? (*connection_)->GetSendStatistics() : SendStatistics();
   }

@@ -79,12 +79,6 @@ class TcpConnection final : public Connection {
   void WaitReadable(Callback<> on_ready) override { socket_->WaitReadable(std::move(on_ready)); }
   void WaitWritable(Callback<> on_ready) override { socket_->WaitWritable(std::move(on_ready)); }
 
-  [[nodiscard]] Congestion GetCongestion() const override {
-    const tcp_info info = GetTcpInfo(socket_->descriptor());
-    if (info.tcpi_notsent_bytes == 0 || info.tcpi_snd_wnd < info.tcpi_snd_mss) return Congestion::kNone;
-    return info.tcpi_unacked > 0 ? Congestion::kPath : Congestion::kLocal;
-  }
-
   [[nodiscard]] SendStatistics GetSendStatistics() const override {
     const tcp_info info = GetTcpInfo(socket_->descriptor());
     // tcpi_bytes_sent would include what the local queue has dropped. tcpi_bytes_acked may include the SYN.

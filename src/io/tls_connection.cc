@@ -72,7 +72,6 @@ class TlsConnection final : public Connection {
   }
 
   void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
-  [[nodiscard]] Congestion GetCongestion() const override { return connection_->GetCongestion(); }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return connection_->GetSendStatistics(); }
   void MarkAuthenticated() override { connection_->MarkAuthenticated(); }
   void EnableResetOnClose() override { connection_->EnableResetOnClose(); }

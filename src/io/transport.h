@@ -11,13 +11,6 @@
 
 namespace stripecast {
 
-// Why written bytes are still unsent although the peer has room for them.
-enum class Congestion : uint8_t {
-  kNone,
-  kPath,   // Earlier bytes are in flight, so any link of the path may be the limit.
-  kLocal,  // Nothing is in flight: this host's own queue has refused the packets.
-};
-
 // The progress of the bytes that were written to a connection. With TLS, the counts include its framing.
 struct SendStatistics {
   uint64_t delivered_bytes = 0;      // Acknowledged by the peer's kernel, since the connection began.
@@ -47,7 +40,6 @@ class Connection {
   virtual void WaitReadable(Callback<> on_ready) = 0;
   virtual void WaitWritable(Callback<> on_ready) = 0;
 
-  [[nodiscard]] virtual Congestion GetCongestion() const = 0;
   // Costs a system call, and may be a few milliseconds old.
   [[nodiscard]] virtual SendStatistics GetSendStatistics() const = 0;
   // Makes destruction reset the connection, so that bytes that are still unacknowledged cannot arrive seconds later.

@@ -54,12 +54,14 @@ class Channel {
   void SendCoalesced(const google::protobuf::MessageLite& message, Buffer payload = {});
   [[nodiscard]] bool IsBlocked() const { return !output_queue_.empty(); }
   [[nodiscard]] size_t queued_byte_count() const { return queued_byte_count_; }
-  [[nodiscard]] Congestion GetCongestion() const {
-    return connection_ ? connection_->GetCongestion() : Congestion::kNone;
-  }
   // See Connection.
   void MarkAuthenticated() {
     if (connection_) connection_->MarkAuthenticated();
+  }
+  [[nodiscard]] SendStatistics GetSendStatistics() const {
+    SendStatistics statistics = connection_ ? connection_->GetSendStatistics() : SendStatistics();
+    statistics.unsent_bytes += queued_byte_count_;
+    return statistics;
   }
   void EnableResetOnClose() {
     if (connection_) connection_->EnableResetOnClose();

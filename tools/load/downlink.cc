@@ -92,7 +92,6 @@ class DownlinkConnection final : public Connection {
 
   Result<size_t> Write(std::span<const ByteSpan> sources) override { return connection_->Write(sources); }
   void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
-  [[nodiscard]] Congestion GetCongestion() const override { return connection_->GetCongestion(); }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return connection_->GetSendStatistics(); }
   void EnableResetOnClose() override { connection_->EnableResetOnClose(); }
 

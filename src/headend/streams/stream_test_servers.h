@@ -37,8 +37,8 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return {}; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
   void AddObserver(Callback<>) override {}
-  void SetLoad(NodeLoad, bool) override {}
-  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const override { return std::nullopt; }
+  void SetLoad(const proto::NodeLoad& /*load*/) override {}
+  [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return {}; }
   void SetLagging(bool) override {}
 
   const proto::GroupConfig& config;

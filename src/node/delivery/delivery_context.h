@@ -1,8 +1,10 @@
 #pragma once
 
+#include "node/delivery/delivery_statistics.h"
 #include "node/delivery/experience_inbox.h"
+#include "node/delivery/health_monitor.h"
 #include "node/delivery/load_monitor.h"
-#include "node/delivery/stream_rate_limiter.h"
+#include "node/delivery/reservation_table.h"
 #include "node/position/position_service.h"
 #include "node/reconstruction/data_path.h"
 
@@ -16,8 +18,10 @@ struct DeliveryContext {
   PositionService& positions;
   DataPath& data_path;
   LoadMonitor& load_monitor;
-  StreamRateLimiter& rate_limiter;
   ExperienceInbox& experience_inbox;
+  HealthMonitor& health_monitor;
+  DeliveryStatistics& statistics;
+  ReservationTable& reservations;
 };
 
 }  // namespace stripecast

@@ -11,13 +11,10 @@ constexpr Duration kReleaseMargin = 20ms;
 constexpr int kDriftDivisor = 100;
 // A seek overtakes the starts that came up to this much earlier.
 constexpr Duration kStartDelay = 100ms;
-// Starts and seeks likewise overtake the units that stalled viewers wait for.
-constexpr Duration kStallDelay = 5s;
 // After this wait, the units that a start buffers beyond its first get the priority that they would have in playback.
 constexpr Duration kLongStartupWait = 1s;
 // A downlink that is slower than real time earns no earlier deadline.
 constexpr Duration kMaxTransferMargin = 2250ms;
-constexpr Duration kMaxFastTransferTime = 500ms;
 
 }  // namespace
 
@@ -25,6 +22,7 @@ PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& rep
     : replica_(replica),
       timeline_(replica.manifest.timeline),
       own_slot_(own_slot),
+      admission_time_(ticket.admission_unix_us()),
       planner_(ticket, replica.map, timeline_, schedule_) {}
 
 Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
@@ -55,19 +53,7 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     if (!plan || IsReceived(unit)) continue;
 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
-    Push push{.unit = unit, .plan = *plan, .release_time = fits_reported_buffer ? now : now + delay + kReleaseMargin};
-    push.media_deadline = planner_.GetDeadline(unit);
-    push.is_prefetch = planner_.IsPrefetch(unit, playhead);
-    if (schedule_.state() == proto::Schedule::STARTING &&
-        (push.media_deadline <= playhead || now - generation_time_ < kLongStartupWait)) {
-      push.priority = {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay)};
-    } else if (IsOverdue(unit)) {
-      // After an outage, the units of all stalled viewers together would stall those that still play.
-      push.priority = {WorkClass::kStartup, now + kStallDelay};
-    } else {
-      push.priority = {WorkClass::kScheduled, now + push.media_deadline - playhead - GetTransferMargin(unit)};
-    }
-    return push;
+    return Push{unit, *plan, fits_reported_buffer ? now : now + delay + kReleaseMargin, GetPriority(unit, now)};
   }
   return std::nullopt;
 }
@@ -76,8 +62,18 @@ bool PushSchedule::IsExpected(const Push& push) const {
   return !IsReceived(push.unit) && planner_.FindPlan(push.unit, own_slot_) == push.plan;
 }
 
-bool PushSchedule::IsOverdue(UnitIndex unit) const {
-  return schedule_.state() == proto::Schedule::STALLED && planner_.GetDeadline(unit) <= playhead_;
+Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
+  const Duration playhead = GetPlayhead(now);
+  const Duration time_to_deadline = planner_.GetDeadline(unit) - playhead;
+  if (planner_.IsPrefetch(unit, playhead)) return {WorkClass::kExcess, now, admission_time_};
+  // After an outage, the units of all stalled viewers together would stall those that still play.
+  if (schedule_.state() == proto::Schedule::STALLED)
+    return {WorkClass::kDeferred, now + time_to_deadline, admission_time_};
+  if (schedule_.state() == proto::Schedule::STARTING &&
+      (time_to_deadline <= 0s || now - generation_time_ < kLongStartupWait)) {
+    return {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay), admission_time_};
+  }
+  return {WorkClass::kScheduled, now + time_to_deadline - GetTransferMargin(unit), admission_time_};
 }
 
 Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {
@@ -85,8 +81,6 @@ Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {
   if (bytes_per_second == 0) return Duration::zero();
   return std::min(FromSeconds(replica_.manifest.unit_lengths[unit] / bytes_per_second), kMaxTransferMargin);
 }
-
-bool PushSchedule::IsLimitedByDownlink(UnitIndex unit) const { return GetTransferMargin(unit) > kMaxFastTransferTime; }
 
 Duration PushSchedule::GetPlayhead(TimePoint now) const {
   return schedule_.state() == proto::Schedule::PLAYING ? playhead_ + (now - update_time_) : playhead_;

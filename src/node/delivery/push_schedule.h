@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "node/scheduling/work_queue.h"
+#include "node/scheduling/priority.h"
 #include "node/storage/replica_store.h"
 #include "protocol/unit_plan.h"
 
@@ -14,8 +14,6 @@ struct Push {
   UnitPlan plan;
   TimePoint release_time;
   Priority priority;
-  Duration media_deadline{};  // See UnitPlanner::GetDeadline.
-  bool is_prefetch = false;   // See UnitPlanner::IsPrefetch.
 };
 
 // Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.
@@ -33,23 +31,21 @@ class PushSchedule {
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
-  // Returns whether the viewer has stalled at `unit`.
-  [[nodiscard]] bool IsOverdue(UnitIndex unit) const;
-  // Returns the time that the viewer's downlink needs for `unit`, which must leave that much earlier.
-  [[nodiscard]] Duration GetTransferMargin(UnitIndex unit) const;
-  // Returns whether the viewer's downlink may explain a slow transfer of `unit`, which is then no sign of a slow node.
-  [[nodiscard]] bool IsLimitedByDownlink(UnitIndex unit) const;
 
   [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const UnitPlanner& planner() const { return planner_; }
 
  private:
+  [[nodiscard]] Priority GetPriority(UnitIndex unit, TimePoint now) const;
+  // Returns the time that the viewer's downlink needs for `unit`, which must leave that much earlier.
+  [[nodiscard]] Duration GetTransferMargin(UnitIndex unit) const;
   [[nodiscard]] Duration GetPlayhead(TimePoint now) const;
   [[nodiscard]] bool IsReceived(UnitIndex unit) const;
 
   const ReplicaLayout& replica_;
   const Timeline& timeline_;
   SlotIndex own_slot_;
+  AdmissionTime admission_time_;
   proto::Schedule schedule_;
   UnitPlanner planner_;
   TimePoint generation_time_;  // Orders all units of a start or seek, so that it queues only once.

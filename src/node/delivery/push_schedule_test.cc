@@ -81,13 +81,11 @@ TEST_F(PushScheduleTest, TheSecondUnitOfAStartIsScheduledAfterALongWait) {
             (Priority{WorkClass::kScheduled, kStart + 5s}));
 }
 
-TEST_F(PushScheduleTest, OnlyTheUnitOfAStallIsOverdue) {
+TEST_F(PushScheduleTest, TheUnitsOfAStalledStreamAreDeferred) {
   message_.set_state(proto::Schedule::STALLED);
   message_.set_playhead_us(Duration(10s).count());
   ASSERT_TRUE(schedule_.Update(message_, kStart));
-  EXPECT_TRUE(schedule_.IsOverdue(kOwnUnit));
-  EXPECT_FALSE(schedule_.IsOverdue(kOwnUnit + 1));
-  EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.work_class, WorkClass::kStartup);
+  EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.work_class, WorkClass::kDeferred);
 }
 
 TEST_F(PushScheduleTest, ASlowDownlinkAdvancesTheDeadlineByALimitedTime) {
@@ -95,7 +93,6 @@ TEST_F(PushScheduleTest, ASlowDownlinkAdvancesTheDeadlineByALimitedTime) {
     message_.set_downlink_bytes_per_second(bytes_per_second);
     ASSERT_TRUE(schedule_.Update(message_, kStart));
     EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).priority.deadline, kStart + 10s - margin);
-    EXPECT_EQ(schedule_.IsLimitedByDownlink(kOwnUnit), margin > 100ms);
   }
 }
 

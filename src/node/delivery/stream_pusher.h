@@ -17,20 +17,19 @@ class StreamPusher {
   Result<> ApplyMessage(const proto::ViewerMessage& message);
 
   [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
-  [[nodiscard]] bool is_rate_limited() const { return is_rate_limited_; }
+  // Returns whether the stream's units wait behind those of all streams that play on.
+  [[nodiscard]] bool IsDeferred() const;
 
  private:
-  void OnTimerExpired();
-  // Starts the pushes that are due, and sets the timer.
-  void StartPushes();
+  // Starts the pushes that are due, updates the priorities of the others, and sets the timer.
+  void UpdateDeliveries();
 
   EventLoop& loop_;
   PushSchedule schedule_;
+  EgressScheduler::Flow flow_;
   UnitDelivery::Stream stream_;
   std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
   PauseTolerantTimer timer_;                      // After a pause, the viewer has probably excluded this slot.
-  bool is_rate_limited_ = false;
-  TimePoint lateness_check_time_ = TimePoint::max();
 };
 
 }  // namespace stripecast

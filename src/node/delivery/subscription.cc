@@ -12,6 +12,7 @@ constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kActivationRetryInterval = 1s;
 // Keeps the viewer from reconnecting while the manifest loads.
 constexpr Duration kLoadingNoticeInterval = 200ms;
+constexpr Duration kDeferral = 1s;
 constexpr double kMaxMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 500;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
@@ -129,8 +130,9 @@ void Subscription::OnActivationTimerExpired() {
 
 void Subscription::SendNotice() {
   proto::NodeMessage message;
-  message.mutable_notice()->set_is_group_late(context_.load_monitor.is_group_overloaded() ||
-                                              (pusher_ && pusher_->is_rate_limited()));
+  const bool is_group_late = context_.load_monitor.group_load().is_late;
+  message.mutable_notice()->set_is_group_late(is_group_late);
+  if (is_group_late && pusher_ && pusher_->IsDeferred()) message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }

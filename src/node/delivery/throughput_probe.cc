@@ -71,8 +71,7 @@ Task<DiskRead> ThroughputProbe::ReadRandomRange() {
   const DiskScheduler::ReadRequest request{.path = file.GetPath(),
                                            .offset = store_.loop().GenerateRandom() % (size - length + 1),
                                            .length = length,
-                                           .priority = {WorkClass::kRebuild, store_.loop().Now()},
-                                           .owner = lifetime_.GetToken()};
+                                           .priority = {WorkClass::kRebuild, store_.loop().Now()}};
   return CallAsync<DiskRead>(&DiskScheduler::Read, data_path_.disk_scheduler(), request);
 }
 

@@ -29,7 +29,6 @@ class ThroughputProbe {
   double initial_sent_bytes_ = 0;
   size_t unconfirmed_bytes_ = 0;
   std::unique_ptr<Timer> timer_;
-  Lifetime lifetime_;
   TaskGroup senders_;
 };
 

@@ -5,8 +5,8 @@
 namespace stripecast {
 namespace {
 
-// Beyond twice the viewer's usual transfer time; see SocketBacklog::Path.
-constexpr Duration kMaxSocketDelay = 100ms;
+// Reports correct deadlines by less than this, which is not worth a message to the hops of a chain.
+constexpr Duration kMinDeadlineChange = 100ms;
 
 }  // namespace
 
@@ -15,50 +15,65 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
       push_(push),
       on_finished_(std::move(on_finished)),
       start_time_(stream.context.node.runtime.loop.Now()),
-      is_outcome_pending_(push.priority.work_class == WorkClass::kScheduled && !push.plan.is_reconstructed) {
-  const uint32_t mirror_level = stream.schedule.planner().GetMirrorLevel(push.unit);
-  if (push.plan.is_reconstructed) {
-    Reconstruct(mirror_level);
-    return;
+      offset_(std::min<size_t>(push.plan.offset, stream.replica->manifest.unit_lengths[push.unit] - 1)) {}
+
+UnitDelivery::~UnitDelivery() { Stop(); }
+
+void UnitDelivery::Update(Priority priority) {
+  const TimePoint now = stream_.context.node.runtime.loop.Now();
+  is_reserved_ =
+      is_reserved_ || (priority.work_class != WorkClass::kExcess &&
+                       stream_.context.reservations.TryCharge(MakeReservationRequest(priority.work_class), now));
+  if (!is_reserved_) priority = {WorkClass::kExcess, now, priority.admission_time};
+  if (priority.work_class != push_.priority.work_class ||
+      priority.deadline + kMinDeadlineChange < push_.priority.deadline) {
+    SetPriority(priority);
   }
-  stream.context.data_path.piece_reader().Read({stream.replica, PieceId::ForUnit(push.unit), push.priority}, lifetime_,
-                                               [this, mirror_level](Result<ChecksummedBuffer> data) {
-                                                 if (!data && is_outcome_pending_)
-                                                   stream_.context.load_monitor.RecordReadFailure();
-                                                 if (!data) return Reconstruct(mirror_level);
-                                                 StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
-                                               });
+  if (is_running_ == stream_.flow.IsStalled()) is_running_ ? Stop() : Start();
 }
 
-UnitDelivery::~UnitDelivery() {
-  if (chain_id_) stream_.context.data_path.chain_executor().CancelRequest(*chain_id_);
+ReservationTable::Request UnitDelivery::MakeReservationRequest(WorkClass work_class) const {
+  const ReplicaLayout& replica = *stream_.replica;
+  const double reserved_rate = stream_.ticket.reserved_bits_per_second() / 8.0;
+  const double rate_share = reserved_rate > replica.bytes_per_second ? replica.bytes_per_second / reserved_rate : 1;
+  return {.stream = StreamId{stream_.ticket.stream_id()},
+          .group_size = replica.map.group_size,
+          .cost = FromSeconds(rate_share * ToSeconds(replica.manifest.timeline.GetDuration(push_.unit))),
+          .has_deadline = work_class == WorkClass::kScheduled};
 }
 
-void UnitDelivery::CheckLateness() {
-  const bool is_late = stream_.context.node.runtime.loop.Now() - start_time_ >= LoadMonitor::kLateThreshold;
-  if ((is_late || is_finished_) && std::exchange(is_outcome_pending_, false)) {
-    stream_.context.load_monitor.RecordOutcome(is_late);
-  }
+void UnitDelivery::SetPriority(const Priority& priority) {
+  push_.priority = priority;
+  stream_.context.data_path.disk_scheduler().SetPriority(read_id_, priority);
+  if (chain_request_) stream_.context.data_path.chain_executor().SetPriority(*chain_request_, priority);
+  if (transfer_) transfer_->SetPriority(priority);
 }
 
-bool UnitDelivery::HasOutdatedPriority() const {
-  if (is_finished_ || push_.priority.work_class != WorkClass::kScheduled) return false;
-  const bool completes_previous_unit = stream_.schedule.planner().GetDeadline(push_.unit) < push_.media_deadline;
-  return (completes_previous_unit && !push_.plan.is_reconstructed) ||
-         (!transfer_ && stream_.schedule.IsOverdue(push_.unit));
+void UnitDelivery::Start() {
+  is_running_ = true;
+  const uint32_t mirror_level = stream_.schedule.planner().GetMirrorLevel(push_.unit);
+  if (push_.plan.is_reconstructed) return Reconstruct(mirror_level);
+  read_id_ =
+      stream_.context.data_path.piece_reader().Read({stream_.replica, PieceId::ForUnit(push_.unit), push_.priority},
+                                                    lifetime_, [this, mirror_level](Result<ChecksummedBuffer> data) {
+                                                      stream_.context.health_monitor.RecordRead(/*has_failed=*/!data);
+                                                      if (!data) return Reconstruct(mirror_level);
+                                                      StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
+                                                    });
 }
 
-void UnitDelivery::DeferOverdueTransfer() {
-  // Its past deadline keeps it ahead of the units of other stalled viewers.
-  if (transfer_ && stream_.schedule.IsOverdue(push_.unit)) transfer_->SetWorkClass(WorkClass::kStartup);
-}
-
-bool UnitDelivery::MeasuresOwnLink() const {
-  return push_.priority.work_class == WorkClass::kScheduled && !stream_.schedule.IsLimitedByDownlink(push_.unit);
+void UnitDelivery::Stop() {
+  if (!std::exchange(is_running_, false)) return;
+  lifetime_.Reset();
+  stream_.context.data_path.disk_scheduler().Cancel(read_id_);
+  if (chain_request_) stream_.context.data_path.chain_executor().CancelRequest(*chain_request_);
+  chain_request_.reset();
+  transfer_.reset();
+  data_ = {};
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  chain_id_ = stream_.context.data_path.chain_executor().ComputeXor(
+  chain_request_ = stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
@@ -66,7 +81,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
       lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
-        chain_id_.reset();
+        chain_request_.reset();
         if (data) return StartTransfer(data->buffer, push_.plan.xor_units);
         // Mirror layers only save traffic: the stripe itself may still be whole.
         if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
@@ -77,26 +92,25 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
         message.mutable_unit_failure()->set_epoch(push_.plan.epoch);
         EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
         stream_.channel.Send(message);
-        stream_.context.rate_limiter.Refund(StreamId{stream_.ticket.stream_id()},
-                                            stream_.replica->manifest.timeline.GetDuration(push_.unit),
-                                            stream_.context.node.runtime.loop.Now());
+        if (is_reserved_) {
+          stream_.context.reservations.Refund(MakeReservationRequest(push_.priority.work_class),
+                                              stream_.context.node.runtime.loop.Now());
+        }
         Finish();
       }));
 }
 
-void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
-  const size_t offset = std::min<size_t>(push_.plan.offset, data.size() - 1);
-  data_ = data.Slice(offset, data.size() - offset);
+void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
   slice.set_generation(stream_.schedule.schedule().generation());
   slice.set_unit(push_.unit);
-  slice.set_offset(offset);
+  slice.set_offset(offset_);
   slice.set_is_first(true);
-  slice.set_unit_length(data.size());
+  slice.set_unit_length(stream_.replica->manifest.unit_lengths[push_.unit]);
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
-  if (push_.priority.work_class == WorkClass::kStartup ||
+  if (push_.priority.work_class != WorkClass::kScheduled ||
       stream_.schedule.schedule().state() == proto::Schedule::STARTING) {
     slice.set_backlog_ms(stream_.context.load_monitor.EstimateStartupBacklog() / 1ms);
   }
@@ -105,26 +119,24 @@ void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
   for (UnitIndex unit = push_.unit + 1; unit <= last_unit; ++unit) {
     slice.add_following_unit_lengths(manifest.unit_lengths[unit]);
   }
+}
 
-  EgressScheduler& egress = stream_.context.data_path.egress();
-  const size_t slice_length = egress.LimitSliceLength(size_t{stream_.context.node.options.delivery.slice_kib} << 10);
-  std::optional<SocketBacklog::Path> path;
-  if (MeasuresOwnLink()) path = {.max_delay = kMaxSocketDelay + (2 * stream_.schedule.GetTransferMargin(push_.unit))};
-  transfer_.emplace(egress, EgressScheduler::TransferOptions{
-                                .priority = push_.priority,
-                                .channel = &stream_.channel,
-                                .slice_length = slice_length,
-                                .path = path,
-                                .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
-                            });
+void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
+  data_ = data.Slice(offset_, data.size() - offset_);
+  if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(xor_units);
+  transfer_.emplace(stream_.context.data_path.egress(),
+                    EgressScheduler::TransferOptions{
+                        .priority = push_.priority,
+                        .flow = &stream_.flow,
+                        .max_slice_length = size_t{stream_.context.node.options.delivery.slice_kib} << 10,
+                        .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
+                    });
   transfer_->AddBytes(data_.size());
 }
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
-  if (offset == 0 && MeasuresOwnLink()) {
-    slice.set_needs_confirmation(stream_.context.load_monitor.SampleTransfer(lifetime_));
-  }
+  offset_ += length;
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));
   proto::UnitSlice next_slice;
   next_slice.set_generation(slice.generation());
@@ -133,16 +145,15 @@ void UnitDelivery::SendSlice(size_t offset, size_t length) {
   slice = std::move(next_slice);
   if (offset + length < data_.size()) return;
   if (push_.priority.work_class == WorkClass::kScheduled) {
-    stream_.context.load_monitor.RecordSlack(push_.priority.deadline - stream_.context.node.runtime.loop.Now());
+    const TimePoint now = stream_.context.node.runtime.loop.Now();
+    stream_.context.statistics.RecordUnit(now - start_time_, push_.priority.deadline - now);
   }
   Finish();
 }
 
 void UnitDelivery::Finish() {
   is_finished_ = true;
-  transfer_.reset();
-  data_ = {};
-  CheckLateness();
+  Stop();
   on_finished_();
 }
 

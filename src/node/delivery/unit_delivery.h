@@ -18,6 +18,7 @@ class UnitDelivery {
     ReplicaHandle replica;
     const PushSchedule& schedule;
     Channel& channel;
+    EgressScheduler::Flow& flow;
   };
 
   // `on_finished` runs after the unit or its failure has been sent; it must not destroy the delivery.
@@ -26,21 +27,21 @@ class UnitDelivery {
   UnitDelivery& operator=(const UnitDelivery&) = delete;
   ~UnitDelivery();
 
-  // Reports the unit to the load monitor if it has become late.
-  void CheckLateness();
-
-  // Returns whether the schedule now gives the unit another priority, for which it must start again.
-  [[nodiscard]] bool HasOutdatedPriority() const;
-  // If the viewer has stalled at the unit, the rest of its transfer yields to the streams that still play.
-  void DeferOverdueTransfer();
+  // Starts or continues the delivery with the `priority` that the schedule now gives it, or as excess work if that
+  // exceeds the stream's reservation. While the flow is stalled, it holds no data.
+  void Update(Priority priority);
 
   [[nodiscard]] const Push& push() const { return push_; }
+  [[nodiscard]] bool is_reserved() const { return is_reserved_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  // Returns whether a delay of this transfer is evidence about the node's link.
-  [[nodiscard]] bool MeasuresOwnLink() const;
+  [[nodiscard]] ReservationTable::Request MakeReservationRequest(WorkClass work_class) const;
+  void SetPriority(const Priority& priority);
+  void Start();
+  void Stop();
   void Reconstruct(uint32_t mirror_level);
+  void DescribeFirstSlice(UnitRange xor_units);
   void StartTransfer(const Buffer& data, UnitRange xor_units);
   void SendSlice(size_t offset, size_t length);
   void Finish();
@@ -49,9 +50,12 @@ class UnitDelivery {
   Push push_;
   Callback<> on_finished_;
   TimePoint start_time_;
-  bool is_outcome_pending_;
+  size_t offset_;  // Of the first byte that is not sent yet.
+  bool is_reserved_ = false;
+  bool is_running_ = false;
   bool is_finished_ = false;
-  std::optional<ChainExecutor::ChainId> chain_id_;  // While the reconstruction is in progress.
+  DiskScheduler::OperationId read_id_ = 0;
+  std::optional<ChainExecutor::RequestId> chain_request_;  // While the reconstruction is in progress.
   Buffer data_;
   proto::NodeMessage slice_message_;
   std::optional<EgressScheduler::Transfer> transfer_;

@@ -13,10 +13,16 @@ std::pair<StreamId, uint32_t> GetSessionKey(const Subscription& subscription) {
 
 ViewerService::ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store,
                              PositionService& positions, DataPath& data_path)
-    : load_monitor_(context.runtime, membership, store, data_path, [this] { RejectAll("this node lags"); }),
-      rate_limiter_([&data_path] { return data_path.disk_scheduler().GetBacklog(WorkClass::kScheduled); }),
+    : load_monitor_(context.runtime.loop, membership, data_path,
+                    [this](const proto::NodeLoad& load) {
+                      health_monitor_.Update(load);
+                      statistics_.TakeSample();
+                    }),
       experience_inbox_(context),
-      context_{context, membership, store, positions, data_path, load_monitor_, rate_limiter_, experience_inbox_},
+      health_monitor_(membership, store, data_path),
+      statistics_(context.runtime, data_path),
+      context_{context,       membership,        store,           positions,   data_path,
+               load_monitor_, experience_inbox_, health_monitor_, statistics_, reservations_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
@@ -37,7 +43,9 @@ void ViewerService::AddConnection(std::unique_ptr<Connection> connection) {
 }
 
 proto::DeliveryStatus ViewerService::GetStatus() const {
-  proto::DeliveryStatus status = load_monitor_.status();
+  proto::DeliveryStatus status;
+  statistics_.FillStatus(status);
+  status.set_has_startup_backlog(load_monitor_.HasStartupBacklog());
   status.set_subscription_count(attached_subscriptions_.size());
   return status;
 }

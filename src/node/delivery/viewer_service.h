@@ -8,8 +8,7 @@
 namespace stripecast {
 
 // Holds a node's subscriptions: at most one for each session of a stream. It passes changes of the group on to the
-// viewers, and ends every subscription when the node loses its slot or starts to lag. The latter frees the units that
-// wait for a slow or partitioned link, over which the viewers' resets may not arrive. Not thread-safe.
+// viewers, and ends every subscription when the node loses its slot. Not thread-safe.
 class ViewerService final : private Subscription::Owner {
  public:
   // Connections beyond this count are closed at once.
@@ -30,8 +29,10 @@ class ViewerService final : private Subscription::Owner {
   Task<> BroadcastView();
 
   LoadMonitor load_monitor_;
-  StreamRateLimiter rate_limiter_;
   ExperienceInbox experience_inbox_;
+  HealthMonitor health_monitor_;
+  DeliveryStatistics statistics_;
+  ReservationTable reservations_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.

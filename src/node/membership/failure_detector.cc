@@ -95,22 +95,12 @@ SlotMask FailureDetector::GetConnectedSlots() const {
   return SelectSlots([this](SlotIndex slot) { return peers_[slot].health.has_value(); }) & ~GetSilentSlots();
 }
 
-std::optional<PeerLoad> FailureDetector::GetPeerLoad() const {
-  std::vector<NodeLoad> loads;
-  double behind_schedule_count = 0;
+std::vector<proto::NodeLoad> FailureDetector::ListPeerLoads() const {
+  std::vector<proto::NodeLoad> loads;
   for (const Peer& peer : peers_) {
-    if (!peer.health) continue;
-    loads.push_back(peer.health->load);
-    if (peer.health->is_behind_schedule && !peer.suspicion_start_time) ++behind_schedule_count;
+    if (peer.health && !peer.suspicion_start_time) loads.push_back(peer.health->load);
   }
-  if (loads.empty()) return std::nullopt;
-  const auto get_median = [&loads](double NodeLoad::* field) {
-    std::ranges::sort(loads, {}, field);
-    return loads[loads.size() / 2].*field;
-  };
-  return PeerLoad{{get_median(&NodeLoad::late_read_share), get_median(&NodeLoad::late_transfer_share),
-                   get_median(&NodeLoad::egress_bytes_per_second)},
-                  behind_schedule_count / static_cast<double>(loads.size())};
+  return loads;
 }
 
 }  // namespace stripecast

@@ -5,32 +5,19 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "protocol/node_status.pb.h"
 
 namespace stripecast {
 
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr uint32_t kSilenceIntervalCount = 4;
 
-// See LagDetector.
-struct NodeLoad {
-  double late_read_share = 0;
-  double late_transfer_share = 0;
-  double egress_bytes_per_second = 0;
-};
-
-// A summary of the peers that are heard.
-struct PeerLoad {
-  NodeLoad median;
-  double behind_schedule_share = 0;  // A suspected peer does not count as behind schedule.
-};
-
 // What one heartbeat says about its sender.
 struct PeerHealth {
   SlotMask silent_slots = 0;
   bool is_lagging = false;
   bool has_failed_disk = false;
-  bool is_behind_schedule = false;  // See DiskScheduler::IsBehindSchedule.
-  NodeLoad load;
+  proto::NodeLoad load;
 };
 
 // Decides which slots of a group are suspected, from one node's point of view.
@@ -64,8 +51,8 @@ class FailureDetector {
   [[nodiscard]] SlotMask GetSilentSlots() const;
   // Unlike the complement of GetSilentSlots, this omits peers that have not been heard yet.
   [[nodiscard]] SlotMask GetConnectedSlots() const;
-  // Returns nullopt if no peer is heard.
-  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const;
+  // Of the peers that are heard and not suspected.
+  [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const;
 
  private:
   struct Peer {

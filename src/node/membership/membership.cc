@@ -87,11 +87,8 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return last_suspicion_time_; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return GetSlot() ? config_.owner().rpc_address() : ""; }
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
-  void SetLoad(NodeLoad load, bool is_behind_schedule) override {
-    load_ = load;
-    is_behind_schedule_ = is_behind_schedule;
-  }
-  [[nodiscard]] std::optional<PeerLoad> GetPeerLoad() const override { return detector_.GetPeerLoad(); }
+  void SetLoad(const proto::NodeLoad& load) override { load_ = load; }
+  [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return detector_.ListPeerLoads(); }
 
   void SetLagging(bool is_lagging) override {
     if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
@@ -200,10 +197,7 @@ class MembershipImpl final : public Membership {
     heartbeat.set_is_lagging(is_lagging_);
     heartbeat.set_has_failed_disk(HasFailedDisk());
     heartbeat.set_has_heard_peer(has_heard_peer_);
-    heartbeat.set_late_read_share(static_cast<float>(load_.late_read_share));
-    heartbeat.set_late_transfer_share(static_cast<float>(load_.late_transfer_share));
-    heartbeat.set_egress_bytes_per_second(static_cast<float>(load_.egress_bytes_per_second));
-    heartbeat.set_is_behind_schedule(is_behind_schedule_);
+    *heartbeat.mutable_load() = load_;
     heartbeat.set_instance_id(instance_id_);
     heartbeat.set_sequence(++heartbeat_sequence_);
     return heartbeat;
@@ -255,9 +249,7 @@ class MembershipImpl final : public Membership {
     detector_.RecordHeartbeat(sender_slot, {.silent_slots = heartbeat.silent_slots() & current_slots,
                                             .is_lagging = heartbeat.is_lagging(),
                                             .has_failed_disk = heartbeat.has_failed_disk(),
-                                            .is_behind_schedule = heartbeat.is_behind_schedule(),
-                                            .load = {heartbeat.late_read_share(), heartbeat.late_transfer_share(),
-                                                     heartbeat.egress_bytes_per_second()}});
+                                            .load = heartbeat.load()});
   }
 
   // Returns false for an overtaken heartbeat: an abandoned connection can deliver its data long after a partition.
@@ -312,8 +304,7 @@ class MembershipImpl final : public Membership {
   uint32_t fenced_interval_count_ = 0;
   bool has_heard_peer_ = false;
   TimePoint last_suspicion_time_ = TimePoint::min();
-  NodeLoad load_;
-  bool is_behind_schedule_ = false;
+  proto::NodeLoad load_;
   bool is_lagging_ = false;
   uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());
   uint64_t heartbeat_sequence_ = 0;

@@ -46,9 +46,9 @@ class Membership {
   virtual void AddObserver(Callback<> observer) = 0;
 
   // Heartbeats carry both values.
-  virtual void SetLoad(NodeLoad load, bool is_behind_schedule) = 0;
-  // Returns nullopt if no peer is heard.
-  [[nodiscard]] virtual std::optional<PeerLoad> GetPeerLoad() const = 0;
+  virtual void SetLoad(const proto::NodeLoad& load) = 0;
+  // Of the peers that are heard and not suspected.
+  [[nodiscard]] virtual std::vector<proto::NodeLoad> ListPeerLoads() const = 0;
   // While set, this node and every peer that hears it count its slot as suspected, unless another is unreachable.
   virtual void SetLagging(bool is_lagging) = 0;
 };

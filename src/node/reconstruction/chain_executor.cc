@@ -9,22 +9,38 @@ namespace {
 
 // Failures are reported explicitly; these timeouts only release what a lost message leaves behind.
 constexpr Duration kViewerHopTimeout = 6s;
+constexpr Duration kSpareCapacityHopTimeout = 20s;
 constexpr Duration kBackgroundHopTimeout = 60s;
 // Partials are due this long before the result, which still has to reach the viewer.
 constexpr Duration kPartialLeadTime = 200ms;
-constexpr SocketBacklog::Path kPeerPath{.max_delay = 200ms, .is_internal = true};
+
+Duration GetHopTimeout(WorkClass work_class) {
+  if (work_class >= WorkClass::kRebuild) return kBackgroundHopTimeout;
+  return work_class >= WorkClass::kDeferred ? kSpareCapacityHopTimeout : kViewerHopTimeout;
+}
+
+Priority CombinePriorities(const std::map<size_t, Priority>& priorities) {
+  Priority combined{WorkClass::kIdle, TimePoint::max(), kNoCutoff};
+  for (const auto& [index, priority] : priorities) {
+    const AdmissionTime admission_time = std::min(combined.admission_time, priority.admission_time);
+    combined = std::min(combined, priority);
+    combined.admission_time = admission_time;
+  }
+  return combined;
+}
 
 }  // namespace
 
 ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store,
-                             PieceReader& piece_reader, EgressScheduler& egress)
+                             PieceReader& piece_reader, DiskScheduler& disk_scheduler, EgressScheduler& egress)
     : loop_(context.runtime.loop),
       membership_(membership),
       store_(store),
       piece_reader_(piece_reader),
+      disk_scheduler_(disk_scheduler),
       egress_(egress),
       slice_length_(egress.LimitSliceLength(size_t{context.options.delivery.chain_slice_kib} << 10)),
-      links_(context, membership, *this),
+      links_(context, membership, egress, *this),
       completed_chains_(
           GetCounter(context.runtime.metrics, "reconstructions_total", "Chains completed with this node as last hop.")),
       failed_chains_(GetCounter(context.runtime.metrics, "reconstruction_failures_total",
@@ -36,32 +52,32 @@ ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership,
   membership.AddObserver(lifetime_.Bind([this] { links_.DropStaleLinks(); }));
 }
 
-ChainExecutor::ChainId ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
+ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Completion<ChecksummedBuffer> done) {
   const std::optional<SlotIndex> own_slot = membership_.GetSlot();
   if (!own_slot) {
     PostResult(loop_, std::move(done), MakeError(ErrorCode::kUnavailable, "this node has no slot"));
-    return 0;
+    return {};
   }
 
   ResultKey key{request.replica->id, request.length, request.pieces};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
-    if (hop.priority.work_class == request.priority.work_class && hop.priority <= request.priority) {
-      hop.completions.push_back(std::move(done));
-      return hop.id;
-    }
+    const RequestId id{hop.id, hop.completions.size()};
+    hop.completions.push_back(std::move(done));
+    UpdateRequest(id, request.priority);
+    return id;
   }
   Hop& hop = GetOrCreateHop(loop_.GenerateRandom());
   shareable_chains_[key] = hop.id;
   hop.result_key = std::move(key);
+  hop.request_priorities[0] = request.priority;
   hop.completions.push_back(std::move(done));
 
   proto::HopTask common_task;
   common_task.set_replica_id(std::to_underlying(request.replica->id));
   common_task.set_length(request.length);
   common_task.set_slice_length(slice_length_);
-  common_task.set_work_class(std::to_underlying(request.priority.work_class));
-  common_task.set_time_to_deadline_us((request.priority.deadline - kPartialLeadTime - loop_.Now()).count());
+  *common_task.mutable_priority() = EncodePriority(request.priority);
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
   common_task.mutable_batch_parts()->Add(request.batch_parts.begin(), request.batch_parts.end());
   const auto tasks =
@@ -77,17 +93,38 @@ ChainExecutor::ChainId ChainExecutor::ComputeXor(const Request& request, Complet
   }
   hop.failure_recipients = hop.required_peers;
   StartHop(hop, tasks.at(*own_slot));
-  return message.chain_id();
+  return {message.chain_id(), 0};
 }
 
-void ChainExecutor::CancelRequest(ChainId id) {
+void ChainExecutor::CancelRequest(RequestId id) {
   // Posted, so that a request that replaces this one can still join the chain.
-  loop_.Post(lifetime_.Bind([this, id] {
-    const auto hop = hops_.find(id);
-    if (hop == hops_.end() || ++hop->second.cancelled_request_count < hop->second.completions.size()) return;
-    hop->second.completions.clear();
-    FailHop(hop->second, {ErrorCode::kUnavailable, "cancelled"});
-  }));
+  loop_.Post(lifetime_.Bind([this, id] { UpdateRequest(id, std::nullopt); }));
+}
+
+void ChainExecutor::UpdateRequest(RequestId id, const std::optional<Priority>& priority) {
+  const auto entry = hops_.find(id.chain);
+  if (entry == hops_.end()) return;
+  Hop& hop = entry->second;
+  const Priority previous_priority = CombinePriorities(hop.request_priorities);
+  hop.request_priorities.erase(id.index);
+  if (priority) hop.request_priorities[id.index] = *priority;
+  if (hop.request_priorities.empty()) {
+    hop.completions.clear();
+    return FailHop(hop, {ErrorCode::kUnavailable, "cancelled"});
+  }
+  const Priority combined_priority = CombinePriorities(hop.request_priorities);
+  if (combined_priority == previous_priority) return;
+  proto::ChainMessage message;
+  message.set_chain_id(hop.id);
+  *message.mutable_priority() = EncodePriority(combined_priority);
+  SendToSlots(hop.failure_recipients, message);
+  SetHopPriority(hop, message.priority());
+}
+
+void ChainExecutor::SendToSlots(SlotMask slots, proto::ChainMessage& message) {
+  for (SlotIndex slot = 0; membership_.GetSlot() && slot < kMaxGroupSize; ++slot) {
+    if (HasSlot(slots, slot)) links_.Send(slot, message);
+  }
 }
 
 void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer payload) {
@@ -96,6 +133,11 @@ void ChainExecutor::OnPeerMessage(const proto::ChainMessage& message, Buffer pay
     if (hop == hops_.end()) return;
     hop->second.failure_recipients &= ~GetSlotBit(message.sender_slot());
     return FailHop(hop->second, DecodeError(message.failure()));
+  }
+  if (message.has_priority()) {
+    if (const auto hop = hops_.find(message.chain_id()); hop != hops_.end())
+      SetHopPriority(hop->second, message.priority());
+    return;
   }
   Hop& hop = GetOrCreateHop(message.chain_id());
   if (message.has_task() && !hop.partial) return StartForwardingHop(hop, message);
@@ -130,37 +172,47 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
   const proto::HopTask& task = message.task();
   hop.failure_recipients = GetSlotBit(message.sender_slot());
   if (task.length() == 0 || task.length() > kMaxUnitLength || task.slice_length() == 0 || task.pieces().empty() ||
-      task.work_class() > std::to_underlying(WorkClass::kIdle) ||
       std::cmp_greater_equal(task.downstream_slot(), membership_.GetGroupConfig().slots_size())) {
     return FailHop(hop, {ErrorCode::kInvalidArgument, "invalid hop task: " + task.ShortDebugString()});
   }
   hop.required_peers = GetSlotBit(message.sender_slot()) | GetSlotBit(task.downstream_slot());
   StartHop(hop, task);
-  // A rebuild saturates the receiver's link, so its delays are no evidence about this one.
-  std::optional<SocketBacklog::Path> path;
-  if (hop.priority.work_class < WorkClass::kRebuild) path = kPeerPath;
   hop.transfer.emplace(egress_,
                        EgressScheduler::TransferOptions{
                            .priority = hop.priority,
-                           .channel = &links_.GetChannel(task.downstream_slot()),
-                           .slice_length = task.slice_length(),
-                           .path = path,
+                           .flow = &links_.GetFlow(task.downstream_slot()),
+                           .max_slice_length = task.slice_length(),
                            .send_slice = [this, &hop](size_t offset, size_t length) { SendSlice(hop, offset, length); },
                        });
 }
 
 void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.task = task;
-  hop.priority = {static_cast<WorkClass>(task.work_class()), loop_.Now() + Duration(task.time_to_deadline_us())};
+  SetHopPriority(hop, task.priority());
   hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(),
                                              std::span(task.upstream_slots().data(), task.upstream_slots_size()));
   for (const SlotIndex slot : task.upstream_slots()) hop.required_peers |= GetSlotBit(slot % kMaxGroupSize);
-  if (hop.priority.work_class >= WorkClass::kRebuild) hop.timer->StartAfter(kBackgroundHopTimeout);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
     if (!replica) return FailHop(hop, replica.error());
     ReadLocalPieces(hop, *replica);
   }));
+}
+
+proto::HopPriority ChainExecutor::EncodePriority(const Priority& priority) const {
+  proto::HopPriority message;
+  message.set_work_class(std::to_underlying(priority.work_class));
+  message.set_time_to_deadline_us((priority.deadline - kPartialLeadTime - loop_.Now()).count());
+  message.set_admission_unix_us(priority.admission_time);
+  return message;
+}
+
+void ChainExecutor::SetHopPriority(Hop& hop, const proto::HopPriority& priority) {
+  hop.priority = {std::min(static_cast<WorkClass>(priority.work_class()), WorkClass::kIdle),
+                  loop_.Now() + Duration(priority.time_to_deadline_us()), priority.admission_unix_us()};
+  hop.timer->StartAfter(GetHopTimeout(hop.priority.work_class));
+  for (const DiskScheduler::OperationId read : hop.reads) disk_scheduler_.SetPriority(read, hop.priority);
+  if (hop.transfer) hop.transfer->SetPriority(hop.priority);
 }
 
 void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
@@ -175,18 +227,17 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
       return FailHop(hop, {ErrorCode::kInvalidArgument, fmt::format("the batch has no part for piece {}", code)});
     }
     const bool is_needed_again = first_unplayed_unit > 0 && !piece.is_parity && piece.index >= first_unplayed_unit;
-    piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime,
-                       [this, &hop, part](Result<ChecksummedBuffer> data) {
-                         if (!data) return FailHop(hop, data.error());
-                         if (part) {
-                           const ByteSpan bytes = data->buffer.span();
-                           hop.partial->AddLocalPieceAt(part->offset,
-                                                        bytes.first(std::min(bytes.size(), part->length)));
-                         } else {
-                           hop.partial->AddLocalPiece(std::exchange(*data, {}));
-                         }
-                         AdvanceHop(hop);
-                       });
+    const auto add_piece = [this, &hop, part](Result<ChecksummedBuffer> data) {
+      if (!data) return FailHop(hop, data.error());
+      if (part) {
+        const ByteSpan bytes = data->buffer.span();
+        hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)));
+      } else {
+        hop.partial->AddLocalPiece(std::exchange(*data, {}));
+      }
+      AdvanceHop(hop);
+    };
+    hop.reads.push_back(piece_reader_.Read({replica, piece, hop.priority, is_needed_again}, hop.lifetime, add_piece));
   }
 }
 
@@ -223,9 +274,7 @@ void ChainExecutor::FailHop(Hop& hop, const Error& error) {
   proto::ChainMessage message;
   message.set_chain_id(hop.id);
   EncodeError(error, *message.mutable_failure());
-  for (SlotIndex slot = 0; membership_.GetSlot() && slot < kMaxGroupSize; ++slot) {
-    if (HasSlot(hop.failure_recipients, slot)) links_.Send(slot, message);
-  }
+  SendToSlots(hop.failure_recipients, message);
   if (!hop.completions.empty()) failed_chains_.Increment();
   FinishHop(hop, std::unexpected(error));
 }
@@ -240,6 +289,7 @@ void ChainExecutor::FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result)
   for (auto& completion : hop.completions) {
     PostResult(loop_, Completion<ChecksummedBuffer>(lifetime_.Bind(std::move(completion))), result);
   }
+  for (const DiskScheduler::OperationId read : hop.reads) disk_scheduler_.Cancel(read);
   hops_.erase(ChainId{hop.id});
 }
 

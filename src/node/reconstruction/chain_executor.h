@@ -22,6 +22,11 @@ class ChainExecutor : private PeerLinks::Observer {
  public:
   using ChainId = uint64_t;
 
+  struct RequestId {
+    ChainId chain = 0;
+    size_t index = 0;
+  };
+
   struct Request {
     ReplicaHandle replica;  // Need not be stored on this node.
     std::vector<PieceId> pieces;
@@ -34,13 +39,15 @@ class ChainExecutor : private PeerLinks::Observer {
   };
 
   ChainExecutor(const NodeContext& context, Membership& membership, ReplicaStore& store, PieceReader& piece_reader,
-                EgressScheduler& egress);
+                DiskScheduler& disk_scheduler, EgressScheduler& egress);
 
-  // Requests for the same result share one chain, whose id is returned. Fails with kDataLoss if an input is corrupt or
-  // missing.
-  ChainId ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
+  // Requests for the same result share one chain, which runs at the highest of their priorities. Fails with kDataLoss
+  // if an input is corrupt or missing.
+  RequestId ComputeXor(const Request& request, Completion<ChecksummedBuffer> done);
   // Withdraws one request, whose completion may or may not run. All hops stop once the chain has no request left.
-  void CancelRequest(ChainId id);
+  void CancelRequest(RequestId id);
+  // Reorders the waiting reads and transfers of all hops.
+  void SetPriority(RequestId id, const Priority& priority) { UpdateRequest(id, priority); }
 
   [[nodiscard]] size_t active_hop_count() const { return hops_.size(); }
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
@@ -62,11 +69,12 @@ class ChainExecutor : private PeerLinks::Observer {
     SlotMask failure_recipients = 0;
     std::unique_ptr<PartialXor> partial;                // Absent until the task has arrived.
     std::optional<EgressScheduler::Transfer> transfer;  // Absent in the last hop.
+    std::vector<DiskScheduler::OperationId> reads;
 
     ResultKey result_key;  // The rest is for the last hop only.
     Checksum output_checksum = 0;
     std::vector<Completion<ChecksummedBuffer>> completions;
-    size_t cancelled_request_count = 0;
+    std::map<size_t, Priority> request_priorities;  // By index in completions; without the cancelled ones.
     Lifetime lifetime;
   };
 
@@ -76,6 +84,11 @@ class ChainExecutor : private PeerLinks::Observer {
   Hop& GetOrCreateHop(ChainId id);
   void StartForwardingHop(Hop& hop, const proto::ChainMessage& message);
   void StartHop(Hop& hop, const proto::HopTask& task);
+  // Cancels the request if `priority` is absent.
+  void UpdateRequest(RequestId id, const std::optional<Priority>& priority);
+  void SendToSlots(SlotMask slots, proto::ChainMessage& message);
+  [[nodiscard]] proto::HopPriority EncodePriority(const Priority& priority) const;
+  void SetHopPriority(Hop& hop, const proto::HopPriority& priority);
   void ReadLocalPieces(Hop& hop, const ReplicaHandle& replica);
   void AdvanceHop(Hop& hop);
   void SendSlice(Hop& hop, size_t offset, size_t length);
@@ -86,6 +99,7 @@ class ChainExecutor : private PeerLinks::Observer {
   const Membership& membership_;
   ReplicaStore& store_;
   PieceReader& piece_reader_;
+  DiskScheduler& disk_scheduler_;
   EgressScheduler& egress_;
   uint32_t slice_length_;
   PeerLinks links_;

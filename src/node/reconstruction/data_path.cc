@@ -13,7 +13,7 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
       disk_scheduler_(context.runtime, context.disk, context.options.disk_mib_s,
                       FromSeconds(context.options.delivery.slack_guard_s), egress_),
       piece_reader_(context, store, disk_scheduler_),
-      chain_executor_(context, membership, store, piece_reader_, egress_) {}
+      chain_executor_(context, membership, store, piece_reader_, disk_scheduler_, egress_) {}
 
 void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) {
   piece_reader_.Read({std::move(replica), piece, GetPriority(priority)}, lifetime_,

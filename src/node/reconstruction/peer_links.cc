@@ -12,11 +12,13 @@ constexpr Duration kKeepaliveInterval = 200ms;
 constexpr int kMaxSilentTickCount = 4;
 // Longer than any reconstruction may take.
 constexpr Duration kIdleTimeout = 120s;
+constexpr int kProbedPeerCount = 3;
+constexpr size_t kMaxProbeLength = size_t{64} << 10;
 
 }  // namespace
 
 PeerLinks::Link::Link(PeerLinks& links, std::unique_ptr<Channel> link_channel)
-    : owner(links), channel(std::move(link_channel)) {
+    : owner(links), channel(std::move(link_channel)), flow(links.egress_, *channel, /*is_peer=*/true) {
   channel->SetHandler(*this, {.max_payload_length = kMaxUnitLength});
 }
 
@@ -36,16 +38,19 @@ void PeerLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
   owner.observer_.OnPeerMessage(message, std::move(payload));
 }
 
-PeerLinks::PeerLinks(const NodeContext& context, const Membership& membership, Observer& observer)
+PeerLinks::PeerLinks(const NodeContext& context, const Membership& membership, EgressScheduler& egress,
+                     Observer& observer)
     : context_(context),
       membership_(membership),
+      egress_(egress),
       observer_(observer),
       keepalive_timer_(context.runtime.loop.CreateTimer([this] { CheckLinks(); })) {
+  egress.SetProbeHandler([this] { ProbePeers(); });
   context.rpc_server.AddChannelService(kServiceName,
                                        [this](std::unique_ptr<Channel> channel) { AddLink(std::move(channel)); });
 }
 
-Channel& PeerLinks::GetChannel(SlotIndex slot) {
+PeerLinks::Link& PeerLinks::GetOutgoingLink(SlotIndex slot) {
   Link*& link = outgoing_links_[slot];
   if (link == nullptr) {
     const std::string& address = membership_.GetGroupConfig().slots(static_cast<int>(slot)).internal_address();
@@ -54,17 +59,32 @@ Channel& PeerLinks::GetChannel(SlotIndex slot) {
     link->address = address;
   }
   link->last_use_time = context_.runtime.loop.Now();
-  return *link->channel;
+  return *link;
 }
 
 void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload) {
   message.set_sender_slot(membership_.GetSlot().value_or(0));
-  Channel& channel = GetChannel(slot);
-  if (std::string& address = outgoing_links_.at(slot)->sender_address; address.empty()) {
+  Link& link = GetOutgoingLink(slot);
+  if (std::string& address = link.sender_address; address.empty()) {
     address = GetSlotAddress(membership_.GetGroupConfig(), message.sender_slot());
     message.set_sender_address(address);
   }
-  channel.Send(message, std::move(payload));
+  link.channel->Send(message, std::move(payload));
+}
+
+void PeerLinks::ProbePeers() {
+  const std::optional<SlotIndex> own_slot = membership_.GetSlot();
+  const int group_size = membership_.GetGroupConfig().slots_size();
+  const Buffer padding = Buffer::AllocateZeroed(egress_.LimitSliceLength(kMaxProbeLength));
+  for (int i = 0, probe_count = 0; own_slot && i < group_size && probe_count < kProbedPeerCount; ++i) {
+    last_probed_slot_ = (last_probed_slot_ + 1) % group_size;
+    if (last_probed_slot_ == own_slot || HasSlot(membership_.GetSuspectedSlots(), last_probed_slot_)) continue;
+    ++probe_count;
+    Link& link = GetOutgoingLink(last_probed_slot_);
+    if (!link.flow.is_idle()) continue;
+    link.flow.RecordWrite(padding.size());
+    link.channel->Send(proto::ChainMessage(), padding);
+  }
 }
 
 void PeerLinks::DropStaleLinks() {

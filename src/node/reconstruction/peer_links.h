@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "node/membership/membership.h"
+#include "node/scheduling/egress_scheduler.h"
 #include "protocol/chain.pb.h"
-#include "protocol/channel.h"
 
 namespace stripecast {
 
@@ -19,14 +19,14 @@ class PeerLinks {
    public:
     virtual ~Observer() = default;
     virtual void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) = 0;
-    // Messages to or from `slot` may be lost. The channel to `slot` may be destroyed after this call.
+    // Messages to or from `slot` may be lost. The flow to `slot` may be destroyed after this call.
     virtual void OnPeerFailure(SlotIndex slot, const Error& error) = 0;
   };
 
-  PeerLinks(const NodeContext& context, const Membership& membership, Observer& observer);
+  PeerLinks(const NodeContext& context, const Membership& membership, EgressScheduler& egress, Observer& observer);
 
   // Both require that this node holds a slot, and that `slot` is one of its group.
-  Channel& GetChannel(SlotIndex slot);
+  EgressScheduler::Flow& GetFlow(SlotIndex slot) { return GetOutgoingLink(slot).flow; }
   void Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload = {});
 
   // Fails the links to nodes that no longer hold their slot, and all links if this node holds none.
@@ -40,6 +40,7 @@ class PeerLinks {
 
     PeerLinks& owner;
     std::unique_ptr<Channel> channel;
+    EgressScheduler::Flow flow;
     std::optional<SlotIndex> slot;  // Of an incoming link, known from its first message.
     std::string address;            // Empty for an incoming link.
     std::string sender_address;     // Of the node that opened the link; empty before its first message.
@@ -47,6 +48,9 @@ class PeerLinks {
     TimePoint last_use_time;
   };
 
+  Link& GetOutgoingLink(SlotIndex slot);
+  // Sends a slice of padding to a few peers; see LinkRateEstimator.
+  void ProbePeers();
   Link& AddLink(std::unique_ptr<Channel> channel);
   void CloseLink(Link& link, std::string_view cause);
   void CloseIncomingLinks(SlotMask slots);
@@ -54,9 +58,11 @@ class PeerLinks {
 
   NodeContext context_;
   const Membership& membership_;
+  EgressScheduler& egress_;
   Observer& observer_;
   std::list<Link> links_;
   std::map<SlotIndex, Link*> outgoing_links_;
+  SlotIndex last_probed_slot_ = 0;
   std::unique_ptr<Timer> keepalive_timer_;
 };
 

@@ -14,12 +14,15 @@ PieceReader::PieceReader(const NodeContext& context, ReplicaStore& store, DiskSc
       read_failures_(GetCounter(context.runtime.metrics, "piece_read_failures_total",
                                 "Pieces that were unreadable or failed their checksum.")) {}
 
-void PieceReader::Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done) {
+DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifetime& owner,
+                                             Completion<ChecksummedBuffer> done) {
   const ReplicaLayout& replica = *request.replica;
   done = owner.Bind(std::move(done));
   auto location = store_.LocatePiece(replica, request.piece);
-  if (!location)
-    return PostResult(loop_, std::move(done), MakeError(ErrorCode::kDataLoss, "{}", location.error().message));
+  if (!location) {
+    PostResult(loop_, std::move(done), MakeError(ErrorCode::kDataLoss, "{}", location.error().message));
+    return 0;
+  }
 
   // Scrub must see the disk, so idle work bypasses the cache.
   const auto cached = cache_index_.find({replica.id, request.piece});
@@ -27,16 +30,15 @@ void PieceReader::Read(const Request& request, const Lifetime& owner, Completion
     cache_hits_.Increment();
     PostResult(loop_, std::move(done), cached->second->second);
     if (!request.is_needed_again) RemoveFromCache(cached->second);
-    return;
+    return 0;
   }
-  disk_scheduler_.Read({.path = std::move(location->path),
-                        .offset = location->offset,
-                        .length = GetPieceLength(replica.manifest, replica.map, request.piece),
-                        .priority = request.priority,
-                        .owner = owner.GetToken()},
-                       [this, request, done = std::move(done)](Result<DiskRead> read) mutable {
-                         done(VerifyRead(request, std::move(read)));
-                       });
+  return disk_scheduler_.Read({.path = std::move(location->path),
+                               .offset = location->offset,
+                               .length = GetPieceLength(replica.manifest, replica.map, request.piece),
+                               .priority = request.priority},
+                              [this, request, done = std::move(done)](Result<DiskRead> read) mutable {
+                                done(VerifyRead(request, std::move(read)));
+                              });
 }
 
 Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result<DiskRead> read) {

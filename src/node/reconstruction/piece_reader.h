@@ -24,9 +24,9 @@ class PieceReader {
 
   PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler);
 
-  // The read and `done` are dropped if `owner` ends first. Fails with kDataLoss if the piece is absent or damaged;
-  // any other error may be transient.
-  void Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done);
+  // `done` is dropped if `owner` ends first. Fails with kDataLoss if the piece is absent or damaged; any other error
+  // may be transient. Returns the id of the disk operation, or 0 if there is none.
+  DiskScheduler::OperationId Read(const Request& request, const Lifetime& owner, Completion<ChecksummedBuffer> done);
 
  private:
   using CacheKey = std::pair<ReplicaId, PieceId>;

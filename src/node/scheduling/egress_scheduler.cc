@@ -9,46 +9,89 @@ namespace {
 
 // How far the scheduler may run ahead of the link. It must stay below the queue of a switch port or shaper,
 // and above the usual lateness of a timer.
-constexpr double kBurstSeconds = 0.016;
-// Whatever runs ahead waits in that queue, in front of the first units of seeks. Only a node that is catching up
-// therefore uses this part of the burst. See journal/startup-latency.md.
-constexpr double kCatchUpBurstSeconds = 0.006;
-constexpr Duration kCatchUpDuration = 100ms;
+constexpr double kBurstSeconds = 0.014;
 // The time that one slice may occupy the link, and the pause between sends on a saturated link.
 constexpr double kSliceSeconds = 0.004;
+// Bounds the pause after bytes that were charged at a rate which has since recovered.
+constexpr double kMaxDeficitSeconds = 0.1;
 constexpr Duration kSaturatedBacklog = 25ms;
 constexpr size_t kMinSliceLength = 8192;
 // A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
 constexpr double kSliceOverheadBytes = 200;
+constexpr Duration kStallTimeout = 1s;
 
 }  // namespace
+
+EgressScheduler::Flow::Flow(EgressScheduler& scheduler, Channel& channel, bool is_peer)
+    : scheduler_(scheduler), channel_(channel), is_peer_(is_peer) {
+  SetExpectedRate(0);
+}
+
+void EgressScheduler::Flow::SetExpectedRate(double bytes_per_second) {
+  const double link_rate = scheduler_.max_bytes_per_second_;
+  window_.SetExpectedRate(bytes_per_second > 0 ? std::min(bytes_per_second, link_rate) : link_rate);
+}
+
+void EgressScheduler::Flow::RecordWrite(size_t length) { scheduler_.RecordWrite(this, length, scheduler_.loop_.Now()); }
+
+bool EgressScheduler::Flow::IsStalled() const { return window_.GetStallDuration() >= kStallTimeout; }
+
+bool EgressScheduler::Flow::CanSend() {
+  if (channel_.IsBlocked()) {
+    channel_.WaitUnblocked(lifetime_.Bind([this] { ResumeTransfers(); }));
+    return false;
+  }
+  if (window_.IsFull() && waiting_transfers_.empty()) window_.Refresh(channel_.GetSendStatistics());
+  return !window_.IsFull();
+}
+
+void EgressScheduler::Flow::Poll(TimePoint now) {
+  if (now >= next_poll_time_) {
+    const bool was_stalled = IsStalled();
+    const SendWindow::Progress progress = window_.Update(channel_.GetSendStatistics(), now);
+    // A lower estimate counts delivered bytes, so it already leaves room for retransmissions.
+    if (scheduler_.estimator_.bytes_per_second() == scheduler_.max_bytes_per_second_) {
+      scheduler_.ChargeLink(progress.retransmitted_bytes, now);
+    }
+    // An unreachable receiver says nothing about the link, and is not worth frequent polls.
+    if (IsStalled()) {
+      next_poll_time_ = now + (kStallTimeout / 4);
+    } else {
+      scheduler_.estimator_.RecordProgress(progress, is_peer_);
+    }
+    if (IsStalled() != was_stalled && on_stall_changed_) on_stall_changed_();
+    if (!window_.IsFull() && !channel_.IsBlocked()) ResumeTransfers();
+  }
+  if (!window_.is_idle()) scheduler_.SchedulePoll(*this, now);
+}
+
+void EgressScheduler::Flow::ResumeTransfers() {
+  for (Transfer* transfer : std::exchange(waiting_transfers_, {})) scheduler_.Enqueue(*transfer);
+}
 
 EgressScheduler::Transfer::Transfer(EgressScheduler& scheduler, TransferOptions options)
     : Job{.priority = options.priority}, scheduler_(scheduler), options_(std::move(options)) {}
 
 EgressScheduler::Transfer::~Transfer() {
+  if (options_.flow != nullptr && !is_queued && remaining_bytes > 0)
+    std::erase(options_.flow->waiting_transfers_, this);
   scheduler_.queue_.Remove(*this);
-  const auto [begin, end] = scheduler_.blocked_transfers_.equal_range(options_.channel);
-  const auto entry = std::find_if(begin, end, [this](const auto& candidate) { return candidate.second == this; });
-  if (entry != end) scheduler_.blocked_transfers_.erase(entry);
 }
 
 void EgressScheduler::Transfer::AddBytes(size_t byte_count) {
-  const bool was_idle = remaining_bytes == 0;
-  remaining_bytes += byte_count;
-  if (was_idle) scheduler_.Enqueue(*this);
+  scheduler_.queue_.SetRemainingBytes(*this, remaining_bytes + byte_count);
+  if (remaining_bytes == byte_count) scheduler_.Enqueue(*this);
 }
 
 EgressScheduler::EgressScheduler(Runtime runtime, double link_mbit, Duration slack_guard)
     : loop_(runtime.loop),
-      bytes_per_second_(GetLinkGoodput(link_mbit) / 8),
-      link_bytes_(bytes_per_second_, bytes_per_second_ * kBurstSeconds, loop_.Now()),
-      queue_(bytes_per_second_, slack_guard, loop_.Now()),
-      socket_backlog_(bytes_per_second_, loop_.Now()),
+      max_bytes_per_second_(GetLinkGoodput(link_mbit) / 8),
+      estimator_(max_bytes_per_second_, loop_.Now()),
+      link_seconds_(1, kBurstSeconds, loop_.Now()),
+      queue_(max_bytes_per_second_, slack_guard, loop_.Now()),
       pacing_timer_(loop_.CreateTimer([this] { SendBatch(); })),
-      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")),
-      backoff_seconds_(GetCounter(runtime.metrics, "egress_backoff_seconds_total",
-                                  "Link time left to data that was late in sockets.")) {}
+      poll_timer_(loop_.CreateTimer([this] { PollFlows(); })),
+      sent_bytes_(GetCounter(runtime.metrics, "egress_bytes_total", "Payload sent to viewers, peers and clients.")) {}
 
 void EgressScheduler::SendPaced(size_t byte_count, Priority priority, std::function<void(size_t, size_t)> send_slice,
                                 Callback<> on_sent) {
@@ -58,19 +101,27 @@ void EgressScheduler::SendPaced(size_t byte_count, Priority priority, std::funct
     if (offset + length == byte_count) owned_transfers_.extract(id).mapped().second();
   };
   auto transfer = std::make_unique<Transfer>(
-      *this,
-      TransferOptions{.priority = priority, .slice_length = LimitSliceLength(byte_count), .send_slice = count_slice});
+      *this, TransferOptions{.priority = priority, .max_slice_length = byte_count, .send_slice = count_slice});
   transfer->AddBytes(byte_count);
   owned_transfers_.try_emplace(id, std::move(transfer), std::move(on_sent));
 }
 
 void EgressScheduler::RecordControlPacket(TimePoint now, size_t length) {
-  link_bytes_.Consume(static_cast<double>(length), now);
+  ChargeLink(static_cast<double>(length), now);
 }
 
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
-  const auto max_length = static_cast<size_t>(bytes_per_second_ * kSliceSeconds);
+  const auto max_length = static_cast<size_t>(estimator_.bytes_per_second() * kSliceSeconds);
   return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(max_length)));
+}
+
+bool EgressScheduler::IsSaturated(const Priority& priority) const {
+  return queue_.GetBacklog(priority) >= kSaturatedBacklog;
+}
+
+void EgressScheduler::ChargeLink(double byte_count, TimePoint now) {
+  const double max_seconds = link_seconds_.GetBalance(now) + kMaxDeficitSeconds;
+  link_seconds_.Consume(std::min(byte_count / estimator_.bytes_per_second(), max_seconds), now);
 }
 
 void EgressScheduler::Enqueue(Transfer& transfer) {
@@ -78,13 +129,8 @@ void EgressScheduler::Enqueue(Transfer& transfer) {
   if (!std::exchange(is_send_pending_, true)) loop_.Post(lifetime_.Bind([this] { SendBatch(); }));
 }
 
-bool EgressScheduler::IsSaturated(const Priority& priority) const {
-  return queue_.GetBacklog(priority) >= kSaturatedBacklog;
-}
-
-void EgressScheduler::BeginCatchUp() { catch_up_end_time_ = loop_.Now() + kCatchUpDuration; }
-
 void EgressScheduler::SendBatch() {
+  PollFlows();
   SendSlices();
   on_progress_();
 }
@@ -92,15 +138,13 @@ void EgressScheduler::SendBatch() {
 void EgressScheduler::SendSlices() {
   // One clock reading for the whole call bounds it to one burst, so that sockets are read in between.
   const TimePoint now = loop_.Now();
-  socket_backlog_.PollSamples(now);
   while (WorkQueue::Job* const job = queue_.SelectJob(now)) {
-    const double min_balance = now < catch_up_end_time_ ? 0 : bytes_per_second_ * kCatchUpBurstSeconds;
-    if (link_bytes_.GetBalance(now) <= min_balance) {
-      return pacing_timer_->StartAt(now + link_bytes_.GetDelay(min_balance + (bytes_per_second_ * kSliceSeconds), now));
-    }
+    if (link_seconds_.GetBalance(now) <= 0)
+      return pacing_timer_->StartAt(now + link_seconds_.GetDelay(kSliceSeconds, now));
     auto& transfer = static_cast<Transfer&>(*job);
-    if (transfer.options_.channel != nullptr && transfer.options_.channel->IsBlocked()) {
-      WaitForChannel(transfer);
+    if (Flow* const flow = transfer.options_.flow; flow != nullptr && !flow->CanSend()) {
+      queue_.Remove(transfer);
+      flow->waiting_transfers_.push_back(&transfer);
     } else {
       SendSlice(transfer, now);
     }
@@ -110,27 +154,38 @@ void EgressScheduler::SendSlices() {
 
 void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
   const TransferOptions& options = transfer.options_;
-  const size_t length = std::min(transfer.remaining_bytes, options.slice_length);
-  const double wire_length = static_cast<double>(length) + kSliceOverheadBytes;
-  const double charged_length = wire_length / socket_backlog_.GetRateShare(now);
-  link_bytes_.Consume(charged_length, now);
-  backoff_seconds_.Increment((charged_length - wire_length) / bytes_per_second_);
-  if (options.path) socket_backlog_.RecordSlice(*options.channel, length, *options.path, now);
+  size_t length = LimitSliceLength(std::min(transfer.remaining_bytes, options.max_slice_length));
+  if (options.flow != nullptr) length = std::min(length, options.flow->window_.GetLength() / 2);
+  RecordWrite(options.flow, length, now);
   queue_.RecordService(transfer, length, now);
   sent_bytes_.Increment(static_cast<double>(length));
-  transfer.remaining_bytes -= length;
-  if (transfer.remaining_bytes == 0) queue_.Remove(transfer);
+  if (length == transfer.remaining_bytes) queue_.Remove(transfer);
+  queue_.SetRemainingBytes(transfer, transfer.remaining_bytes - length);
   const auto send_slice = options.send_slice;  // A copy, since the call may destroy the transfer.
   send_slice(std::exchange(transfer.offset_, transfer.offset_ + length), length);
 }
 
-void EgressScheduler::WaitForChannel(Transfer& transfer) {
-  Channel* const channel = transfer.options_.channel;
-  queue_.Remove(transfer);
-  blocked_transfers_.emplace(channel, &transfer);
-  channel->WaitUnblocked([this, channel] {
-    while (const auto entry = blocked_transfers_.extract(channel)) Enqueue(*entry.mapped());
-  });
+void EgressScheduler::RecordWrite(Flow* flow, size_t length, TimePoint now) {
+  ChargeLink(static_cast<double>(length) + kSliceOverheadBytes, now);
+  if (flow == nullptr) return;
+  if (flow->window_.is_idle()) SchedulePoll(*flow, now);
+  flow->window_.RecordWrite(length, now);
+}
+
+void EgressScheduler::SchedulePoll(Flow& flow, TimePoint now) {
+  pending_polls_.push_back({now + SendWindow::kPollInterval, &flow, flow.lifetime_.GetToken()});
+  if (!poll_timer_->IsRunning()) poll_timer_->StartAt(pending_polls_.back().time);
+}
+
+void EgressScheduler::PollFlows() {
+  const TimePoint now = loop_.Now();
+  for (; !pending_polls_.empty() && pending_polls_.front().time <= now; pending_polls_.pop_front()) {
+    if (!pending_polls_.front().flow_token.expired()) pending_polls_.front().flow->Poll(now);
+  }
+  // On a busy link, each batch of sends polls the flows that are due.
+  if (!pending_polls_.empty() && !poll_timer_->IsRunning()) poll_timer_->StartAt(pending_polls_.back().time);
+  if (estimator_.Update(now)) probe_peers_();
+  queue_.set_bytes_per_second(estimator_.bytes_per_second());
 }
 
 }  // namespace stripecast

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "io/runtime.h"
-#include "node/scheduling/socket_backlog.h"
+#include "node/scheduling/link_rate_estimator.h"
 #include "node/scheduling/work_queue.h"
 #include "protocol/channel.h"
 
@@ -15,15 +15,51 @@ namespace stripecast {
 // What a short message or a TCP acknowledgement occupies on a link.
 constexpr size_t kControlPacketLength = 100;
 
-// Paces all of a node's bulk traffic to its link, one slice at a time in WorkQueue order. The queue stays here instead
-// of in socket buffers: a transfer whose channel is blocked is skipped until the channel drains. Not thread-safe.
+// Paces all of a node's bulk traffic to the estimated rate of its link, one slice at a time in WorkQueue order. The
+// queue stays here instead of in socket buffers: a transfer is skipped while its channel is blocked or its SendWindow
+// is full. The link is also charged for retransmissions. Not thread-safe.
 class EgressScheduler {
  public:
+  class Transfer;
+
+  // The scheduler's state for one channel. It is polled only while it has undelivered bytes.
+  class Flow {
+   public:
+    // `scheduler` and `channel` must outlive the flow, and the flow its transfers.
+    Flow(EgressScheduler& scheduler, Channel& channel, bool is_peer);
+
+    // `bytes_per_second` is the receiver's downlink, or 0 if that is unknown.
+    void SetExpectedRate(double bytes_per_second);
+    // Charges `length` bytes that the caller sends at once.
+    void RecordWrite(size_t length);
+
+    [[nodiscard]] bool is_idle() const { return window_.is_idle(); }
+    // Returns whether the network has delivered nothing for a while, although the receiver has room.
+    [[nodiscard]] bool IsStalled() const;
+    // `handler` runs when IsStalled changes. It may destroy transfers, but not the flow.
+    void SetStallHandler(Callback<> handler) { on_stall_changed_ = std::move(handler); }
+
+   private:
+    friend class EgressScheduler;
+
+    [[nodiscard]] bool CanSend();
+    void Poll(TimePoint now);
+    void ResumeTransfers();
+
+    EgressScheduler& scheduler_;
+    Channel& channel_;
+    bool is_peer_;
+    SendWindow window_;
+    TimePoint next_poll_time_;
+    std::vector<Transfer*> waiting_transfers_;
+    Callback<> on_stall_changed_;
+    Lifetime lifetime_;
+  };
+
   struct TransferOptions {
     Priority priority;
-    Channel* channel = nullptr;  // If set, it must outlive the transfer.
-    size_t slice_length = 0;
-    std::optional<SocketBacklog::Path> path;  // Of `channel`; absent if the receiver may explain any delay.
+    Flow* flow = nullptr;
+    size_t max_slice_length = 0;
     // Sends the given range. It may destroy the transfer.
     std::function<void(size_t offset, size_t length)> send_slice;
   };
@@ -39,7 +75,7 @@ class EgressScheduler {
 
     // Makes `byte_count` more bytes available. Nothing is sent inside this call.
     void AddBytes(size_t byte_count);
-    void SetWorkClass(WorkClass work_class) { scheduler_.queue_.SetWorkClass(*this, work_class); }
+    void SetPriority(const Priority& new_priority) { scheduler_.queue_.SetPriority(*this, new_priority); }
 
    private:
     friend class EgressScheduler;
@@ -67,34 +103,44 @@ class EgressScheduler {
 
   // Returns whether the data that is ready and goes before `priority` keeps the link busy until a disk read completes.
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;
-  // For a short time, runs further ahead of the link, so that a late timer leaves it idle less often.
-  void BeginCatchUp();
+  // See WorkQueue.
+  void SetAdmissionCutoff(AdmissionTime cutoff) { queue_.SetAdmissionCutoff(cutoff); }
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
+  // `handler` must write to the flow of each peer; see LinkRateEstimator.
+  void SetProbeHandler(Callback<> handler) { probe_peers_ = std::move(handler); }
 
-  [[nodiscard]] bool IsLinkSlow() const { return socket_backlog_.IsLinkSlow(); }
-  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
 
  private:
+  struct PendingPoll {
+    TimePoint time;
+    Flow* flow = nullptr;
+    std::weak_ptr<void> flow_token;
+  };
+
+  void ChargeLink(double byte_count, TimePoint now);
   void Enqueue(Transfer& transfer);
   void SendBatch();
   void SendSlices();
   void SendSlice(Transfer& transfer, TimePoint now);
-  void WaitForChannel(Transfer& transfer);
+  void RecordWrite(Flow* flow, size_t length, TimePoint now);
+  void SchedulePoll(Flow& flow, TimePoint now);
+  void PollFlows();
 
   EventLoop& loop_;
-  double bytes_per_second_;
-  TokenBucket link_bytes_;
-  TimePoint catch_up_end_time_;
+  double max_bytes_per_second_;
+  LinkRateEstimator estimator_;
+  TokenBucket link_seconds_;
   WorkQueue queue_;
-  SocketBacklog socket_backlog_;
-  std::multimap<const Channel*, Transfer*> blocked_transfers_;
+  std::deque<PendingPoll> pending_polls_;  // In time order.
   std::unique_ptr<Timer> pacing_timer_;
+  std::unique_ptr<Timer> poll_timer_;
   Callback<> on_progress_ = [] {};
+  Callback<> probe_peers_ = [] {};
   bool is_send_pending_ = false;
   prometheus::Counter& sent_bytes_;
-  prometheus::Counter& backoff_seconds_;
   uint64_t last_transfer_id_ = 0;
   std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> owned_transfers_;
   Lifetime lifetime_;

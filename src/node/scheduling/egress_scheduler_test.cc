@@ -10,80 +10,87 @@
 namespace stripecast {
 namespace {
 
-constexpr size_t kSliceLength = 100'000;
-constexpr int kChannelCount = 100;
-constexpr SocketBacklog::Path kViewerPath{.max_delay = 500ms};
-constexpr SocketBacklog::Path kPeerPath{.max_delay = 500ms, .is_internal = true};
-
-// Accepts every byte, and reports `congestion` for the first 2 s.
-class BufferingConnection final : public Connection {
+// A host that discards what an endless transfer sends to it.
+class Receiver final : private Channel::Handler {
  public:
-  BufferingConnection(EventLoop& loop, Congestion congestion) : loop_(loop), congestion_(congestion) {}
+  Receiver(SimulatedProcess& sender, EgressScheduler& scheduler, const std::string& name, Priority priority)
+      : process_(sender.loop().world(), name),
+        listener_(process_.runtime().transport.Listen(":1", std::bind_front(&Receiver::Accept, this)).value()),
+        output_(sender.loop(), sender.runtime().transport.Connect(name + ":1")),
+        flow_(scheduler, output_, /*is_peer=*/false),
+        transfer_(scheduler, {priority, &flow_, 1 << 20, [this](size_t /*offset*/, size_t length) {
+                                output_.Send(proto::RpcRequest(), Buffer::AllocateZeroed(length));
+                              }}) {
+    transfer_.AddBytes(size_t{1} << 40);
+  }
 
-  Result<size_t> Read(std::span<const MutableByteSpan> /*destinations*/) override { return 0; }
-  Result<size_t> Write(std::span<const ByteSpan> sources) override {
-    size_t byte_count = 0;
-    for (const ByteSpan source : sources) byte_count += source.size();
-    return byte_count;
-  }
-  void WaitReadable(Callback<> /*on_ready*/) override {}
-  [[nodiscard]] SendStatistics GetSendStatistics() const override { return {}; }
-  void EnableResetOnClose() override {}
-  void WaitWritable(Callback<> /*on_ready*/) override {}
-  [[nodiscard]] Congestion GetCongestion() const override {
-    return loop_.Now() < drain_time_ ? congestion_ : Congestion::kNone;
-  }
+  SimulatedHost& host() { return process_.host(); }
+  EgressScheduler::Flow& flow() { return flow_; }
+  EgressScheduler::Transfer& transfer() { return transfer_; }
+  double TakeReceivedMbit() { return std::exchange(received_byte_count_, 0) * 8e-6; }
 
  private:
-  EventLoop& loop_;
-  Congestion congestion_;
-  TimePoint drain_time_ = loop_.Now() + 2s;
+  void Accept(std::unique_ptr<Connection> connection) {
+    input_.emplace(process_.loop(), std::move(connection)).SetHandler(*this, {.max_payload_length = 1 << 20});
+  }
+  void OnFrame(ByteSpan /*message*/, Buffer payload) override {
+    received_byte_count_ += static_cast<double>(payload.size());
+  }
+  void OnClosed(const Error& error) override { ADD_FAILURE() << error.message; }
+
+  SimulatedProcess process_;
+  std::unique_ptr<Listener> listener_;
+  std::optional<Channel> input_;
+  Channel output_;
+  EgressScheduler::Flow flow_;
+  EgressScheduler::Transfer transfer_;
+  double received_byte_count_ = 0;
 };
 
-// Returns the seconds for which a saturated link stays idle, if one channel in `slow_channel_period` has `congestion`.
-double MeasureIdleSeconds(int slow_channel_period, Congestion congestion, std::optional<SocketBacklog::Path> path) {
-  SimulatedWorld world;
-  SimulatedProcess process{world, "node"};
-  EgressScheduler scheduler(process.runtime(), 100, 1s);
-  std::list<Channel> channels;
-  std::list<EgressScheduler::Transfer> transfers;
-  for (int index = 0; index < kChannelCount; ++index) {
-    Channel& channel = channels.emplace_back(
-        process.loop(), std::make_unique<BufferingConnection>(
-                            process.loop(), index % slow_channel_period == 0 ? congestion : Congestion::kNone));
-    const EgressScheduler::TransferOptions options{
-        .priority = {WorkClass::kScheduled},
-        .channel = &channel,
-        .slice_length = kSliceLength,
-        .path = path,
-        .send_slice = [&channel](size_t /*offset*/, size_t /*length*/) { channel.Send(proto::RpcRequest()); }};
-    transfers.emplace_back(scheduler, options).AddBytes(kSliceLength);
-  }
-  scheduler.Acquire(1000 * kSliceLength, {WorkClass::kIdle}, [] {});
-  world.RunFor(5s);
-  return 5 - (scheduler.GetSentByteCount() / scheduler.bytes_per_second());
+class EgressSchedulerTest : public testing::Test {
+ protected:
+  SimulatedWorld world_;
+  SimulatedProcess node_{world_, "node"};
+  EgressScheduler scheduler_{node_.runtime(), 100, 1s};
+  Receiver urgent_{node_, scheduler_, "urgent", {WorkClass::kScheduled}};
+  Receiver other_{node_, scheduler_, "other", {WorkClass::kExcess}};
+};
+
+TEST_F(EgressSchedulerTest, PacesTheLinkAndReordersATransferInPlace) {
+  world_.RunFor(1s);
+  EXPECT_NEAR(urgent_.TakeReceivedMbit(), 94, 3);
+  urgent_.transfer().SetPriority({WorkClass::kIdle});
+  world_.RunFor(1s);
+  EXPECT_NEAR(other_.TakeReceivedMbit(), 94, 3);
 }
 
-TEST(EgressSchedulerTest, LeavesBoundedRoomForABacklogOnItsOwnLink) {
-  EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kLocal, kViewerPath), 0.25, 0.15);
-  EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kPath, kPeerPath), 0.25, 0.15);
+TEST_F(EgressSchedulerTest, ASlowReceiverFillsItsDownlinkAndLeavesTheRest) {
+  urgent_.host().link_mbit = 10;
+  urgent_.host().network_delay = 75ms;
+  world_.RunFor(5s);
+  EXPECT_GT(urgent_.TakeReceivedMbit() / 5, 8);
+  EXPECT_GT(other_.TakeReceivedMbit() / 5, 82);
 }
 
-TEST(EgressSchedulerTest, IgnoresCongestionOnThePathsOfAllViewers) {
-  EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kPath, kViewerPath), 0, 0.03);
+TEST_F(EgressSchedulerTest, RetransmissionsAreChargedToTheLink) {
+  urgent_.host().link_mbit = 30;
+  urgent_.host().network_delay = 20ms;
+  urgent_.host().queue.max_delay = 10ms;
+  world_.RunFor(5s);
+  EXPECT_LT((urgent_.TakeReceivedMbit() + other_.TakeReceivedMbit()) / 5, 92);
+  EXPECT_NEAR(node_.host().egress.sent_byte_count() * 8e-6 / 5, 99, 1);
 }
 
-TEST(EgressSchedulerTest, LeavesRoomForEvenAFewSlicesThatTheLocalQueueRefused) {
-  EXPECT_NEAR(MeasureIdleSeconds(10, Congestion::kLocal, kViewerPath), 0.25, 0.15);
-}
-
-TEST(EgressSchedulerTest, IgnoresAMinorityOfCongestedPeers) {
-  EXPECT_NEAR(MeasureIdleSeconds(10, Congestion::kPath, kPeerPath), 0, 0.03);
-}
-
-TEST(EgressSchedulerTest, IgnoresDelaysThatTheReceiverExplains) {
-  EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kLocal, SocketBacklog::Path{3s}), 0, 0.03);
-  EXPECT_NEAR(MeasureIdleSeconds(1, Congestion::kLocal, std::nullopt), 0, 0.03);
+TEST_F(EgressSchedulerTest, ReportsAFlowAsStalledDuringAPartition) {
+  std::vector<bool> states;
+  urgent_.flow().SetStallHandler([&] { states.push_back(urgent_.flow().IsStalled()); });
+  world_.RunFor(100ms);
+  node_.host().blocked_destinations.insert("urgent");
+  world_.RunFor(2s);
+  EXPECT_NEAR(other_.TakeReceivedMbit() / 2, 94, 3);
+  node_.host().blocked_destinations.clear();
+  world_.RunFor(3s);
+  EXPECT_EQ(states, (std::vector{true, false}));
 }
 
 }  // namespace

@@ -1,68 +1,83 @@
 #pragma once
 
 #include <array>
-#include <cstdint>
 #include <map>
+#include <tuple>
+#include <vector>
 
-#include "base/time.h"
 #include "base/token_bucket.h"
+#include "node/scheduling/priority.h"
 
 namespace stripecast {
 
-// The numeric values cross the network.
-enum class WorkClass : uint8_t {
-  kScheduled = 0,  // Units of playing streams, and their partial XORs.
-  kStartup = 1,    // The first units of seeks and starts.
-  kRebuild = 2,
-  kIdle = 3,
-};
-
-struct Priority {
-  WorkClass work_class = WorkClass::kIdle;
-  TimePoint deadline;  // Orders the jobs of one class; a real deadline only for kScheduled.
-  auto operator<=>(const Priority&) const = default;
-};
-
 // Decides which job may use a link or a disk next.
 //
-// Scheduled jobs run earliest deadline first. While all of them, served back to back, would still finish `slack_guard`
-// before their deadlines, startup jobs go first, and then rebuild up to its reserved share. Not thread-safe.
+// The classes are served in the order of WorkClass, with one exception: while all scheduled jobs, served back to back,
+// would still finish `slack_guard` before their deadlines, startup jobs go first, and then rebuild up to its reserved
+// share. Deferred jobs run oldest admission first, and all others earliest deadline first.
+//
+// Scheduled bytes are also summed in bins of deadlines, so no method but the two for the cutoff visits every job.
+// Not thread-safe.
 class WorkQueue {
  public:
-  // The base of whatever a scheduler queues. It must be removed before it is destroyed.
+  // The base of whatever a scheduler queues. It must be removed before it is changed or destroyed.
   struct Job {
     Priority priority;
     size_t remaining_bytes = 0;
     uint64_t sequence = 0;  // Assigned by the first Insert; breaks ties.
+    bool is_queued = false;
   };
 
   WorkQueue(double bytes_per_second, Duration slack_guard, TimePoint now);
 
   // Both are idempotent.
   void Insert(Job& job);
-  void Remove(const Job& job);
-  // `job` need not be queued.
-  void SetWorkClass(Job& job, WorkClass work_class);
+  void Remove(Job& job);
+  // For both, `job` need not be queued.
+  void SetPriority(Job& job, const Priority& priority);
+  void SetRemainingBytes(Job& job, size_t byte_count);
+
+  // Sets the rate from which all times are predicted.
+  void set_bytes_per_second(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // Treats the scheduled and startup jobs of streams that were admitted after `cutoff` as deferred.
+  void SetAdmissionCutoff(AdmissionTime cutoff);
+  // Returns the latest cutoff with which the scheduled jobs would meet their deadlines at `rate_share` of the rate.
+  [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now) const;
 
   // Returns the job to serve next, or nullptr if there is none.
   [[nodiscard]] Job* SelectJob(TimePoint now) const;
-  // Returns the time that the jobs with the class of `priority` and no later deadline need.
-  [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
-  // Returns whether the scheduled jobs, served from `start_time` on, keep the slack guard.
-  [[nodiscard]] bool HasSlack(TimePoint start_time) const;
-  // Returns whether `job` can wait without cost to a viewer or to the reserved share of a rebuild.
-  [[nodiscard]] bool IsDeferrable(const Job& job, TimePoint now) const;
   void RecordService(const Job& job, size_t byte_count, TimePoint now);
 
- private:
-  using JobMap = std::map<std::pair<TimePoint, uint64_t>, Job*>;
+  // Returns the time that the jobs of the class of `priority` need; for scheduled ones, up to its deadline.
+  [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
+  // Returns whether a scheduled job would finish less than `slack` before its deadline because of a long queue.
+  [[nodiscard]] bool IsBehindSchedule(Duration slack, TimePoint now) const;
 
+ private:
+  using JobKey = std::tuple<AdmissionTime, TimePoint, uint64_t>;
+
+  struct ClassQueue {
+    std::map<JobKey, Job*> jobs;
+    int64_t byte_count = 0;
+  };
+
+  [[nodiscard]] WorkClass GetEffectiveClass(const Priority& priority) const;
+  [[nodiscard]] JobKey GetKey(const Job& job) const;
+  [[nodiscard]] const ClassQueue& GetQueue(WorkClass work_class) const;
+  [[nodiscard]] ClassQueue& GetQueue(const Job& job);
   [[nodiscard]] Job* GetFirstJob(WorkClass work_class) const;
+  // Returns the jobs that a cutoff can affect.
+  [[nodiscard]] std::vector<Job*> ListReservedJobs() const;
+  // Returns whether each scheduled job keeps `slack`, or finishes within `min_wait`.
+  [[nodiscard]] bool HasSlack(Duration slack, Duration min_wait, TimePoint now) const;
+  void CountBytes(const Job& job, int64_t byte_count);
 
   double bytes_per_second_;
   Duration slack_guard_;
+  AdmissionTime cutoff_ = kNoCutoff;
   TokenBucket rebuild_bytes_;
-  std::array<JobMap, 4> jobs_;
+  std::array<ClassQueue, static_cast<size_t>(WorkClass::kIdle) + 1> queues_;
+  std::map<TimePoint, int64_t> scheduled_bytes_;  // By the start of a bin of deadlines.
   uint64_t last_sequence_ = 0;
 };
 

@@ -39,28 +39,67 @@ TEST_F(WorkQueueTest, StartupGoesFirstOnlyWhileTheWholeBacklogKeepsItsSlack) {
   EXPECT_EQ(queue_.SelectJob(kNow), &first);
 }
 
-TEST_F(WorkQueueTest, SetWorkClassReordersAQueuedJobAndQueuesNoOther) {
+TEST_F(WorkQueueTest, SetPriorityReordersAQueuedJobAndQueuesNoOther) {
   WorkQueue::Job overdue{{WorkClass::kScheduled, kNow - 1s}, 10};
   WorkQueue::Job urgent{{WorkClass::kScheduled, kNow + 1s}, 10};
   queue_.Insert(overdue);
   queue_.Insert(urgent);
-  queue_.SetWorkClass(overdue, WorkClass::kStartup);
+  queue_.SetPriority(overdue, {WorkClass::kDeferred});
   EXPECT_EQ(queue_.SelectJob(kNow), &urgent);
   queue_.Remove(urgent);
   EXPECT_EQ(queue_.SelectJob(kNow), &overdue);
   queue_.Remove(overdue);
-  queue_.SetWorkClass(urgent, WorkClass::kStartup);
+  queue_.SetPriority(urgent, {WorkClass::kStartup});
   EXPECT_EQ(queue_.SelectJob(kNow), nullptr);
 }
 
-TEST_F(WorkQueueTest, OnlyWorkWithAmpleSlackIsDeferrable) {
-  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 500};
+TEST_F(WorkQueueTest, SpareCapacityGoesToTheOldestDeferredStreamAndThenToExcess) {
+  WorkQueue::Job excess{{WorkClass::kExcess, kNow - 9s, 1}, 10};
+  WorkQueue::Job newer{{WorkClass::kDeferred, kNow - 5s, 3}, 10};
+  WorkQueue::Job older{{WorkClass::kDeferred, kNow, 2}, 10};
+  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s, 4}, 10};
+  for (auto* job : {&excess, &newer, &older, &scheduled}) queue_.Insert(*job);
+  for (auto* expected : {&scheduled, &older, &newer, &excess}) {
+    ASSERT_EQ(queue_.SelectJob(kNow), expected);
+    queue_.Remove(*expected);
+  }
+}
+
+TEST_F(WorkQueueTest, TheSlackGuardUsesTheMeasuredRateAndTheRemainingBytes) {
+  WorkQueue::Job startup{{WorkClass::kStartup, kNow}, 10};
+  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 2000};
+  queue_.Insert(startup);
   queue_.Insert(scheduled);
-  EXPECT_TRUE(queue_.IsDeferrable(scheduled, kNow));
-  EXPECT_FALSE(queue_.IsDeferrable(scheduled, kNow + 1s));
-  EXPECT_FALSE(queue_.IsDeferrable({{WorkClass::kStartup, kNow}, 10}, kNow));
-  EXPECT_FALSE(queue_.IsDeferrable({{WorkClass::kRebuild, kNow}, 10}, kNow));
-  EXPECT_TRUE(queue_.IsDeferrable({{WorkClass::kIdle, kNow}, 10}, kNow));
+  queue_.set_bytes_per_second(kBytesPerSecond / 2);
+  EXPECT_EQ(queue_.SelectJob(kNow), &scheduled);
+  queue_.SetRemainingBytes(scheduled, 1000);
+  EXPECT_EQ(queue_.SelectJob(kNow), &startup);
+  EXPECT_EQ(queue_.GetBacklog({WorkClass::kScheduled, kNow + 4s}), 2s);
+  EXPECT_EQ(queue_.GetBacklog({WorkClass::kScheduled, kNow + 3s}), 0s);
+}
+
+TEST_F(WorkQueueTest, ShedsOnlyTheNewestStreamsThatDoNotFit) {
+  WorkQueue::Job oldest{{WorkClass::kScheduled, kNow + 4s, 10}, 1900};
+  WorkQueue::Job middle{{WorkClass::kScheduled, kNow + 3s, 20}, 1900};
+  WorkQueue::Job newest{{WorkClass::kScheduled, kNow + 2s, 30}, 1900};
+  for (auto* job : {&oldest, &middle, &newest}) queue_.Insert(*job);
+  EXPECT_EQ(queue_.FindAdmissionCutoff(0.5, kNow), 19);
+  EXPECT_EQ(queue_.FindAdmissionCutoff(1, kNow), 29);
+  queue_.SetAdmissionCutoff(29);
+  EXPECT_EQ(queue_.SelectJob(kNow), &middle);
+  EXPECT_EQ(queue_.FindAdmissionCutoff(1, kNow), 29);
+
+  queue_.set_bytes_per_second(2 * kBytesPerSecond);
+  EXPECT_EQ(queue_.FindAdmissionCutoff(1, kNow), kNoCutoff);
+  queue_.SetAdmissionCutoff(kNoCutoff);
+  EXPECT_EQ(queue_.SelectJob(kNow), &newest);
+}
+
+TEST_F(WorkQueueTest, ARequestThatArrivesLateIsNoOverload) {
+  WorkQueue::Job hedged_request{{WorkClass::kScheduled, kNow - 100ms, 10}, 100};
+  queue_.Insert(hedged_request);
+  EXPECT_FALSE(queue_.IsBehindSchedule(1s, kNow));
+  EXPECT_EQ(queue_.FindAdmissionCutoff(1, kNow), kNoCutoff);
 }
 
 TEST_F(WorkQueueTest, RebuildGetsItsShareOfABusyLink) {

@@ -115,11 +115,6 @@ void SimulatedSocket::WaitWritable(Callback<> on_ready) {
   NotifyWaiters();
 }
 
-Congestion SimulatedSocket::GetCongestion() const {
-  if (GetUnsentLength() == 0 || is_waiting_for_window_) return Congestion::kNone;
-  return flight_length_ > 0 ? Congestion::kPath : Congestion::kLocal;
-}
-
 SendStatistics SimulatedSocket::GetSendStatistics() const {
   return {.delivered_bytes = acknowledged_length_,
           .retransmitted_bytes = retransmitted_length_,

@@ -32,7 +32,6 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void WaitReadable(Callback<> on_ready);
   void WaitWritable(Callback<> on_ready);
 
-  [[nodiscard]] Congestion GetCongestion() const;
   [[nodiscard]] SendStatistics GetSendStatistics() const;
 
  private:

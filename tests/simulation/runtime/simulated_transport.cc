@@ -30,7 +30,6 @@ class SimulatedConnection final : public Connection {
   void WaitWritable(Callback<> on_ready) override {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
-  [[nodiscard]] Congestion GetCongestion() const override { return socket_->GetCongestion(); }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return socket_->GetSendStatistics(); }
   // A real network may deliver the remaining bytes even so, which is the harder case.
   void EnableResetOnClose() override {}

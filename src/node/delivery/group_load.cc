@@ -1,0 +1,22 @@
+#include "node/delivery/group_load.h"
+
+#include <algorithm>
+
+namespace stripecast {
+
+GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_slot_suspected) {
+  const auto affects_group = [&](auto predicate) {
+    return std::ranges::count_if(loads, predicate) > (is_slot_suspected ? 0 : 1);
+  };
+  GroupLoad group{.is_late = affects_group(&proto::NodeLoad::is_late),
+                  .is_short_of_capacity = affects_group(
+                      [](const proto::NodeLoad& load) { return load.capacity_share() < kMinCapacityShare; })};
+  for (const proto::NodeLoad& load : loads) {
+    if (group.is_late && load.has_admission_cutoff()) {
+      group.admission_cutoff = std::min(group.admission_cutoff, load.admission_cutoff());
+    }
+  }
+  return group;
+}
+
+}  // namespace stripecast

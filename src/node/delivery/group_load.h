@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "node/scheduling/priority.h"
+#include "protocol/node_status.pb.h"
+
+namespace stripecast {
+
+// A node that achieves less than this share of its configured rate is short of capacity.
+constexpr double kMinCapacityShare = 0.85;
+
+// What a node concludes from the loads in its group's heartbeats. All nodes reach the same conclusions.
+struct GroupLoad {
+  // Work is late, and excluding one slot would not help: several nodes are late, or a slot is already suspected.
+  bool is_late = false;
+  // In the same sense, the group is short of capacity.
+  bool is_short_of_capacity = false;
+  // The streams that were admitted later are shed.
+  AdmissionTime admission_cutoff = kNoCutoff;
+};
+
+// `loads` are those of the slots that are not suspected.
+GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_slot_suspected);
+
+}  // namespace stripecast

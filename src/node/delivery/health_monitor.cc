@@ -1,0 +1,64 @@
+#include "node/delivery/health_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+constexpr double kMaxProbeRateShare = 0.7;
+constexpr int kMaxFailureSurplus = 8;
+// An excluded node has no reads that could fail. This exceeds the default spare_delay_s.
+constexpr Duration kDiskFaultDuration = 20s;
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path)
+    : loop_(store.loop()),
+      membership_(membership),
+      max_bytes_per_second_(data_path.disk_scheduler().max_bytes_per_second()),
+      probe_(store, data_path) {}
+
+void HealthMonitor::RecordRead(bool has_failed) {
+  failure_surplus_ = std::max(0, failure_surplus_ + (has_failed ? 1 : -1));
+  if (failure_surplus_ < kMaxFailureSurplus) return;
+  failure_surplus_ = 0;
+  disk_fault_end_time_ = loop_.Now() + kDiskFaultDuration;
+}
+
+void HealthMonitor::Update(const proto::NodeLoad& load) {
+  const TimePoint now = loop_.Now();
+  UpdateDetector(load, now);
+  // A node that was replaced for its disk must not be reinstated merely because time has passed.
+  if (membership_.GetSlot()) has_disk_fault_ = now < disk_fault_end_time_;
+
+  const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
+  if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
+  membership_.SetLagging(is_lagging);
+  if (!is_lagging) return spdlog::info("this node no longer lags");
+  if (has_disk_fault_) return spdlog::warn("this node lags: most of its reads fail");
+  spdlog::warn("this node lags: it has a backlog of {:.1f} s at {:.0f}% of its configured rate", load.backlog_s(),
+               100 * load.capacity_share());
+}
+
+void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {
+  const SlotMask own_slot = membership_.GetSlot().transform(GetSlotBit).value_or(0);
+  const SlotMask suspected_slots = membership_.GetSuspectedSlots();
+  std::vector<proto::NodeLoad> peer_loads = membership_.ListPeerLoads();
+  detector_.Update({.load = load,
+                    .peer_loads = peer_loads,
+                    .is_suspected = membership_.GetLastSuspicionTime() >= std::exchange(update_time_, now),
+                    .is_peer_suspected = (suspected_slots & ~own_slot) != 0},
+                   now);
+
+  // While its viewers exclude another slot, they need all of this node.
+  const bool is_needed = suspected_slots != 0 && (suspected_slots & own_slot) == 0;
+  if (!detector_.NeedsProbe(now) || peer_loads.empty() || is_needed) return;
+  std::ranges::sort(peer_loads, {}, &proto::NodeLoad::egress_bytes_per_second);
+  probe_.Start(std::min<double>(kMaxProbeRateShare * max_bytes_per_second_,
+                                peer_loads[peer_loads.size() / 2].egress_bytes_per_second()),
+               [this](bool has_passed) { detector_.RecordProbe(has_passed); });
+}
+
+}  // namespace stripecast

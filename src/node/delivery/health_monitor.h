@@ -1,0 +1,37 @@
+#pragma once
+
+#include "node/delivery/lag_detector.h"
+#include "node/delivery/throughput_probe.h"
+
+namespace stripecast {
+
+// Tells a node's group when the node lags. Viewers then exclude it, and a spare replaces it if that lasts.
+//
+// Besides the verdict of LagDetector, a node lags if it cannot read most of its units: it reconstructs them without
+// prefix XOR, which costs its peers more than admission has reserved. Not thread-safe.
+class HealthMonitor {
+ public:
+  // The referents must outlive the monitor.
+  HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path);
+
+  // Called for each read of a unit for a viewer.
+  void RecordRead(bool has_failed);
+  // Call after each measurement of this node's `load`.
+  void Update(const proto::NodeLoad& load);
+
+ private:
+  void UpdateDetector(const proto::NodeLoad& load, TimePoint now);
+
+  EventLoop& loop_;
+  Membership& membership_;
+  double max_bytes_per_second_;
+  LagDetector detector_;
+  ThroughputProbe probe_;
+  TimePoint update_time_ = loop_.Now();
+  int failure_surplus_ = 0;  // Failed reads minus successful ones, and at least 0.
+  TimePoint disk_fault_end_time_;
+  bool has_disk_fault_ = false;
+  bool is_lagging_ = false;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "base/token_bucket.h"
+
+namespace stripecast {
+
+// Accounts the media time that one node sends to each stream as reserved work, across the stream's connections. A
+// viewer that seeks in a loop or reports a false playhead exceeds its reservation, and then gets only spare capacity.
+// Real-time playback never exceeds it, even straight after such a loop. Not thread-safe.
+class ReservationTable {
+ public:
+  struct Request {
+    StreamId stream{};
+    uint32_t group_size = 0;
+    Duration cost{};            // The unit's length, in media time at the reserved bitrate.
+    bool has_deadline = false;  // False for starts, seeks and stalls.
+  };
+
+  // Charges the unit and returns true, or returns false if it exceeds the reservation.
+  bool TryCharge(const Request& request, TimePoint now);
+  // Undoes the charge for a unit that could not be reconstructed, which the viewer will request again.
+  void Refund(const Request& request, TimePoint now);
+
+ private:
+  std::map<StreamId, TokenBucket> media_seconds_;
+  TimePoint next_cleanup_time_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,41 @@
+#include "node/delivery/reservation_table.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+constexpr TimePoint kStart(1h);
+constexpr ReservationTable::Request kSeek{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/false};
+constexpr ReservationTable::Request kPlayback{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/true};
+
+int CountCharges(ReservationTable& table, const ReservationTable::Request& request, Duration duration) {
+  int count = 0;
+  for (TimePoint now = kStart - duration; now < kStart; now += 10ms) count += table.TryCharge(request, now) ? 1 : 0;
+  return count;
+}
+
+TEST(ReservationTableTest, ASeekLoopExceedsItsReservationButNeitherItsPlaybackNorOtherStreams) {
+  ReservationTable table;
+  EXPECT_LT(CountCharges(table, kSeek, 1s), 12);
+  EXPECT_TRUE(table.TryCharge({StreamId{2}, 8, 2s}, kStart));
+  for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
+    for (int unit = 0; unit < 2; ++unit) ASSERT_TRUE(table.TryCharge(kPlayback, now));
+  }
+}
+
+TEST(ReservationTableTest, AFalsePlayheadGetsTwoUnitsOfEachStripeAndOneBurst) {
+  ReservationTable table;
+  EXPECT_NEAR(CountCharges(table, kPlayback, 100 * 14s), 216, 1);
+}
+
+TEST(ReservationTableTest, FailedReconstructionsCostNothing) {
+  ReservationTable table;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    ASSERT_TRUE(table.TryCharge(kSeek, kStart));
+    table.Refund(kSeek, kStart);
+  }
+}
+
+}  // namespace
+}  // namespace stripecast

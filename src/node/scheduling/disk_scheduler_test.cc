@@ -1,0 +1,60 @@
+#include "node/scheduling/disk_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kReadLength = size_t{1} << 16;  // A sixteenth of a second.
+
+class DiskSchedulerTest : public testing::Test {
+ protected:
+  DiskSchedulerTest() {
+    node_.host().disk_mib_s = 1;
+    for (int index = 0; index < 70; ++index) {
+      ids_.push_back(scheduler_.Read({"file", 0, kReadLength, {WorkClass::kDeferred}},
+                                     [this, index](const Result<DiskRead>&) { completed_indexes_.push_back(index); }));
+    }
+  }
+
+  void MeasureFor(Duration duration) {
+    for (Duration time{}; time < duration; time += 250ms) {
+      world_.RunFor(250ms);
+      scheduler_.MeasureServiceRate();
+    }
+  }
+
+  SimulatedWorld world_;
+  SimulatedProcess node_{world_, "node"};
+  EgressScheduler egress_{node_.runtime(), 100, 1s};
+  DiskScheduler scheduler_{node_.runtime(), node_.disk(), 1, 1s, egress_};
+  std::vector<DiskScheduler::OperationId> ids_;
+  std::vector<int> completed_indexes_;
+};
+
+TEST_F(DiskSchedulerTest, ACancelledReadIsNoBacklog) {
+  EXPECT_EQ(scheduler_.queue().GetBacklog({WorkClass::kDeferred}), 4s);
+  for (const auto id : ids_) scheduler_.Cancel(id);
+  EXPECT_EQ(scheduler_.queue().GetBacklog({WorkClass::kDeferred}), 0s);
+  world_.RunFor(10s);
+  EXPECT_EQ(completed_indexes_.size(), 6);
+}
+
+TEST_F(DiskSchedulerTest, APromotedReadWaitsOnlyForThoseInProgress) {
+  scheduler_.SetPriority(ids_[50], {WorkClass::kScheduled});
+  world_.RunFor(10s);
+  EXPECT_EQ(completed_indexes_.at(6), 50);
+}
+
+TEST_F(DiskSchedulerTest, MeasuresASlowDiskOnlyWhileReadsWait) {
+  node_.host().disk_mib_s = 0.5;
+  MeasureFor(6s);
+  EXPECT_NEAR(scheduler_.GetCapacityShare(), 0.5, 0.06);
+  MeasureFor(10s);
+  EXPECT_NEAR(scheduler_.GetCapacityShare(), 1, 0.01);
+}
+
+}  // namespace
+}  // namespace stripecast

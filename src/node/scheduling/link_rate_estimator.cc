@@ -1,0 +1,49 @@
+#include "node/scheduling/link_rate_estimator.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace stripecast {
+namespace {
+
+// A probe is polled twice in this time.
+constexpr Duration kInterval = 3 * SendWindow::kPollInterval;
+constexpr double kMinLateShare = 0.3;
+constexpr double kDecreaseFactor = 0.9;
+// The estimate stays below the link's rate for about four intervals, and grows a hundredfold in fifteen.
+constexpr double kInitialGrowth = 0.01;
+constexpr double kGrowthFactor = 1.6;
+constexpr double kMinRateShare = 0.005;
+
+}  // namespace
+
+LinkRateEstimator::LinkRateEstimator(double max_bytes_per_second, TimePoint now)
+    : max_bytes_per_second_(max_bytes_per_second), bytes_per_second_(max_bytes_per_second), start_time_(now) {}
+
+void LinkRateEstimator::RecordProgress(const SendWindow::Progress& progress, bool is_peer) {
+  delivered_bytes_ += progress.delivered_bytes;
+  PollCounts& counts = is_peer ? peer_polls_ : viewer_polls_;
+  ++counts.total;
+  if (progress.is_late) ++counts.late;
+}
+
+bool LinkRateEstimator::Update(TimePoint now) {
+  if (now - start_time_ < kInterval) return false;
+  const double sample = std::exchange(delivered_bytes_, 0) / ToSeconds(now - std::exchange(start_time_, now));
+  delivered_bytes_per_second_ = std::midpoint(delivered_bytes_per_second_, sample);
+  const PollCounts viewers = std::exchange(viewer_polls_, {});
+  const PollCounts peers = std::exchange(peer_polls_, {});
+  const bool are_viewers_late = viewers.late > kMinLateShare * viewers.total;
+  const bool was_probing = std::exchange(is_probing_, are_viewers_late);
+  if (was_probing && are_viewers_late && peers.late > kMinLateShare * peers.total) {
+    bytes_per_second_ = std::min(bytes_per_second_, kDecreaseFactor * delivered_bytes_per_second_);
+    growth_ = kInitialGrowth;
+  } else if (was_probing || !are_viewers_late) {
+    bytes_per_second_ *= 1 + growth_;
+    growth_ = std::min(kGrowthFactor * growth_, 1.0);
+  }
+  bytes_per_second_ = std::clamp(bytes_per_second_, kMinRateShare * max_bytes_per_second_, max_bytes_per_second_);
+  return is_probing_;
+}
+
+}  // namespace stripecast

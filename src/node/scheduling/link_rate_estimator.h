@@ -1,0 +1,40 @@
+#pragma once
+
+#include "node/scheduling/send_window.h"
+
+namespace stripecast {
+
+// Estimates the rate of a node's link from the bytes that its connections deliver.
+//
+// A slow link and congested viewers both make many connections late. Only the former also delays the connections to the
+// group's other nodes, so the node then probes those. If many of them are late too, the estimate falls to just below
+// the delivered rate. Otherwise it grows, ever faster, up to the configured rate. It does no I/O. Not thread-safe.
+class LinkRateEstimator {
+ public:
+  LinkRateEstimator(double max_bytes_per_second, TimePoint now);
+
+  void RecordProgress(const SendWindow::Progress& progress, bool is_peer);
+  // Call after each batch of RecordProgress. Returns whether the node should now probe its peers.
+  bool Update(TimePoint now);
+
+  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+
+ private:
+  struct PollCounts {
+    int total = 0;
+    int late = 0;
+  };
+
+  double max_bytes_per_second_;
+  double bytes_per_second_;
+  double delivered_bytes_per_second_ = 0;
+  double growth_ = 0;
+  bool is_probing_ = false;
+  // The rest covers the current interval.
+  TimePoint start_time_;
+  double delivered_bytes_ = 0;
+  PollCounts viewer_polls_;
+  PollCounts peer_polls_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,46 @@
+#include "node/scheduling/link_rate_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+constexpr double kLinkRate = 1e6;
+
+class LinkRateEstimatorTest : public testing::Test {
+ protected:
+  // Returns the number of probes that the estimator has requested.
+  int DeliverFor(Duration duration, double rate_share, bool are_viewers_late, bool are_peers_late) {
+    int probe_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 50ms;
+      estimator_.RecordProgress({.delivered_bytes = rate_share * kLinkRate / 20, .is_late = are_viewers_late}, false);
+      estimator_.RecordProgress({.is_late = are_peers_late}, true);
+      if (estimator_.Update(now_)) ++probe_count;
+    }
+    return probe_count;
+  }
+
+  TimePoint now_{100s};
+  LinkRateEstimator estimator_{kLinkRate, now_};
+};
+
+TEST_F(LinkRateEstimatorTest, FallsBelowTheDeliveredRateAndRecoversWithinSeconds) {
+  DeliverFor(2s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  EXPECT_NEAR(estimator_.bytes_per_second() / kLinkRate, 0.08, 0.02);
+  DeliverFor(3s, 1, /*are_viewers_late=*/false, /*are_peers_late=*/false);
+  EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
+TEST_F(LinkRateEstimatorTest, LateViewersOnlyCauseProbes) {
+  EXPECT_GT(DeliverFor(5s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false), 0);
+  EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
+TEST_F(LinkRateEstimatorTest, LatePeersCauseNothing) {
+  EXPECT_EQ(DeliverFor(5s, 0.1, /*are_viewers_late=*/false, /*are_peers_late=*/true), 0);
+  EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
+}  // namespace
+}  // namespace stripecast
