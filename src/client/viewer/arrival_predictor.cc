@@ -10,7 +10,7 @@ constexpr double kInitialTransferTimeRatio = 2;
 }  // namespace
 
 void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now) {
-  transfer_starts_[sender] = {now, CountPayloadBytes()};
+  transfer_starts_[sender] = {std::min(state_.GetReleaseTime(first_slice.unit()), now), now, CountPayloadBytes()};
   unit_lengths_.erase(unit_lengths_.begin(), unit_lengths_.lower_bound(assembler_.next_unit()));
   UnitIndex unit = first_slice.unit();
   unit_lengths_[unit] = first_slice.unit_length();
@@ -19,7 +19,7 @@ void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& f
 
 void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
   const TransferStart& start = transfer_starts_[sender];
-  downlink_.AddSample(CountPayloadBytes() - start.payload_byte_count, now - start.time);
+  downlink_.AddSample(CountPayloadBytes() - start.payload_byte_count, now - start.time, now - start.due_time);
 }
 
 void ArrivalPredictor::RecordPartialSlices() const {

@@ -33,6 +33,7 @@ class ArrivalPredictor {
 
  private:
   struct TransferStart {
+    TimePoint due_time;
     TimePoint time;
     size_t payload_byte_count = 0;
   };

@@ -10,8 +10,9 @@ namespace stripecast {
 // have been the limit.
 class DownlinkEstimator {
  public:
-  // `byte_count` bytes arrived, from all senders together, during a transfer of `duration`.
-  void AddSample(size_t byte_count, Duration duration);
+  // `byte_count` bytes arrived, from all senders together, during a transfer. `receive_time` counts from its first
+  // bytes, and `response_time` from when it was due.
+  void AddSample(size_t byte_count, Duration receive_time, Duration response_time);
   // Zero before the first sample.
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
 

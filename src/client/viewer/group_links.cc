@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kAnswerTimeout = 4s;
 // The backoff is this much longer while the stream can do without the slot.
 constexpr int kUnneededBackoffFactor = 3;
-// TCP retransmits a lost SYN only after 1 s, which would look like a silent node. A handshake that takes this much
-// longer than twice the fastest one is therefore started again, once.
-constexpr Duration kEarlyRetryMargin = 250ms;
 // In a burst of starts, the handshakes that no first frame needs follow those that one does. The delay is below the
 // silence timeout, so the failover from a silent node finds every connection open. See journal/resume-bursts.md.
 constexpr Duration kDeferralDelay = 350ms;
@@ -127,9 +124,6 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
 void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
   deferred_slots_ &= ~GetSlotBit(slot);
   OpenDeferredLinks();
-  if (!HasSlot(failed_slots_, slot)) {
-    for (Link& other : links_) other.may_retry_early = true;
-  }
   Link& link = links_[slot];
   link.CloseChannel();
   link.state = LinkState::kClosed;
@@ -137,6 +131,14 @@ void GroupLinks::Disconnect(SlotIndex slot, std::string reason) {
   link.failure_reason = std::move(reason);
   failed_slots_ |= GetSlotBit(slot);
   UpdateSuspectedSlots();
+  StartTimer();
+}
+
+void GroupLinks::Reconnect(SlotIndex slot) {
+  Link& link = links_[slot];
+  if (is_closed_ || link.state != LinkState::kSubscribed) return;
+  link.channel->EnableResetOnClose();
+  OpenLink(link, /*is_reconnection=*/true);
   StartTimer();
 }
 
@@ -160,7 +162,8 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   OpenDeferredLinks(GetSlotBit(slot));
   Link& link = links_[slot];
   const TimePoint now = runtime_.loop.Now();
-  if (HasSlot(failed_slots_, slot) && link.state <= LinkState::kConnecting &&
+  // TCP would retransmit a lost SYN only after 1 s and 3 s.
+  if (link.state <= LinkState::kConnecting &&
       now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay()) {
     OpenLink(link, /*is_reconnection=*/true);
   }
@@ -186,6 +189,7 @@ LinkActivity GroupLinks::GetActivity(SlotIndex slot) const {
 
 void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
   link.CloseChannel();
+  if (link.state != LinkState::kConnecting) link.first_connect_time = runtime_.loop.Now();
   link.state = LinkState::kConnecting;
   link.connect_time = runtime_.loop.Now();
   link.backoff.RecordAttempt(runtime_.loop.GenerateRandom());
@@ -226,9 +230,8 @@ TimePoint GroupLinks::GetActionTime(const Link& link) const {
     if (HasSlot(suspected_slots_, link.slot)) return TimePoint::max();
     return link.close_time + (kUnneededBackoffFactor * link.backoff.delay());
   }
-  const bool retries_early = link.state == LinkState::kConnecting && link.may_retry_early;
-  const Duration early_timeout = std::min(kAnswerTimeout, (2 * handshake_time_) + kEarlyRetryMargin);
-  return link.channel->last_receive_time() + (retries_early ? early_timeout : kAnswerTimeout);
+  const bool is_first_failure = link.state == LinkState::kConnecting && !HasSlot(failed_slots_, link.slot);
+  return (is_first_failure ? link.first_connect_time : link.channel->last_receive_time()) + kAnswerTimeout;
 }
 
 void GroupLinks::StartTimer() {
@@ -243,8 +246,7 @@ void GroupLinks::OnTimerExpired() {
   if (now >= deferral_end_time_) OpenDeferredLinks();
   for (Link& link : links_) {
     if (now < GetActionTime(link)) continue;
-    if (link.state == LinkState::kClosed ||
-        (link.state == LinkState::kConnecting && std::exchange(link.may_retry_early, false))) {
+    if (link.state == LinkState::kClosed) {
       OpenLink(link, /*is_reconnection=*/true);
     } else {
       Disconnect(link.slot, "silent");

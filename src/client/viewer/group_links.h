@@ -48,6 +48,8 @@ class GroupLinks {
   void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
   // Adopts the addresses of `config` unless it is outdated.
   void UpdateConfig(const proto::GroupConfig& config);
+  // Replaces a working connection, which drops the data on its way. The slot fails only if the new one does.
+  void Reconnect(SlotIndex slot);
   // While suspended, closed connections are not opened again.
   void SetSuspended(bool is_suspended);
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
@@ -88,7 +90,7 @@ class GroupLinks {
     LinkState state = LinkState::kClosed;
     TimePoint connect_time;
     TimePoint close_time;
-    bool may_retry_early = true;
+    TimePoint first_connect_time;  // Of the attempts that are still unanswered.
     RetryBackoff backoff;
     std::optional<TimePoint> probe_time;  // Of the unanswered probe.
     size_t payload_byte_count = 0;        // Without the incomplete slice.

@@ -136,13 +136,20 @@ void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& uni
   if (plans.size() > 1) {
     const HedgeOutcome outcome = DecideHedgeOutcome(evidence, CollectEvidence(round, unit, plans.back().sender));
     if (outcome == HedgeOutcome::kUndecided) return;
-    return requester_.SetRequests(unit.index, {outcome == HedgeOutcome::kHedgeWins ? plans.back() : original});
+    const bool has_hedge_won = outcome == HedgeOutcome::kHedgeWins;
+    requester_.AbortSlowTransfer(unit.index, (has_hedge_won ? original : plans.back()).sender);
+    return requester_.SetRequests(unit.index, {has_hedge_won ? plans.back() : original});
   }
 
   const std::pair key(session_.state.schedule().generation(), unit.index);
   const bool is_path_suspect = (unresponsive_slots & ~GetSlotBit(original.sender)) != 0;
   const std::optional<UnitPlan> hedge = requester_.PlanSuffix(unit.index, !original.is_reconstructed);
-  if (!hedge || !ShouldHedge(evidence, is_path_suspect, hedged_units_.contains(key))) return;
+  if (!ShouldHedge(evidence, is_path_suspect, hedged_units_.contains(key))) return;
+  if (!hedge) {
+    // The only source left is a new connection, which does not inherit TCP's retransmission backoff.
+    if (!evidence.has_answered && evidence.sender_time == Duration::max()) session_.links.Reconnect(original.sender);
+    return;
+  }
   hedged_units_.insert(key);
   requester_.SetRequests(unit.index, {original, *hedge});
   // Posted, because the observer may seek.

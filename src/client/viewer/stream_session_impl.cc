@@ -36,6 +36,7 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
 }
 
 void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
+  requester_.AbortSlowTransfers();
   state_.Seek(unit, needs_pre_roll, loop_.Now());
   assembler_.Restart(state_.schedule().first_unit());
   reporter_.QueueForAll();

@@ -22,6 +22,21 @@ void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& pla
   session_.assembler.DiscardLookAheadConflicts();
 }
 
+void UnitRequester::AbortSlowTransfer(UnitIndex unit, SlotIndex sender) {
+  const std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(session_.loop.Now());
+  const auto missing = std::ranges::find(units, unit, &MissingUnit::index);
+  if (missing == units.end() || missing->transfer_time <= session_.predictor.GetProbeTimeout() ||
+      session_.predictor.GetDownlinkRate() == 0) {
+    return;
+  }
+  // Posted, so that the new connection starts with the new schedule.
+  session_.loop.Post(lifetime_.Bind([this, sender] { session_.links.Reconnect(sender); }));
+}
+
+void UnitRequester::AbortSlowTransfers() {
+  for (const auto& [unit, transfer] : session_.assembler.transfers()) AbortSlowTransfer(unit, transfer.sender);
+}
+
 void UnitRequester::ExcludeSlot(SlotIndex slot) {
   const UnitPlanner& planner = session_.state.planner();
   std::map<UnitIndex, std::vector<UnitPlan>> previous_plans;
@@ -39,6 +54,9 @@ void UnitRequester::ExcludeSlot(SlotIndex slot) {
     if (session_.assembler.HasArrived(unit)) continue;
     const UnitPlan suffix = PlanDefaultSuffix(unit);
     const auto kept = std::ranges::find(plans, suffix.is_reconstructed, &UnitPlan::is_reconstructed);
+    for (const UnitPlan& plan : plans) {
+      if (plan.is_reconstructed != suffix.is_reconstructed) AbortSlowTransfer(unit, plan.sender);
+    }
     session_.state.SetRequests(unit, {kept == plans.end() ? suffix : *kept});
   }
   session_.assembler.DiscardLookAheadConflicts();

@@ -17,6 +17,11 @@ class UnitRequester {
   [[nodiscard]] std::optional<UnitPlan> PlanSuffix(UnitIndex unit, bool is_reconstructed) const;
   // Makes `plans` the requests for `unit`, and tells their senders and the previous ones, which fences those.
   void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
+  // A fence does not stop the bytes that are in socket buffers. If the rest of `unit` would occupy the downlink for
+  // long, this replaces the connection of `sender`, whose transfer is no longer needed.
+  void AbortSlowTransfer(UnitIndex unit, SlotIndex sender);
+  // Call before a seek.
+  void AbortSlowTransfers();
   // Excludes `slot`. The transfers that this ends continue from their other source.
   void ExcludeSlot(SlotIndex slot);
   void QueueRetry(UnitIndex unit, bool prefers_reconstruction);
@@ -47,6 +52,7 @@ class UnitRequester {
   std::map<UnitIndex, Retry> retries_;
   TimePoint deferral_end_time_;
   std::unique_ptr<Timer> retry_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace stripecast
