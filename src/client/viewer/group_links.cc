@@ -163,8 +163,7 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   Link& link = links_[slot];
   const TimePoint now = runtime_.loop.Now();
   // TCP would retransmit a lost SYN only after 1 s and 3 s.
-  if (link.state <= LinkState::kConnecting &&
-      now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay()) {
+  if (link.state <= LinkState::kConnecting && now >= link.connect_time + (2 * handshake_time_) + link.backoff.delay()) {
     OpenLink(link, /*is_reconnection=*/true);
   }
   if (!link.channel || link.probe_time) return;
