@@ -100,7 +100,6 @@ Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& 
   if (slice.is_first()) {
     predictor_.BeginTransfer(slot, slice, loop_.Now());
     startup_.HandleFirstSlice(slice);
-    if (slice.needs_confirmation()) confirmation_slots_ |= GetSlotBit(slot);
   }
   return assembler_.BeginSlice(slot, slice, length);
 }
@@ -190,8 +189,6 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
     return observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
   }
   if (!assembler_.HasArrived(slice.unit())) return;
-  if (HasSlot(confirmation_slots_, slot)) reporter_.QueueForSlot(slot);
-  confirmation_slots_ &= ~GetSlotBit(slot);
   predictor_.EndTransfer(slot, loop_.Now());
   state_.SetDownlinkRate(predictor_.GetDownlinkRate());
   HandleUnitArrival(slice.unit());

@@ -52,7 +52,6 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   HedgeController hedging_{context_, requester_};
   ExclusionController exclusion_{context_, requester_, renewal_};
   StartupController startup_{context_, [this] { hedging_.StartTimer(); }};
-  SlotMask confirmation_slots_ = 0;  // See proto::UnitSlice::needs_confirmation.
   std::string media_description_;
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;
