@@ -7,16 +7,13 @@
 namespace stripecast {
 namespace {
 
-constexpr size_t kMaxWorkerCount = 16;
+constexpr size_t kMaxWorkerCount = 64;
 constexpr size_t kMaxOpenFileCount = 2048;
 // Bounds the time for which a descriptor hides that another process has removed its file.
 constexpr Duration kMaxOpenTime = 60s;
 // Each chunk is checksummed while it is still in the L2 cache.
 constexpr size_t kChunkLength = size_t{256} << 10;
 constexpr size_t kMaxInlineLength = size_t{8} << 20;
-// Inline reads take at most 1/kInlineTimeDivisor of any period longer than kInlineBudgetWindow.
-constexpr int kInlineTimeDivisor = 4;
-constexpr Duration kInlineBudgetWindow = 20ms;
 
 }  // namespace
 
@@ -49,8 +46,9 @@ struct FileReader::Request {
   size_t read_length = 0;
 };
 
-FileReader::FileReader(EventLoop& loop, std::filesystem::path directory)
+FileReader::FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::path directory)
     : loop_(loop),
+      threads_(threads),
       directory_(std::move(directory)),
       close_timer_(loop.CreateTimer([this] { open_files_.clear(); })),
       workers_(kMaxWorkerCount) {}
@@ -68,12 +66,10 @@ void FileReader::InvalidatePath(const std::string& path) {
 }
 
 bool FileReader::TryReadInline(Request& request) {
-  const TimePoint start_time = loop_.Now();
-  if (!request.file || request.GetRemainder().size() > kMaxInlineLength || start_time < inline_budget_time_)
-    return false;
-  const bool is_complete = request.ReadCachedChunks();
-  inline_budget_time_ = std::max(inline_budget_time_, start_time - kInlineBudgetWindow) +
-                        std::min((loop_.Now() - start_time) * kInlineTimeDivisor, kInlineBudgetWindow);
+  bool is_complete = false;
+  if (request.file && request.GetRemainder().size() <= kMaxInlineLength) {
+    threads_.TryRunInline([&] { is_complete = request.ReadCachedChunks(); });
+  }
   return is_complete;
 }
 

@@ -5,16 +5,15 @@
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "io/file.h"
-#include "io/worker_pool.h"
+#include "io/io_threads.h"
 
 namespace stripecast {
 
-// Implements Disk::Read. Data in the page cache is copied and checksummed on the loop's thread, which saves two context
-// switches and leaves the bytes in that core's cache for the send. Other reads run on workers, as do all reads beyond a
-// share of the loop's time, so a busy process uses several cores. See journal/disk-reads.md.
+// Implements Disk::Read. Data in the page cache is copied and checksummed on the loop's thread if IoThreads allows
+// that. Other reads run on workers. See journal/disk-reads.md.
 class FileReader {
  public:
-  FileReader(EventLoop& loop, std::filesystem::path directory);
+  FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::path directory);
 
   void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done);
   // Ensures that later reads open `path` again.
@@ -28,11 +27,11 @@ class FileReader {
   void CacheFile(const Request& request);
 
   EventLoop& loop_;
+  IoThreads& threads_;
   std::filesystem::path directory_;
   absl::flat_hash_map<std::string, std::shared_ptr<const File>> open_files_;
   uint64_t invalidation_count_ = 0;
   std::unique_ptr<Timer> close_timer_;
-  TimePoint inline_budget_time_;  // Inline reads are over their budget until this time.
   Lifetime lifetime_;
   WorkerPool workers_;
 };

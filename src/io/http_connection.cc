@@ -11,7 +11,6 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kReadLength = size_t{64} << 10;
-constexpr size_t kMaxWriteBufferCount = 16;
 
 bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
 

@@ -160,21 +160,14 @@ TEST_F(HttpTest, QueuesRequestsBeyondTheConnectionLimit) {
 
 class HttpsTest : public HttpTest {
  protected:
-  void SetUp() override {
-    std::filesystem::create_directory(directory_);
-    const std::string command = fmt::format(
-        "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test -addext subjectAltName=IP:127.0.0.1,DNS:localhost "
-        "-out '{}' -keyout '{}' 2>/dev/null",
-        options_.certificate_file, options_.private_key_file);
-    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c, concurrency-mt-unsafe)
-  }
+  void SetUp() override {}
 
   void StartWithTls(const std::string& address) {
     system_ = SystemRuntime::Create(options_).value();
     Start(address);
   }
 
-  TlsOptions options_{"always", directory_ / "certificate.pem", directory_ / "certificate.pem", directory_ / "key.pem"};
+  TlsOptions options_ = CreateTestCertificate();
 };
 
 TEST_F(HttpsTest, EchoesBodies) {

@@ -1,6 +1,7 @@
 #include "io/pending_connection.h"
 #include "io/system_network.h"
-#include "io/tls_connection.h"
+#include "io/threaded_connection.h"
+#include "io/tls_handshake.h"
 
 namespace stripecast {
 namespace {
@@ -62,10 +63,12 @@ class OutgoingConnection final : public PendingConnection {
     auto connection = CreateTcpConnection(std::move(sockets_[index]));
     sockets_.clear();
     attempt_timer_.reset();
+    IoThreads& threads = network_.loop.io_threads();
     if (requires_tls_ || network_.tls.IsRequired(IsLoopback(peer) || peer.is_unspecified())) {
-      connection = StartTls(loop(), network_.tls.CreateClientSession(server_.host), std::move(connection));
+      return Complete(StartTls(loop(), threads, network_.tls.CreateClientSession(server_.host, server_.port),
+                               std::move(connection)));
     }
-    Complete(std::move(connection));
+    Complete(CreateThreadedConnection(threads, std::move(connection)));
   }
 
   SystemNetwork& network_;

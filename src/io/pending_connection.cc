@@ -12,6 +12,11 @@ Result<size_t> PendingConnection::Write(std::span<const ByteSpan> sources) {
   return *connection_ ? (*connection_)->Write(sources) : 0;
 }
 
+Result<size_t> PendingConnection::WriteBuffers(std::span<const Buffer> sources) {
+  if (!connection_) return ForwardError(connection_);
+  return *connection_ ? (*connection_)->WriteBuffers(sources) : 0;
+}
+
 void PendingConnection::WaitReadable(Callback<> on_ready) {
   if (!connection_) return loop_.Post(lifetime_.Bind(std::move(on_ready)));
   if (*connection_) return (*connection_)->WaitReadable(std::move(on_ready));

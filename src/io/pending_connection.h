@@ -13,6 +13,7 @@ class PendingConnection : public Connection {
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) final;
   Result<size_t> Write(std::span<const ByteSpan> sources) final;
+  Result<size_t> WriteBuffers(std::span<const Buffer> sources) final;
   void WaitReadable(Callback<> on_ready) final;
   void WaitWritable(Callback<> on_ready) final;
   [[nodiscard]] SendStatistics GetSendStatistics() const final {

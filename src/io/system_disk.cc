@@ -51,8 +51,8 @@ Result<std::vector<FileInfo>> ListFiles(const fs::path& directory) {
 // queue behind media data.
 class SystemDisk final : public Disk {
  public:
-  SystemDisk(EventLoop& loop, const fs::path& directory, std::shared_ptr<const File> lock)
-      : loop_(loop), directory_(directory), lock_(std::move(lock)), reader_(loop, directory) {}
+  SystemDisk(EventLoop& loop, IoThreads& threads, const fs::path& directory, std::shared_ptr<const File> lock)
+      : loop_(loop), directory_(directory), lock_(std::move(lock)), reader_(loop, threads, directory) {}
 
   void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) override {
     reader_.Read(path, offset, length, std::move(done));
@@ -161,7 +161,7 @@ Result<> CreateDurableDirectory(const fs::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> OpenSystemDisk(EventLoop& loop, const std::string& directory) {
+Result<std::unique_ptr<Disk>> OpenSystemDisk(EventLoop& loop, IoThreads& threads, const std::string& directory) {
   std::error_code error;
   const fs::path path = fs::absolute(directory, error);
   if (error) return MakeFileError("open", directory, error);
@@ -173,7 +173,7 @@ Result<std::unique_ptr<Disk>> OpenSystemDisk(EventLoop& loop, const std::string&
     return MakeError(ErrorCode::kFailedPrecondition, "the data directory \"{}\" is in use by another process",
                      directory);
   }
-  return std::make_unique<SystemDisk>(loop, path, std::move(*lock));
+  return std::make_unique<SystemDisk>(loop, threads, path, std::move(*lock));
 }
 
 }  // namespace stripecast

@@ -11,6 +11,7 @@
 
 #include "base/token_bucket.h"
 #include "io/event_loop.h"
+#include "io/io_threads.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 
@@ -32,6 +33,8 @@ class SystemLoop final : public EventLoop {
   }
   void Post(Callback<> task) override;
   void RunOnWorker(Callback<> work, Callback<> on_done) override;
+
+  IoThreads& io_threads() { return *io_threads_; }
 
   // See SystemRuntime.
   void HandleSignal(int signal_number, Callback<> handler);
@@ -73,6 +76,7 @@ class SystemLoop final : public EventLoop {
   std::atomic<bool> is_waiting_ = false;
   std::atomic<bool> is_stopping_ = false;
   WorkerPool workers_;
+  std::unique_ptr<IoThreads> io_threads_ = std::make_unique<IoThreads>(*this);
 };
 
 }  // namespace stripecast

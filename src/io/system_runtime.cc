@@ -48,7 +48,7 @@ class SystemRuntimeImpl final : public SystemRuntime {
   }
 
   Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
-    return OpenSystemDisk(loop_, directory);
+    return OpenSystemDisk(loop_, loop_.io_threads(), directory);
   }
 
   void HandleSignal(int signal_number, Callback<> handler) override {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/container/small_vector.hpp>
 
 #include "io/system_runtime.h"
@@ -100,7 +101,7 @@ class TcpConnection final : public Connection {
 
  private:
   std::unique_ptr<Socket> socket_;
-  uint64_t written_byte_count_ = 0;
+  std::atomic<uint64_t> written_byte_count_ = 0;
 };
 
 }  // namespace

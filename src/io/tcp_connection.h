@@ -18,7 +18,7 @@ Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_fami
 // Returns the time since a connected socket has last sent or received data, or else since it was established.
 Duration GetIdleTime(const Socket& socket);
 
-// Wraps a connected socket.
+// Wraps a connected socket. One Write may run on another thread during any other call.
 std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket);
 
 }  // namespace stripecast

@@ -3,7 +3,8 @@
 
 #include "io/anonymous_sockets.h"
 #include "io/system_network.h"
-#include "io/tls_connection.h"
+#include "io/threaded_connection.h"
+#include "io/tls_handshake.h"
 
 namespace stripecast {
 namespace {
@@ -72,11 +73,14 @@ class TcpListener final : public Listener {
   }
 
   void HandleAccepted(std::unique_ptr<Socket> socket, const boost::asio::ip::address& peer) {
+    IoThreads& threads = network_.loop.io_threads();
     anonymous_sockets_.Add(*socket);
-    if (!network_.tls.IsRequired(IsLoopback(peer))) return on_accept_(CreateTcpConnection(std::move(socket)));
+    if (!network_.tls.IsRequired(IsLoopback(peer)))
+      return on_accept_(CreateThreadedConnection(threads, CreateTcpConnection(std::move(socket))));
     // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
     if (HasPeerClosed(*socket)) return;
-    on_accept_(StartTls(network_.loop, network_.tls.CreateServerSession(), CreateTcpConnection(std::move(socket))));
+    on_accept_(
+        StartTls(network_.loop, threads, network_.tls.CreateServerSession(), CreateTcpConnection(std::move(socket))));
   }
 
   // Without a free descriptor the connection stays in the backlog, so an immediate retry would be a busy loop.

@@ -34,6 +34,19 @@ class SystemRuntimeTest : public testing::Test {
     return std::move(result).value_or(MakeError(ErrorCode::kInternal, "the operation did not complete"));
   }
 
+  // Returns the options for a self-signed certificate of 127.0.0.1 and localhost.
+  TlsOptions CreateTestCertificate() {
+    std::filesystem::create_directory(directory_);
+    TlsOptions options{"always", directory_ / "certificate.pem", directory_ / "certificate.pem",
+                       directory_ / "key.pem"};
+    const std::string command = fmt::format(
+        "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test -addext subjectAltName=IP:127.0.0.1,DNS:localhost "
+        "-out '{}' -keyout '{}' 2>/dev/null",
+        options.certificate_file, options.private_key_file);
+    EXPECT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c, concurrency-mt-unsafe)
+    return options;
+  }
+
   Runtime runtime() { return system_->GetRuntime(); }
 
   std::unique_ptr<SystemRuntime> system_ = SystemRuntime::Create({}).value();

@@ -2,13 +2,10 @@
 
 #include <openssl/err.h>
 
-#include <system_error>
+#include <array>
 
 namespace stripecast {
 namespace {
-
-// One system call reads several records.
-constexpr size_t kReadBufferLength = size_t{80} << 10;
 
 std::shared_ptr<SSL_CTX> CreateOpenSslContext() {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
@@ -18,11 +15,25 @@ std::shared_ptr<SSL_CTX> CreateOpenSslContext() {
   // A host may prefer P-384, whose handshakes saturate a restarted node. See journal/real-machines.md.
   SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_num_tickets(context, 0);  // TlsSession sends one after a full handshake, and counts its record.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kReadBufferLength);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_keylog_callback(context, TlsSession::RecordSecret);
   return {context, SSL_CTX_free};
+}
+
+// Derives the keys of session tickets from the private key, so that clients resume with a restarted server. A
+// resumption in TLS 1.3 still exchanges an ephemeral key, so it keeps forward secrecy; one in TLS 1.2 would not.
+void DeriveTicketKeys(SSL_CTX* context) {
+  uint8_t* private_key = nullptr;
+  const int length = i2d_PrivateKey(SSL_CTX_get0_privatekey(context), &private_key);
+  const ByteSpan salt = AsBytes("stripecast session tickets");
+  std::array<uint8_t, 80> keys{};
+  if (length > 0 && PKCS5_PBKDF2_HMAC(reinterpret_cast<char*>(private_key), length, salt.data(),
+                                      static_cast<int>(salt.size()), 1, EVP_sha512(), keys.size(), keys.data()) == 1) {
+    SSL_CTX_set_tlsext_ticket_keys(context, keys.data(), keys.size());
+  }
+  OPENSSL_clear_free(private_key, length);
 }
 
 WallTime GetExpiryTime(const X509* certificate) {
@@ -77,6 +88,7 @@ Result<> TlsContext::LoadFiles(const TlsOptions& options) {
         SSL_CTX_check_private_key(context) != 1) {
       return make_load_error("private_key_file", options.private_key_file);
     }
+    if (!accepts_tls_1_2_) DeriveTicketKeys(context);
     expiry_time_ = FindChainExpiryTime(context);
   }
   ERR_clear_error();
@@ -84,30 +96,25 @@ Result<> TlsContext::LoadFiles(const TlsOptions& options) {
   return {};
 }
 
-TlsSession TlsContext::CreateClientSession(const std::string& host) const {
-  TlsSession session(SSL_new(context_.get()), SSL_free);
-  SSL_set_connect_state(session.get());
-  SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session.get()), host.c_str()) != 1) {
-    SSL_set1_host(session.get(), host.c_str());
-    SSL_set_tlsext_host_name(session.get(), host.c_str());
+std::shared_ptr<TlsSession> TlsContext::CreateClientSession(const std::string& host, uint16_t port) {
+  std::shared_ptr<TlsTicket>& ticket = tickets_[{host, port}];
+  if (!ticket) ticket = std::make_shared<TlsTicket>();
+  auto session = std::make_shared<TlsSession>(context_.get(), ticket);
+  SSL* ssl = session->ssl();
+  SSL_set_connect_state(ssl);
+  SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) != 1) {
+    SSL_set1_host(ssl, host.c_str());
+    SSL_set_tlsext_host_name(ssl, host.c_str());
   }
   return session;
 }
 
-TlsSession TlsContext::CreateServerSession() const {
-  TlsSession session(SSL_new(context_.get()), SSL_free);
-  SSL_set_accept_state(session.get());
-  if (accepts_tls_1_2_) SSL_set_min_proto_version(session.get(), TLS1_2_VERSION);
+std::shared_ptr<TlsSession> TlsContext::CreateServerSession() const {
+  auto session = std::make_shared<TlsSession>(context_.get());
+  SSL_set_accept_state(session->ssl());
+  if (accepts_tls_1_2_) SSL_set_min_proto_version(session->ssl(), TLS1_2_VERSION);
   return session;
-}
-
-std::string TakeOpenSslError() {
-  const auto code = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
-  const char* reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "unknown error";
 }
 
 }  // namespace stripecast

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <openssl/ssl.h>
-
+#include <map>
 #include <memory>
 #include <string>
 
 #include "base/result.h"
 #include "io/system_runtime.h"
+#include "io/tls_session.h"
 
 namespace stripecast {
-
-using TlsSession = std::unique_ptr<SSL, decltype(&SSL_free)>;
 
 // The TLS configuration of a process: which connections are encrypted, its certificate, and whom it trusts.
 class TlsContext {
@@ -27,8 +25,8 @@ class TlsContext {
   [[nodiscard]] WallTime expiry_time() const { return expiry_time_; }
 
   // The handshake fails unless the server has a trusted certificate for `host`, which is a name or an IP address.
-  [[nodiscard]] TlsSession CreateClientSession(const std::string& host) const;
-  [[nodiscard]] TlsSession CreateServerSession() const;
+  [[nodiscard]] std::shared_ptr<TlsSession> CreateClientSession(const std::string& host, uint16_t port);
+  [[nodiscard]] std::shared_ptr<TlsSession> CreateServerSession() const;
 
  private:
   explicit TlsContext(const TlsOptions& options) : mode_(options.mode), accepts_tls_1_2_(options.accepts_tls_1_2) {}
@@ -36,10 +34,8 @@ class TlsContext {
   std::string mode_;
   bool accepts_tls_1_2_;
   std::shared_ptr<SSL_CTX> context_;
+  std::map<std::pair<std::string, uint16_t>, std::shared_ptr<TlsTicket>> tickets_;
   WallTime expiry_time_ = WallTime::max();
 };
-
-// Returns the first message in this thread's OpenSSL error queue, and clears the queue.
-std::string TakeOpenSslError();
 
 }  // namespace stripecast

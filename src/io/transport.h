@@ -21,6 +21,8 @@ struct SendStatistics {
   bool is_receiver_full = false;  // The peer's process, not the network, holds up the unsent bytes.
 };
 
+constexpr size_t kMaxWriteBufferCount = 16;
+
 // A non-blocking byte stream: TCP, with or without TLS. It is usable at once; until it is established, Read and Write
 // return 0. Destruction closes it and drops its pending callbacks, also from inside one of them.
 class Connection {
@@ -34,6 +36,9 @@ class Connection {
   // unsent data is accepted (TCP_NOTSENT_LOWAT), so queues stay with the caller. The next call must pass all the
   // remaining bytes again, since TLS may have encrypted them already.
   virtual Result<size_t> Write(std::span<const ByteSpan> sources) = 0;
+  // Like Write, for at most kMaxWriteBufferCount buffers that no longer change. Another thread may encrypt and send
+  // them, while the connection counts as blocked. A caller uses only one of the two methods.
+  virtual Result<size_t> WriteBuffers(std::span<const Buffer> sources);
 
   // Each runs `on_ready` once, never inside this call, when the operation can make progress or would fail; that
   // includes a condition that already holds. One wait for each direction at a time. Spurious wakeups are possible.

@@ -12,7 +12,6 @@ constexpr size_t kHeaderLength = 8;
 constexpr size_t kMinReadAhead = 512;
 constexpr size_t kMaxReadAhead = size_t{32} << 10;
 constexpr int kMaxReadsPerWakeup = 16;
-constexpr size_t kMaxWriteBufferCount = 16;
 constexpr Duration kCoalescingWindow = 1ms;
 
 }  // namespace
@@ -123,13 +122,13 @@ void Channel::QueueFrame(const google::protobuf::MessageLite& message, Buffer pa
 }
 
 void Channel::FlushOutput() {
-  std::array<ByteSpan, kMaxWriteBufferCount> sources;
+  std::array<Buffer, kMaxWriteBufferCount> sources;
   size_t source_count = 0;
   for (auto buffer = output_queue_.begin(); buffer != output_queue_.end() && source_count < sources.size(); ++buffer) {
-    sources[source_count++] = buffer->span();
+    sources[source_count++] = *buffer;
   }
   // After a write error, the read side still delivers the peer's last frames and then reports the failure.
-  const auto result = connection_->Write(std::span(sources).first(source_count));
+  const auto result = connection_->WriteBuffers(std::span(sources).first(source_count));
   has_write_failed_ = !result;
   size_t byte_count = result.value_or(queued_byte_count_);
   queued_byte_count_ -= byte_count;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "io/event_loop.h"
-#include "io/tls_context.h"
-#include "io/transport.h"
+#include "io/io_threads.h"
+#include "io/tls_session.h"
 
 namespace stripecast {
 
 // Runs the handshake of `session` on `connection`, and returns the connection that carries the plaintext.
 // It sends no close_notify: every protocol above it delimits its own messages.
-std::unique_ptr<Connection> StartTls(EventLoop& loop, TlsSession session, std::unique_ptr<Connection> connection);
+std::unique_ptr<Connection> StartTls(EventLoop& loop, IoThreads& threads, std::shared_ptr<TlsSession> session,
+                                     std::unique_ptr<Connection> connection);
 
 }  // namespace stripecast

@@ -1,0 +1,158 @@
+#include "io/tls_record_connection.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "io/connection_wrapper.h"
+#include "io/openssl_connection.h"
+#include "io/test_runtime.h"
+#include "io/tls_context.h"
+
+namespace stripecast {
+namespace {
+
+// One end of a pair of in-memory streams, which transfers a random part of each request.
+class MemoryConnection final : public ConnectionWrapper {
+ public:
+  MemoryConnection(std::string& input, std::string& output, std::mt19937& random)
+      : ConnectionWrapper(nullptr), input_(input), output_(output), random_(random) {}
+
+  Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
+    const size_t count = std::min({destinations[0].size(), input_.size(), 1 + (random_() % 100'000)});
+    std::copy_n(input_.begin(), count, destinations[0].begin());
+    input_.erase(0, count);
+    return count;
+  }
+  Result<size_t> Write(std::span<const ByteSpan> sources) override {
+    const size_t count = std::min(sources[0].size(), 1000 + (random_() % 300'000));
+    output_ += AsText(sources[0].first(count));
+    return count;
+  }
+
+ private:
+  std::string& input_;
+  std::string& output_;
+  std::mt19937& random_;
+};
+
+// Connects a TlsRecordConnection to OpenSSL's record layer. The parameter says whether the former is the server.
+class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override { Connect(); }
+
+  void Connect() {
+    own_session_ = client_context_.CreateClientSession("localhost", 1);
+    if (GetParam() && peer_session_) {  // Only a TlsRecordConnection stores its tickets.
+      SSL_set_shutdown(peer_session_->ssl(), SSL_SENT_SHUTDOWN);
+      SSL_set_session(own_session_->ssl(), SSL_get_session(peer_session_->ssl()));
+    }
+    peer_session_ = TlsContext::Create(options_).value().CreateServerSession();
+    if (GetParam()) std::swap(own_session_, peer_session_);
+    auto own_end = std::make_unique<MemoryConnection>(own_input_, peer_input_, random_);
+    auto peer_end = std::make_unique<MemoryConnection>(peer_input_, own_input_, random_);
+    const auto advance = [](TlsSession& session, Connection& end, std::string& output) {
+      while (session.ReceiveCiphertext(end).value() > 0) {
+      }
+      const bool is_complete = session.AdvanceHandshake().value();
+      output += session.TakeOutput();
+      return is_complete;
+    };
+    for (bool is_own_complete = false, is_peer_complete = false; !is_own_complete || !is_peer_complete;) {
+      is_own_complete = is_own_complete || advance(*own_session_, *own_end, peer_input_);
+      is_peer_complete = is_peer_complete || advance(*peer_session_, *peer_end, own_input_);
+    }
+    TlsRecordOptions options = own_session_->ExportRecordOptions().value_or(TlsRecordOptions());
+    options.max_records_per_key = 50;
+    own_ = CreateTlsRecordConnection(runtime().loop, std::move(own_end), std::move(options));
+    peer_ = CreateOpenSslConnection(runtime().loop, peer_session_, std::move(peer_end));
+  }
+
+  void ExpectTransfer(Connection& sender, Connection& receiver, size_t length) {
+    std::vector<uint8_t> expected(length);
+    std::ranges::generate(expected, std::ref(random_));
+    std::vector<uint8_t> actual(length);
+    ByteSpan unsent = expected;
+    MutableByteSpan unfilled = actual;
+    for (int step = 0; step < 10'000 && !unfilled.empty(); ++step) {
+      unsent = unsent.subspan(
+          sender.Write(std::array{unsent.first(unsent.size() / 3), unsent.subspan(unsent.size() / 3)}).value());
+      const auto part = unfilled.first(std::min(unfilled.size(), 1 + (random_() % 70'000)));
+      unfilled = unfilled.subspan(
+          receiver.Read(std::array{part.first(part.size() / 3), part.subspan(part.size() / 3)}).value());
+    }
+    EXPECT_TRUE(actual == expected) << length;
+  }
+
+  void ExpectTransfers() {
+    for (const size_t length : {1, 15, 16383, 16384, 16385, 1'000'000}) {
+      ExpectTransfer(*own_, *peer_, length);
+      ExpectTransfer(*peer_, *own_, length);
+    }
+  }
+
+  Result<size_t> ReadOwn() {
+    std::array<uint8_t, 100> storage{};
+    return own_->Read(std::array{MutableByteSpan(storage)});
+  }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc*): a seeded test.
+  TlsOptions options_ = CreateTestCertificate();
+  TlsContext client_context_ = TlsContext::Create(options_).value();
+  std::string own_input_;
+  std::string peer_input_;
+  std::shared_ptr<TlsSession> own_session_;
+  std::shared_ptr<TlsSession> peer_session_;
+  std::unique_ptr<Connection> own_;
+  std::unique_ptr<Connection> peer_;
+};
+
+TEST_P(TlsRecordTest, InteroperatesThroughPaddingAndKeyUpdates) {
+  ExpectTransfers();
+  SSL_set_block_padding(peer_session_->ssl(), 512);
+  for (const int update_type : {SSL_KEY_UPDATE_REQUESTED, SSL_KEY_UPDATE_NOT_REQUESTED}) {
+    ASSERT_EQ(SSL_key_update(peer_session_->ssl(), update_type), 1);
+    ExpectTransfer(*peer_, *own_, 1);
+    ExpectTransfers();
+  }
+}
+
+TEST_P(TlsRecordTest, ResumesRepeatedlyWithARestartedServer) {
+  for (const int expected_reuse : {0, 1, 1}) {
+    EXPECT_EQ(SSL_session_reused(own_session_->ssl()), expected_reuse);
+    ExpectTransfers();
+    Connect();
+  }
+}
+
+TEST_P(TlsRecordTest, DeliversNothingOfAnAlteredRecord) {
+  for (size_t index = 0; index < 4 + kTlsRecordOverhead; ++index) {
+    ExpectTransfer(*peer_, *own_, 1);
+    ASSERT_EQ(peer_->Write(std::array{AsBytes("text")}), 4U);
+    own_input_.at(index) ^= 1;
+    own_input_.append(1000, 0);
+    EXPECT_FALSE(ReadOwn()) << index;
+    own_input_.clear();
+    peer_input_.clear();
+    Connect();
+  }
+}
+
+TEST_P(TlsRecordTest, RejectsAReplayedRecord) {
+  ExpectTransfer(*peer_, *own_, 1);
+  ASSERT_EQ(peer_->Write(std::array{AsBytes("text")}), 4U);
+  own_input_ += own_input_;
+  EXPECT_EQ(ReadOwn(), 4U);
+  EXPECT_THAT(ReadOwn().error().message, testing::HasSubstr("authentication"));
+}
+
+TEST_P(TlsRecordTest, ReportsCloseNotify) {
+  SSL_shutdown(peer_session_->ssl());
+  own_input_ += peer_session_->TakeOutput();
+  EXPECT_THAT(ReadOwn().error().message, testing::HasSubstr("closed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, TlsRecordTest, testing::Bool());
+
+}  // namespace
+}  // namespace stripecast
