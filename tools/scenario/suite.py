@@ -15,7 +15,7 @@ from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
 from tools.scenario_file import Scenario, load_scenario
 
 # What servers and viewers together handle on one core, with TLS and room for bursts.
-MBIT_PER_CORE, VIEWERS_PER_CORE = 1100, 1000
+MBIT_PER_CORE, VIEWERS_PER_CORE = 700, 700
 
 
 @dataclass(frozen=True)
