@@ -66,7 +66,7 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     cluster = LocalCluster(directory / "cluster")
     cleanup.callback(cluster.down)
     settings = {"gateway.worker_threads": options.worker_threads}
-    cluster.up(settings, groups=options.groups, spares=0, gateways=2, link_mbit=2500)
+    cluster.up(settings, groups=options.groups, spares=0, gateways=2, link_mbit=options.link_mbit)
     for index in range(TITLE_COUNT):
         cluster.run("ingest", film, "--title", f"film-{index}")
     gateway_pids = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
@@ -109,6 +109,7 @@ def main() -> int:
     parser.add_argument("--greedy-fraction", type=float, default=0, help="viewers that download as fast as they can")
     parser.add_argument("--bitrate-mbit", type=float, default=4)
     parser.add_argument("--groups", type=int, default=2)
+    parser.add_argument("--link-mbit", type=int, default=2500, help="the link of each node")
     parser.add_argument("--worker-threads", type=int, default=4)
     parser.add_argument("--container", choices=["mp4", "ts"], default="mp4")
     parser.add_argument(

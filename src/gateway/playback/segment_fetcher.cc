@@ -172,9 +172,10 @@ TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
 
   const bool is_first_feed = last_feed_id_ == 0;
   UnitFeed::Options options{.id = ++last_feed_id_, .first_unit = request.next_unit};
-  // After a seek, the player may start at the very end of the segment, which leaves no time for a failover of the next.
-  if (!is_first_feed)
-    options.startup_end_unit = std::min(request.segment.last_unit + 2, rendition.timeline.unit_count());
+  // After a seek, some players start at the very end of the second segment that they fetch, and need the third at once.
+  if (!is_first_feed) {
+    options.startup_end_unit = std::min(request.segment.last_unit + 3, rendition.timeline.unit_count());
+  }
   // Reading ahead for all playbacks of a dead gateway at once would delay the units that are needed first.
   options.read_ahead_unit = request.next_unit + (is_first_feed && is_takeover_ ? 1 : 0);
   session->feed.emplace(*session->stream, rendition, options, loop_.Now());

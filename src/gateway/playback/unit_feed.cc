@@ -3,8 +3,10 @@
 namespace stripecast {
 namespace {
 
-// A prefetch also restores the lead that the clock keeps over a player in real time.
-constexpr UnitIndex kExtraPrefetchUnitCount = 2;
+// A prefetch also restores the lead that the clock keeps over a player in real time. For a player that keeps outrunning
+// it, that window doubles until it has a unit on about every node.
+constexpr UnitIndex kMinPrefetchWindow = 2;
+constexpr UnitIndex kMaxPrefetchWindow = 8;
 constexpr double kMaxClockReportsPerSecond = 10;
 
 // A player that starts at the end of a segment needs that one and the next at once.
@@ -54,11 +56,14 @@ TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& li
   TimePoint update_time = clock_.GetNextUpdateTime();
 
   if (target > clock_.playhead() && awaited_end_unit > prefetch_end_unit_) {
-    const UnitIndex end_unit = std::min(awaited_end_unit + kExtraPrefetchUnitCount, timeline.unit_count());
+    const bool follows_prefetch = prefetch_end_unit_ != 0 && next_unit_ <= prefetch_end_unit_ + kMinPrefetchWindow;
+    const UnitIndex window = follows_prefetch ? std::min(2 * prefetch_window_, kMaxPrefetchWindow) : kMinPrefetchWindow;
+    const UnitIndex end_unit = std::min(awaited_end_unit + window, timeline.unit_count());
     const Duration duration =
         timeline.GetStartTime(end_unit) - timeline.GetStartTime(std::max(next_unit_, prefetch_end_unit_));
     if (limiter.TryAcquireTransfer(EstimateByteCount(rendition_, duration), now)) {
       prefetch_end_unit_ = end_unit;
+      prefetch_window_ = window;
       // Both changes travel in one message.
       session_.SetPlayback(clock_.playhead(), clock_.state());
       session_.Prefetch(end_unit);

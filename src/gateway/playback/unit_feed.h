@@ -48,6 +48,7 @@ class UnitFeed {
   UnitIndex next_unit_;
   UnitIndex served_end_unit_;
   UnitIndex prefetch_end_unit_ = 0;
+  UnitIndex prefetch_window_ = 0;  // The units that the last prefetch added to the awaited ones.
 };
 
 // Returns the bytes of `duration` of `rendition` at its mean bitrate.
