@@ -67,3 +67,31 @@ between two steps of a drag, so each step started units that nobody read and spe
 
 On a fast cluster a request is answered before its abort, and the delay never applies.
 
+**A full group.** `tools.players --parts faults` has eight players seek together on a full group with 50 Mbit/s links, a dead node and no
+head-end. None of the 66 other viewers stalled in any run. Each row adds to the one above; the third has two changes, which were not
+measured apart.
+
+| Version | Stalls at normal speed | Longest wait of the four browser players |
+|---|---|---|
+| A seek is answered with one more unit buffered | Shaka: a freeze with DASH, 0.8 s with HLS. GStreamer's HLS aborted on its own assertion in a drag | Frozen |
+| The delay after an abort | Shaka: 0.3 and 0.5 s, just after a seek | 0.9 s |
+| Two more units buffered; the prefetch window grows from 2 to 8 units | None | 4.1 s |
+| Nodes queue excess work fairly | None | 2.8 s |
+
+The second buffered unit is a trade: a longer wait on a full group for no stall. Shaka probably needs it because it starts to fetch
+before its target. At 2x speed, five of the players stalled for 1.9 to 3.5 s in the second row, and three for at most 1.6 s in the last.
+GStreamer waits up to 17 s after a seek on this group.
+
+**Load.** `tools.hls_load` kills a node and then one of two gateways.
+
+| Viewers | Stalls | Least slack | Gateway cores while healthy | Peak RSS, MiB |
+|---|---|---|---|---|
+| 2,000 | 0 | 3.4 s | 1.2 | 3,521 |
+| 2,000, of whom 200 greedy ones took 56% of the bytes | 0 | 3.3 s | 2.3 | 3,580 |
+| 640 offered to one group with 400 Mbit/s links, a tenth greedy; 418 admitted | 0 | 2.0 s | 0.9 | 1,044 |
+
+## Left open
+
+- Each of a playback's four sessions has its own clock, so a player that reads four positions takes four times its share of the gateway's
+  link before it is limited. The nodes do count them together.
+- An audio track that only a middle rendition has costs more than the lowest rendition that is reserved for it.
