@@ -401,6 +401,7 @@ components:
         failure_domain: {type: string}
         needs_rebuild: {type: boolean}
         maintenance_end_unix_s: {type: integer}
+        mount_point: {type: string, description: Of the file system that holds the node's data directory.}
         former_holders:
           type: array
           description: Replaced nodes whose disks are kept until the slot is rebuilt.

@@ -28,6 +28,7 @@ class ExpectedState:
     stream_id: str  # Of the title "mirrored".
     playing_unit: int
     unit_count: int
+    revoked_stream_id: str | None = None  # The earliest archives do not name one.
 
 
 def ingest_film(cluster: LocalCluster, file_name: str, duration_s: int) -> str:
@@ -79,6 +80,8 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
     playback.wait_for_unit(3)
     time.sleep(1)  # Half of the unit.
     playback.kill()
+    revoked_stream_id = Backend(cluster).admit(title="plain").json["stream_id"]
+    Backend(cluster).call("DELETE", revoked_stream_id)
     archive_position(cluster, playback.stream_id)
 
     (deleted_replica,) = list_replicas(cluster, "deleted")
@@ -93,6 +96,7 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
         playback.stream_id,
         playback.unit_indexes[-1],
         unit_count,
+        revoked_stream_id,
     )
 
 

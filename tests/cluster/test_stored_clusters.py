@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster.backend import Backend
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import compile_preload_library
@@ -61,6 +62,8 @@ def test_stored_cluster_opens(
     cluster.kill_node(0, 3)
     assert hash_exports() == expected.sha256_by_title
 
+    if expected.revoked_stream_id:
+        assert Backend(cluster).call("POST", expected.revoked_stream_id, "resume").status == 403
     playback = cluster.play("--resume", expected.stream_id)
     playback.assert_ends_without_stall()
     assert playback.unit_indexes[0] in (expected.playing_unit - 1, expected.playing_unit)

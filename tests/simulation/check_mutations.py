@@ -25,6 +25,7 @@ class Mutation:
     path: str
     pattern: str
     replacement: str
+    needs_rollbacks: bool = False  # Selects the simulator's workload.
 
 
 MUTATIONS = [
@@ -91,16 +92,41 @@ MUTATIONS = [
         r"read->data\.checksum != GetPieceChecksum",
         r"!request.piece.is_parity && \g<0>",
     ),
+    Mutation(
+        "no rollback detection from the nodes' stamps",
+        "Durability|Rebuild|Position",
+        "src/protocol/catalog_stamp.cc",
+        r"if \(other\.writers\(\)\.empty\(\)\) return true;",
+        "if (other.writers().empty() || !stamp.writers().empty()) return true;",
+        needs_rollbacks=True,
+    ),
+    Mutation(
+        "no group directory on the nodes",
+        "Durability|Position|Access",
+        "src/protocol/catalog_stamp.cc",
+        r"other\.groups\(\)\) (?=MergeGroupEntry)",
+        r"\g<0>if (FindGroupEntry(stamp, entry.group()) != nullptr) ",
+        needs_rollbacks=True,
+    ),
+    Mutation(
+        "stream ids derived from the current replica",
+        "Admission",
+        "src/headend/catalog/title_record.cc",
+        r"if \(title\.has_home_group\(\)\) return title\.home_group\(\);",
+        "",
+        needs_rollbacks=True,
+    ),
 ]
 
 
-def find_violations(seed_count: int, job_count: int) -> dict[int, str]:
+def find_violations(seed_count: int, job_count: int, needs_rollbacks: bool) -> dict[int, str]:
     """Builds and runs the simulator in COPY. Returns the message of each failing seed."""
     build = ["cmake", "--build", "build", "--target", "stripecast-simulate", f"-j{job_count}"]
     for command in (["cmake", "--preset", "release"], build):
         environment = os.environ | {"CCACHE_BASEDIR": str(COPY), "CCACHE_NOHASHDIR": "1"}
         subprocess.run(command, cwd=COPY, env=environment, check=True, stdout=subprocess.DEVNULL)
     simulate = [str(COPY / "build/bin/stripecast-simulate"), f"--count={seed_count}", f"--jobs={job_count}"]
+    simulate += ["--rollbacks"] if needs_rollbacks else []
     output = subprocess.run(simulate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
     return {int(seed): message for seed, message in re.findall(r"^seed (\d+): (.*)", output, re.MULTILINE)}
 
@@ -109,23 +135,27 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=300, help="seeds for each mutation")
     parser.add_argument("--jobs", type=int, default=int(subprocess.check_output(ROOT / "scripts/count-jobs")))
+    parser.add_argument("--name", default="", help="a regular expression that selects mutations by name")
     arguments = parser.parse_args()
 
     shutil.rmtree(COPY, ignore_errors=True)
     shutil.copytree(ROOT, COPY, ignore=shutil.ignore_patterns("build", "build-*", ".git"))
-    baseline = find_violations(arguments.count, arguments.jobs)
-    print(f"no mutation: {len(baseline)} of {arguments.count} seeds fail")
+    mutations = [mutation for mutation in MUTATIONS if re.search(arguments.name, mutation.name)]
+    baselines: dict[bool, dict[int, str]] = {}
+    for needs_rollbacks in {mutation.needs_rollbacks for mutation in mutations}:
+        baselines[needs_rollbacks] = find_violations(arguments.count, arguments.jobs, needs_rollbacks)
+        print(f"no mutation: {len(baselines[needs_rollbacks])} of {arguments.count} seeds fail")
     missed_count = 0
-    for mutation in MUTATIONS:
+    for mutation in mutations:
         path = COPY / mutation.path
         source = path.read_text()
         mutated_source, match_count = re.subn(mutation.pattern, mutation.replacement, source)
         if match_count != 1:
             sys.exit(f'the pattern of "{mutation.name}" matches {mutation.path} {match_count} times; expected 1')
         path.write_text(mutated_source)
-        violations = find_violations(arguments.count, arguments.jobs)
+        violations = find_violations(arguments.count, arguments.jobs, mutation.needs_rollbacks)
         path.write_text(source)
-        new_seeds = sorted(violations.keys() - baseline.keys())
+        new_seeds = sorted(violations.keys() - baselines[mutation.needs_rollbacks].keys())
         seeds = [seed for seed in new_seeds if re.match(mutation.expected_promise, violations[seed])]
         example = f", such as {seeds[0]}: {violations[seeds[0]]}" if seeds else ""
         print(f"{mutation.name}: caught by {len(seeds)} seeds{example}", flush=True)

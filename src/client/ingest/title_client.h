@@ -66,7 +66,8 @@ class TitleClient {
   virtual void IngestTitle(IngestRequest request, Completion<IngestResult> done) = 0;
   // Works with one node of the group dead, silent or corrupt. After a failure the sink has an exact prefix.
   virtual void ExportTitle(ExportRequest request, Completion<proto::TitleInfo> done) = 0;
-  // Has every node read, check and repair its data and parity of every replica of the title.
+  // Has every node read, check and repair its data and parity of every replica of the title. Then reads each replica
+  // and compares it with the title's content hash.
   virtual void VerifyTitle(std::string name, Completion<VerifyResult> done) = 0;
 };
 

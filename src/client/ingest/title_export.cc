@@ -45,12 +45,21 @@ class Export {
           co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
       if (current && current->title().version() == title.title().version()) title = *current;
     }
-    // The sink must be idle before the caller learns of a failure.
+    co_return co_await FinishWrites(status);
+  }
+
+  Task<> RunOnce(const proto::ReplicaLocation& location) {
+    const Result<> status = co_await ReadReplica(location);
+    co_return co_await FinishWrites(status);
+  }
+
+ private:
+  // The sink must be idle before the caller learns of a failure.
+  Task<> FinishWrites(Result<> status) {
     const auto written = co_await writes_.WaitForResult();
     co_return written ? status : written;
   }
 
- private:
   // Passes units to the sink until the end of the rendition or until the sink has failed.
   Task<> ReadReplica(const proto::ReplicaLocation& location) {
     ReplicaReader reader(context_.loop, context_.nodes, location);
@@ -119,6 +128,17 @@ class Export {
 };
 
 }  // namespace
+
+Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title, const proto::ReplicaLocation& location,
+                     UnitSink sink) {
+  const uint32_t index = location.replica().rendition();
+  if (!IsValidLocation(location) || std::cmp_greater_equal(index, title.renditions_size())) {
+    co_return MakeError(ErrorCode::kInternal, "the head-end gave an invalid location for rendition {}", index);
+  }
+  const ExportRequest request{.name = title.name(), .sink = std::move(sink)};
+  Export operation(context, request, title, index);
+  co_return co_await operation.RunOnce(location);
+}
 
 Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request) {
   const auto location =

@@ -19,4 +19,8 @@ Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request)
 Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request);
 Task<VerifyResult> RunVerification(const TitleContext& context, std::string name);
 
+// Passes the units of one replica of `title` to `sink`, in one attempt and without falling back on another replica.
+Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title, const proto::ReplicaLocation& location,
+                     UnitSink sink);
+
 }  // namespace stripecast

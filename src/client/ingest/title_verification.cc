@@ -1,3 +1,4 @@
+#include "base/sha256.h"
 #include "client/ingest/title_operations.h"
 #include "protocol/rpc_tasks.h"
 #include "protocol/slot_target.h"
@@ -28,6 +29,22 @@ Task<> VerifySlot(RpcClient& nodes, const proto::ReplicaLocation& location, Slot
   co_return {};
 }
 
+// A scrub compares pieces with the node's own manifest, so it does not notice a replica of other content.
+Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
+                     const proto::ReplicaLocation& location) {
+  const auto hash = std::make_shared<Sha256>();
+  const UnitSink sink = [hash](ByteSpan unit) {
+    hash->Update(unit);
+    return Result<>();
+  };
+  Result<> exported = co_await ExportReplica(context, title, location, sink);
+  if (!exported) co_return exported;
+  const std::string digest = hash->FinishDigest();
+  const std::string& expected_digest = title.renditions(static_cast<int>(location.replica().rendition())).sha256();
+  if (digest == expected_digest) co_return {};
+  co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
+}
+
 }  // namespace
 
 Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
@@ -42,6 +59,13 @@ Task<VerifyResult> RunVerification(const TitleContext& context, std::string name
   }
   co_await scrubs.WaitForResult();
   std::ranges::sort(total.problems);
+  for (const proto::ReplicaLocation& location : title->replicas()) {
+    const Result<> verified = co_await VerifyContent(context, title->title(), location);
+    if (verified) continue;
+    total.problems.push_back(fmt::format("rendition {} in group {} does not read back as the title's content: {}",
+                                         location.replica().rendition(), location.group().group(),
+                                         verified.error().message));
+  }
   co_return total;
 }
 

@@ -176,7 +176,8 @@ class StorageServiceImpl final : public StorageService {
     report.set_holds_slot(CheckTarget(request.target()).has_value());
     if (!merged) co_return report;
     merged = co_await store_.marker_log().SyncMarkers();
-    if (!merged) co_return ForwardError(merged);
+    // Tombstones wait for the stamp, and only they can free a full disk.
+    if (!merged && merged.error().code != ErrorCode::kResourceExhausted) co_return ForwardError(merged);
     co_return report;
   }
 

@@ -76,6 +76,25 @@ TEST(IngestTest, ContinuesSoonAfterEveryGroupHasFailedOnce) {
   EXPECT_TRUE(*run.result);
 }
 
+// The parameter selects the checksum that the catalog has of other content than the replica's.
+using OtherContentTest = testing::TestWithParam<const std::string& (proto::RenditionInfo::*)() const>;
+INSTANTIATE_TEST_SUITE_P(Checksums, OtherContentTest,
+                         testing::Values(&proto::RenditionInfo::sha256, &proto::RenditionInfo::manifest_sha256));
+
+TEST_P(OtherContentTest, FailsVerification) {
+  IngestRun run;
+  run.StartIngest();
+  run.world.RunFor(10s);
+  ASSERT_THAT(run.VerifyTitle()->problems, testing::IsEmpty());
+  const std::string checksum = std::invoke(GetParam(), run.result->value().title.renditions(0));
+  for (SimulatedServer* headend : run.cluster.ListServers("headend")) headend->Kill();
+  KeyValue record = run.cluster.database().ReadRange(MakePrefixRange("catalog/records/"))->entries.at(0);
+  record.value.replace(record.value.find(checksum), checksum.size(), checksum.size(), '0');
+  ASSERT_TRUE(run.cluster.database().Commit({.mutations = {{record.key, record.value}}}));
+  for (SimulatedServer* headend : run.cluster.ListServers("headend")) headend->Start();
+  EXPECT_THAT(run.VerifyTitle()->problems, testing::ElementsAre(testing::HasSubstr("the title's content")));
+}
+
 TEST(IngestTest, AFullDiskFailsTheIngestAndLeavesNoFiles) {
   IngestRun run;
   for (SimulatedServer* node : run.cluster.ListServers("node")) {

@@ -1,0 +1,60 @@
+# Surviving a wipe or a snapshot restore of etcd
+
+## Problem
+
+0.1.0 trusted whatever etcd held, and restored a wiped catalog from the groups that registered within 8 s. On real
+processes, a restored snapshot erased a title's only replica and revived a removed group; a drain erased its source
+before the copy had markers; a wipe reused a version number, so that viewers got two different films; and a reused group
+index lost a position and a revocation.
+
+## Options
+
+Only the last one was built; the others were rejected on paper.
+
+| Option | Objection |
+|---|---|
+| Wall-clock version numbers | Orders changes only as well as the clocks agree, and protects no erasure |
+| Treat each start of a head-end as a rollback | A restart with one group down would block all changes |
+| Compare sequence numbers with the nodes | A restored catalog counts up past the lost numbers before anyone compares |
+| Reserve each change on the nodes before etcd | A crash between the two looks like a rollback |
+| Merge a restored snapshot with the markers | Needs a rule for each pair of diverged states |
+| **Nodes store a stamp; a catalog that lacks one is discarded** | A restore costs as much as a wipe, and a change one more round of syncs |
+
+The stamp is a vector clock over the last 32 writing processes, so it identifies a history and not only its length. An
+epoch is a Paxos ballot: it fences and reads every group, and then rewrites the markers. Witnesses are the five lowest
+groups, which bounds a round to 40 requests at any cluster size. Their quorum counts nodes and not groups, because a
+majority of two groups is both. Its cost for ingest latency was not measured.
+
+With half of the witnesses unreachable, no protocol can tell whether the other half has acknowledged something. A
+replacement is then refused. A first version is accepted, since its title id is new and it erases nothing.
+
+## Results
+
+`stripecast-simulate --rollbacks` uses only the public API, so it also runs on the earlier logic. A seed stops at its
+first violation.
+
+| Logic | Failing seeds | First violations |
+|---|---|---|
+| Before | 279 of 300 | 182 reused versions, 37 lost or unreadable titles, 24 leaks, 17 crashes, 12 lost streams, 4 revived groups, 3 groups that stayed degraded |
+| First attempt | 74 of 100 | 63 leaks, 9 lost or unavailable streams, 2 groups that stayed degraded |
+| Final | 0 of 1,500 | |
+
+## What the first attempt got wrong
+
+- **Leaks.** An ingest or a copy that was prepared when etcd lost its record stayed on disk forever. Nodes now report
+  replicas without a marker, and the owner erases those that a confirmed catalog lacks.
+- **A complete catalog does not imply a complete view.** The 90 s wait of 0.1.0 had hidden that a head-end reads the
+  cluster's records up to 500 ms after the catalog. It took a missing group for a removed one, and answered that its
+  streams did not exist.
+- **Group configurations diverge too.** A takeover after a restore reused a version that the nodes already had, with
+  another owner. Nodes now report any configuration whose hash differs, and refuse one that lacks an assignment or a term.
+- **Revisions can rise in a restore.** A snapshot from before a wipe has higher revisions than the store that it
+  replaces, and head-ends looked only for lower ones.
+- **Full disks.** They could not store the stamp, so the tombstones that would have freed them were never sent. A stamp
+  in memory now counts in that case.
+
+## What remains
+
+- An unacknowledged commit marker that only an unreachable node had keeps its files until the next restore.
+- A power loss that tears the markers of one ingest on every node, together with a loss of etcd, can restore that
+  unacknowledged version with only some renditions. It is listed as damaged, and ingesting it again repairs it.
