@@ -215,6 +215,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/gateways/{name}:
+    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    put:
+      summary: Record a gateway's heartbeat
+      description: Each gateway sends it to each head-end once a second. It affects only the status.
+      security: [{backend: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                playback_count: &playback_count {type: integer}
+                stalled_viewers: &stalled_viewers {type: integer, description: Includes starts and seeks of over 5 s.}
+                recent_stall_count: &recent_count {type: integer, description: In the last minute.}
+                recent_refusal_count: *recent_count
+      responses:
+        "200": {description: The heartbeat is recorded., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a stopped gateway from the status
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/titles:
     get:
       summary: List titles in the byte order of their names
@@ -545,7 +569,19 @@ components:
         headend: {type: string, description: The head-end that answered.}
         time_unix_s: {type: number}
         is_metadata_available: {type: boolean, description: That head-end can read and write etcd.}
+        is_starting: {type: boolean, description: "That head-end has just started, and awaits the nodes' first reports."}
         spare_count: {type: integer}
+        gateways:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              state: {enum: [up, down]}
+              playback_count: *playback_count
+              stalled_viewers: *stalled_viewers
+              recent_stall_count: *recent_count
+              recent_refusal_count: *recent_count
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         headends:
@@ -599,6 +635,7 @@ components:
             total_bytes: {type: integer}
             mbit: {type: number}
             remaining_s: {type: [number, "null"]}
+            is_blocked: {type: boolean, description: It makes no progress because another slot is faulty.}
     GroupStatus:
       type: object
       properties:
@@ -614,6 +651,8 @@ components:
         has_stale_address: {type: boolean, description: Clients are not yet given the new address of a node.}
         is_admitting: {type: boolean}
         admitted_viewers: {type: integer}
-        capacity_viewers: {type: integer, description: An estimate at the current mix of titles.}
+        capacity_viewers: {type: integer, description: An estimate at the current mix of titles; 0 if unavailable or draining.}
+        stalled_viewers: *stalled_viewers
+        recent_stall_count: *recent_count
         admitted_mbit: {type: number}
         utilization: {type: number, description: "The reserved share of the most loaded resource, from 0 to 1."}

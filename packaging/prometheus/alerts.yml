@@ -58,12 +58,21 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full"
           description: Delete titles, or add a group and run `stripecast groups rebalance`.
+      - alert: StripecastViewersStalling
+        expr: >-
+          sum(stripecast_stalled_viewers) + sum(increase(stripecast_stalls_total[1m]))
+          > 0.01 * max(stripecast_cluster_viewers)
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 1% of the viewers are stalled, or have stalled in the last minute"
+          description: The dashboard shows the group. The `stream_ended` log records show titles and positions.
       - alert: StripecastViewersRefused
-        expr: sum(rate(stripecast_refusals_total[5m])) > 0
+        expr: sum by (resource) (rate(stripecast_refusals_total[5m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Viewers are refused for lack of capacity"
+          summary: "Viewers are refused for lack of {{ $labels.resource }} capacity"
           description: Add a group; `stripecast size` computes how many are needed.
       - alert: StripecastMetadataUnavailable
         expr: stripecast_metadata_available == 0

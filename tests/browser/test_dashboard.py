@@ -1,18 +1,46 @@
 """The dashboard in a real browser."""
 
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
 
+import pytest
 from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
-from tests.cluster.fixture_types import StartCluster
+from tests.cluster.fixture_types import MakeFilm, StartCluster
+from tests.cluster.hls_client import ingest_film
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.programs import compile_preload_library, make_command
+from tests.cluster.stream_records import sum_metric
 
 
 def wait_for_text(browser: Chrome, selector: str, expected_text: str) -> None:
-    # One script call, because the page replaces its elements every second.
     script = "return document.querySelector(arguments[0])?.textContent ?? ''"
     wait_until(lambda: expected_text in browser.execute_script(script, selector), f"{selector} shows {expected_text!r}")
+
+
+def open_dashboard(browser: Chrome, cluster: LocalCluster) -> None:
+    browser.get(cluster.run("dashboard").stdout.strip())
+    wait_for_text(browser, "#banner.ok", "nodes are healthy")
+
+
+def is_listening(url: str) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
+
+
+def fetch_first_answer(cluster: LocalCluster, path: str, token: str) -> Any:
+    def fetch_answer() -> Any:
+        response = cluster.request("GET", path, token=token)
+        return response.json if response.status == 200 else None
+
+    return wait_until(fetch_answer, f"{path} is answered")
 
 
 def test_shows_a_dead_node_its_replacement_and_a_dead_headend(start_cluster: StartCluster, browser: Chrome) -> None:
@@ -41,3 +69,88 @@ def test_needs_an_administrator_token(cluster: LocalCluster, browser: Chrome) ->
     assert "node-0" not in browser.page_source
     browser.find_element(By.ID, "token").send_keys(cluster.issue_token("admin") + "\n")
     wait_for_text(browser, "#groups", "node-0")
+
+
+def test_shows_stalled_viewers_an_unavailable_group_and_its_blocked_rebuild(
+    start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(groups=2, group_size=5, settings={"headend.spare_delay_s": 600})
+    titles_by_group = {}
+    for title in ("first", "second"):
+        cluster.run("ingest", make_film(60), "--title", title)
+        titles_by_group[cluster.request("GET", f"/v1/titles/{title}").json["replicas"][0]["replica"]["group"]] = title
+    cluster.play(titles_by_group[1]).wait_for_unit(0)
+    open_dashboard(browser, cluster)
+
+    cluster.kill_node(0, 0)
+    names = [cluster.kill_node(1, slot)["name"] for slot in (0, 1)]
+    wait_for_text(browser, "#banner.critical strong", "1 viewer is stalled")
+    wait_for_text(browser, ".group:first-child", "Group 1unavailable")
+    capacities = [group["capacity_viewers"] for group in cluster.get_status()["groups"]]
+    assert capacities[0] > 0 == capacities[1]
+
+    cluster.run("nodes", "replace", names[0], "--force")
+    wait_for_text(browser, ".rebuild.critical", "is blocked")
+    assert cluster.request("PUT", "/v1/groups/0/drain").status == 200
+    wait_for_text(browser, "#metrics", "of 0 admissible")
+
+
+def test_shows_refusals(start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, link_mbit=20, settings={"gateway.link_mbit": 0.5})
+    url = ingest_film(cluster, make_film())
+    open_dashboard(browser, cluster)
+    assert cluster.request("GET", url, role=None).status == 503
+    wait_for_text(browser, "#banner.warning", "viewers are being refused: 1 in the last minute (gateway_link)")
+    assert sum_metric(cluster, "gateways", 'refusals_total{resource="gateway_link"}') == 1
+
+
+def test_remembers_a_dead_gateway_and_reports_no_loss_after_a_restart(
+    start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3)
+    ingest_film(cluster, make_film())
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "#servers", "gateway-0up")
+    gateway_pid = cluster.get_status()["gateways"][0]["pid"]
+    os.kill(gateway_pid, signal.SIGSTOP)  # `cluster up` would restart a killed one.
+    wait_for_text(browser, "#banner.critical", "gateway-0 is down")
+
+    # The nodes answer late, so that the first request comes before their first reports.
+    node_pids = [node["pid"] for node in cluster.get_status()["nodes"]]
+    cluster.kill_all("headends")
+    token = cluster.issue_token("admin")
+    for pid in node_pids:
+        os.kill(pid, signal.SIGSTOP)
+    with subprocess.Popen(make_command("cluster", "up", cluster.directory, "--detach")):
+        try:
+            wait_until(lambda: is_listening(cluster.headend_urls[0]), "the head-end listens")
+            assert fetch_first_answer(cluster, "/v1/status", token)["is_starting"]
+            for pid in node_pids:
+                os.kill(pid, signal.SIGCONT)
+            assert fetch_first_answer(cluster, "/v1/catalog", token)["damaged_title_count"] == 0
+            browser.refresh()
+            wait_for_text(browser, "#banner.critical strong", "gateway-0 is down")
+            cluster.run("gateways", "retire", "gateway-0")
+            wait_for_text(browser, "#banner.ok", "healthy")
+        finally:
+            for pid in (*node_pids, gateway_pid):
+                os.kill(pid, signal.SIGCONT)
+
+
+def test_shows_full_disks_and_keeps_scrolling_and_selection(
+    start_cluster: StartCluster, browser: Chrome, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("FULL_DISK_FLAG", str(tmp_path / "full"))
+    monkeypatch.setenv("LD_PRELOAD", compile_preload_library("full_disk.cc", tmp_path))
+    browser.set_window_size(500, 600)
+    open_dashboard(browser, start_cluster())
+    browser.execute_script(
+        "scrollTo(0, 200); document.querySelector('.group').scrollLeft = 100;"
+        "getSelection().selectAllChildren(document.querySelector('.slot .name'))"
+    )
+    view_script = "return [document.querySelector('.group').scrollLeft, getSelection().toString(), scrollY >= 200]"
+    expected_view = browser.execute_script(view_script)
+    assert expected_view[0] == 100 and expected_view[1].startswith("node-") and expected_view[2]
+    (tmp_path / "full").touch()
+    wait_for_text(browser, "#banner.warning", "and 8 more are short of disk space")
+    assert browser.execute_script(view_script) == expected_view

@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 
 import pytest
 
+from tests.cluster.fixture_types import MakeFilm
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import REPOSITORY
@@ -70,3 +71,15 @@ def test_alerts_fire_for_a_dead_node_and_for_no_spare(cluster: LocalCluster, pro
     cluster.run("nodes", "maintenance", cluster.get_node(0, 2)["name"])
     cluster.kill_node(0, 2)
     wait_until(lambda: query_label("ALERTS", "alertname") == {"StripecastGroupDegraded"}, "no node alert is pending")
+
+
+def test_alert_fires_for_a_stalled_viewer(cluster: LocalCluster, prometheus_url: str, make_film: MakeFilm) -> None:
+    def is_firing() -> bool:
+        alerts = cluster.request("GET", f"{prometheus_url}/api/v1/alerts", role=None).json["data"]["alerts"]
+        return ("StripecastViewersStalling", "firing") in [(a["labels"]["alertname"], a["state"]) for a in alerts]
+
+    cluster.run("ingest", make_film(60), "--title", "film")
+    cluster.play("film").wait_for_unit(0)
+    for slot in range(3):
+        cluster.kill_node(0, slot)
+    wait_until(is_firing, "StripecastViewersStalling fires", 60)

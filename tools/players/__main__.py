@@ -75,7 +75,7 @@ def print_comparison(name: str, nginx_trials: list[Trial], gateway_trials: list[
         row = f"{name:15}{step.name:14}"
         for key in ("wait_s", "max_stall_s"):
             nginx, gateway = ([getattr(t[index], key) for t in trials] for trials in (nginx_trials, gateway_trials))
-            is_within_bound = median(gateway) - median(nginx) <= MAX_EXCESS_S
+            is_within_bound = median(gateway) - MAX_EXCESS_S <= median(nginx) < math.inf
             row += "".join(f"{median(values):8.2f} ({max(values):5.2f})" for values in (nginx, gateway))
             row += "     " if is_within_bound else " FAIL"
             has_passed &= is_within_bound

@@ -12,6 +12,7 @@ import {
 } from "./elements.js";
 import { compareSeverities, getGroupSeverity, getNodeSeverity } from "./health.js";
 import { type ClusterStatus, findMinSlack, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
+import { setKey } from "./update_dom.js";
 
 function renderSlot(node: NodeStatus): HTMLElement {
   const detail =
@@ -44,17 +45,31 @@ function renderChain(nodes: NodeStatus[]): HTMLElement[] {
 
 function renderRebuild({ name, slot, rebuild }: NodeStatus): HTMLElement[] {
   if (!rebuild) return [];
-  const progress = `${formatBytes(rebuild.done_bytes)} of ${formatBytes(rebuild.total_bytes)} at ${formatRate(rebuild.mbit)}`;
+  const progress = `${formatBytes(rebuild.done_bytes)} of ${formatBytes(rebuild.total_bytes)}`;
   const remaining = rebuild.remaining_s === null ? "" : `, ${formatDuration(rebuild.remaining_s)} remaining`;
   return [
     createElement(
       "div",
-      "rebuild warning",
-      createElement("strong", "", `Rebuilding slot ${slot} on ${name}`),
+      `rebuild ${rebuild.is_blocked ? "critical" : "warning"}`,
+      createElement(
+        "strong",
+        "",
+        rebuild.is_blocked ? `The rebuild of slot ${slot} on ${name} is blocked` : `Rebuilding slot ${slot} on ${name}`,
+      ),
       createMeter(rebuild.done_bytes / rebuild.total_bytes),
-      createElement("span", "", progress + remaining),
+      createElement(
+        "span",
+        "",
+        progress + (rebuild.is_blocked ? "; it needs all other slots" : ` at ${formatRate(rebuild.mbit)}${remaining}`),
+      ),
     ),
   ];
+}
+
+function describeViewers(group: GroupStatus): string {
+  const capacityText = group.capacity_viewers > 0 ? `of ${formatCount(group.capacity_viewers)} viewers` : "admitted";
+  const stallText = group.stalled_viewers > 0 ? `, ${formatCount(group.stalled_viewers)} stalled` : "";
+  return `${formatCount(group.admitted_viewers)} ${capacityText}${stallText}`;
 }
 
 function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
@@ -65,8 +80,8 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
     createElement("h3", "", `Group ${group.group}`),
     createElement("span", "badge", group.is_draining ? `${state}, draining` : state),
     createElement("span", "muted", `owner ${group.owner} · least slack ${formatSlack(findMinSlack(nodes))}`),
-    `${formatCount(group.admitted_viewers)} of ${formatCount(group.capacity_viewers)} viewers`,
-    createMeter(group.admitted_viewers / group.capacity_viewers),
+    describeViewers(group),
+    createMeter(group.capacity_viewers && group.admitted_viewers / group.capacity_viewers),
   );
   const slots = createElement("div", "slots", ...nodes.map(renderSlot));
   return createElement(
@@ -79,10 +94,15 @@ function renderGroup(group: GroupStatus, nodes: NodeStatus[]): HTMLElement {
   );
 }
 
-/** Faulty groups come first. */
+/** Unavailable groups come first, and then the others by severity. */
 export function renderGroups({ groups, nodes }: ClusterStatus): HTMLElement[] {
   const findNodes = (group: GroupStatus): NodeStatus[] => nodes.filter((node) => node.group === group.group);
+  const isUnavailable = (group: GroupStatus): number => Number(group.redundancy === "unavailable");
   return [...groups]
-    .sort((first, second) => compareSeverities(getGroupSeverity(first, nodes), getGroupSeverity(second, nodes)))
-    .map((group) => renderGroup(group, findNodes(group)));
+    .sort(
+      (first, second) =>
+        isUnavailable(second) - isUnavailable(first) ||
+        compareSeverities(getGroupSeverity(first, nodes), getGroupSeverity(second, nodes)),
+    )
+    .map((group) => setKey(String(group.group), renderGroup(group, findNodes(group))));
 }

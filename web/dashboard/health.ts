@@ -1,6 +1,11 @@
 // Decides what is wrong with a cluster, and how severe it is.
 
-import type { ClusterStatus, GroupStatus, NodeStatus } from "./status.js";
+import { formatCount } from "./elements.js";
+import { type ClusterStatus, countRefusals, countStalls, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
+
+// Some viewers always stall on their own downlinks, so stalls are a problem from these shares of the viewers on.
+const WARNING_STALL_SHARE = 0.01;
+const CRITICAL_STALL_SHARE = 0.05;
 
 const SEVERITIES = ["critical", "warning", "ok"] as const;
 export type Severity = (typeof SEVERITIES)[number];
@@ -43,9 +48,34 @@ export function compareSeverities(first: Severity, second: Severity): number {
   return SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second);
 }
 
+/** The second condition holds if other programs have filled the disk. */
+function isDiskFull(node: NodeStatus): boolean {
+  return node.free_bytes < 0.1 * (node.stored_bytes + node.free_bytes) || node.free_bytes < 0.01 * node.total_bytes;
+}
+
+function findViewerProblems(status: ClusterStatus): Problem[] {
+  const problems: Problem[] = [];
+  const viewerCount = sumBy(status.groups, (group) => group.admitted_viewers);
+  const { stalled_viewers: stalledCount, recent_stall_count: stallCount } = countStalls(status);
+  if (stalledCount > WARNING_STALL_SHARE * viewerCount) {
+    problems.push({
+      severity: stalledCount > CRITICAL_STALL_SHARE * viewerCount ? "critical" : "warning",
+      message: `${formatCount(stalledCount)} ${stalledCount > 1 ? "viewers are" : "viewer is"} stalled`,
+    });
+  } else if (stallCount > WARNING_STALL_SHARE * viewerCount) {
+    problems.push({ severity: "warning", message: `stalls in the last minute: ${formatCount(stallCount)}` });
+  }
+  const { count, resources } = countRefusals(status);
+  if (count > 0) {
+    const message = `viewers are being refused: ${formatCount(count)} in the last minute (${resources.join(", ")})`;
+    problems.push({ severity: "warning", message });
+  }
+  return problems;
+}
+
 /** Returns the problems, the most severe first. */
 export function findProblems(status: ClusterStatus, damagedTitleCount: number): Problem[] {
-  const problems: Problem[] = [];
+  const problems = findViewerProblems(status);
   const addProblem = (severity: Severity, names: string[], description: string): void => {
     const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ");
     if (names.length > 0)
@@ -67,6 +97,8 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
     problems.push({ severity: "critical", message: `titles with lost units: ${damagedTitleCount}` });
   const downHeadends = status.headends.filter((headend) => headend.state === "down").map((headend) => headend.name);
   addProblem("critical", downHeadends, "down");
+  const downGateways = status.gateways.filter((gateway) => gateway.state === "down").map((gateway) => gateway.name);
+  addProblem(downGateways.length === status.gateways.length ? "critical" : "warning", downGateways, "down");
   addProblem("critical", status.is_metadata_available ? [] : ["etcd"], "unavailable");
   for (const severity of ["critical", "warning"] as const) {
     addProblem(severity, findNodes("down", severity), "down");
@@ -92,6 +124,11 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
     "warning",
     findGroups((group) => !group.has_spare),
     "without a free spare",
+  );
+  addProblem(
+    "warning",
+    status.nodes.filter(isDiskFull).map((node) => node.name),
+    "short of disk space",
   );
   if (status.groups.length === 0)
     problems.push({ severity: "warning", message: "no group is formed; run `stripecast groups add`" });

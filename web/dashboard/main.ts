@@ -6,22 +6,25 @@ import { findProblems, type Severity } from "./health.js";
 import { renderMetrics } from "./metrics_view.js";
 import { renderEvents, renderServers } from "./sidebar_view.js";
 import type { ClusterStatus } from "./status.js";
+import { updateChildren } from "./update_dom.js";
 
 const POLL_INTERVAL_MS = 1000;
-const CATALOG_POLL_INTERVAL_MS = 10_000;
+const CATALOG_POLL_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 3000;
 
 let damagedTitleCount = 0;
 
 function showBanner(severity: Severity, headline: string, detail: string): void {
   const banner = getElement("#banner");
-  if (banner.textContent === headline + detail) return; // A screen reader announces every replacement.
+  if (banner.className !== severity) banner.replaceChildren(); // Selected text must not contradict the color.
   banner.className = severity;
-  banner.replaceChildren(createElement("strong", "", headline), detail);
+  updateChildren(banner, [createElement("strong", "", headline), new Text(detail)]);
   document.title = severity === "ok" ? "Stripecast" : `⚠ ${headline} · Stripecast`;
 }
 
 function showStatus(status: ClusterStatus): void {
+  if (status.is_starting)
+    return showBanner("warning", "This head-end is starting", "it is waiting for the nodes' reports");
   const problems = findProblems(status, damagedTitleCount);
   const [headline, ...details] = problems.map((problem) => problem.message);
   if (problems.length > 0) {
@@ -30,10 +33,10 @@ function showStatus(status: ClusterStatus): void {
     showBanner("ok", `All ${formatCount(status.nodes.length)} nodes are healthy`, "every group can lose a node");
   }
   getElement("#source").textContent = `from ${status.headend} at ${formatTime(status.time_unix_s)}`;
-  getElement("#metrics").replaceChildren(...renderMetrics(status));
-  getElement("#groups").replaceChildren(...renderGroups(status));
-  getElement("#servers").replaceChildren(...renderServers(status));
-  getElement("#events").replaceChildren(...renderEvents(status));
+  updateChildren(getElement("#metrics"), renderMetrics(status));
+  updateChildren(getElement("#groups"), renderGroups(status));
+  updateChildren(getElement("#servers"), renderServers(status));
+  updateChildren(getElement("#events"), renderEvents(status));
 }
 
 /** Moves a token from the URL's fragment to the tab's storage, so that it does not stay in the address bar. */
@@ -66,7 +69,7 @@ async function pollStatus(): Promise<void> {
     if (status) showStatus(status);
     getElement("#login").hidden = status !== null;
     content.hidden = status === null;
-    content.classList.remove("stale");
+    content.classList.toggle("stale", status?.is_starting === true);
   } catch (error) {
     showBanner("critical", "This head-end does not answer", `the figures below are stale (${String(error)})`);
     content.classList.add("stale");

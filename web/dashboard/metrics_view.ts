@@ -1,7 +1,7 @@
 // The cluster's totals, each with a chart of its recent values.
 
 import { createElement, formatCount, formatPercent, formatRate, formatSlack } from "./elements.js";
-import { type ClusterStatus, findMinSlack, sumBy } from "./status.js";
+import { type ClusterStatus, countRefusals, countStalls, findMinSlack, sumBy } from "./status.js";
 
 const HISTORY_LENGTH = 60;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
@@ -38,7 +38,10 @@ function renderMetric(label: string, value: number, text: string, detail: string
 }
 
 /** Also appends the values of `status` to the charts. */
-export function renderMetrics({ groups, nodes }: ClusterStatus): HTMLElement[] {
+export function renderMetrics(status: ClusterStatus): HTMLElement[] {
+  const { groups, nodes } = status;
+  const { stalled_viewers: stalledCount, recent_stall_count: stallCount } = countStalls(status);
+  const refusalCount = countRefusals(status).count;
   const viewerCount = sumBy(groups, (group) => group.admitted_viewers);
   const capacity = sumBy(groups, (group) => group.capacity_viewers);
   const egressMbit = sumBy(nodes, (node) => node.egress_mbit);
@@ -47,8 +50,15 @@ export function renderMetrics({ groups, nodes }: ClusterStatus): HTMLElement[] {
   const reconstructionRate = sumBy(nodes, (node) => node.reconstructions_per_second);
   return [
     renderMetric("Viewers", viewerCount, formatCount(viewerCount), `of ${formatCount(capacity)} admissible`),
+    renderMetric(
+      "Stalled viewers",
+      stalledCount,
+      formatCount(stalledCount),
+      `stalls in 1 min: ${formatCount(stallCount)}`,
+    ),
+    renderMetric("Refusals", refusalCount, formatCount(refusalCount), "in 1 min"),
     renderMetric("Egress", egressMbit, formatRate(egressMbit), `busiest link ${formatPercent(maxLinkLoad)}`),
-    renderMetric("Least slack", minSlack ?? 0, formatSlack(minSlack), "before a unit's deadline"),
+    renderMetric("Least slack", minSlack ?? 0, formatSlack(minSlack), "of the units sent"),
     renderMetric("Reconstruction", reconstructionRate, formatCount(reconstructionRate), "units per second"),
   ];
 }

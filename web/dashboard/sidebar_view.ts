@@ -3,6 +3,7 @@
 import { createElement, formatTime } from "./elements.js";
 import { getNodeSeverity, type Severity } from "./health.js";
 import type { ClusterStatus } from "./status.js";
+import { setKey } from "./update_dom.js";
 
 const MAX_EVENT_COUNT = 12;
 
@@ -17,12 +18,17 @@ const EVENT_SEVERITY: Partial<Record<string, Severity>> = {
 };
 
 function renderServer(name: string, state: string, severity: Severity): HTMLElement {
-  return createElement("li", severity, createElement("span", "name", name), createElement("span", "badge", state));
+  return setKey(
+    name,
+    createElement("li", severity, createElement("span", "name", name), createElement("span", "badge", state)),
+  );
 }
 
-export function renderServers({ headends, nodes }: ClusterStatus): HTMLElement[] {
+export function renderServers({ headends, gateways, nodes }: ClusterStatus): HTMLElement[] {
   return [
-    ...headends.map(({ name, state }) => renderServer(name, state, state === "up" ? "ok" : "critical")),
+    ...[...headends, ...gateways].map(({ name, state }) =>
+      renderServer(name, state, state === "up" ? "ok" : "critical"),
+    ),
     ...nodes
       .filter(({ slot }) => slot === null)
       .map((node) => renderServer(node.name, node.state, getNodeSeverity(node))),
@@ -35,6 +41,7 @@ export function renderEvents({ events }: ClusterStatus): HTMLElement[] {
     .reverse()
     .map((event) => {
       const time = createElement("time", "muted", formatTime(event.time_unix_s));
-      return createElement("li", EVENT_SEVERITY[event.type] ?? "", time, event.message);
+      const item = createElement("li", EVENT_SEVERITY[event.type] ?? "", time, event.message);
+      return setKey(`${event.time_unix_s} ${event.message}`, item);
     });
 }

@@ -11,13 +11,31 @@ export interface NodeStatus {
   reconstructions_per_second: number;
   active_chain_count: number;
   min_slack_s: number | null;
+  total_bytes: number;
   stored_bytes: number;
   free_bytes: number;
   maintenance_remaining_s: number | null;
-  rebuild: { done_bytes: number; total_bytes: number; mbit: number; remaining_s: number | null } | null;
+  rebuild: {
+    done_bytes: number;
+    total_bytes: number;
+    mbit: number;
+    remaining_s: number | null;
+    is_blocked: boolean;
+  } | null;
 }
 
-export interface GroupStatus {
+export interface StallCounts {
+  stalled_viewers: number;
+  recent_stall_count: number;
+}
+
+export interface GatewayStatus extends StallCounts {
+  name: string;
+  state: "up" | "down";
+  recent_refusal_count: number;
+}
+
+export interface GroupStatus extends StallCounts {
   group: number;
   owner: string;
   redundancy: "full" | "degraded" | "rebuilding" | "unavailable";
@@ -26,12 +44,15 @@ export interface GroupStatus {
   is_admitting: boolean;
   admitted_viewers: number;
   capacity_viewers: number;
+  recent_refusals?: Record<string, number>;
 }
 
 export interface ClusterStatus {
   headend: string;
   time_unix_s: number;
   is_metadata_available: boolean;
+  is_starting: boolean;
+  gateways: GatewayStatus[];
   nodes: NodeStatus[];
   groups: GroupStatus[];
   headends: { name: string; state: "up" | "down"; group_count: number }[];
@@ -45,4 +66,26 @@ export function sumBy<T>(items: T[], getValue: (item: T) => number): number {
 export function findMinSlack(nodes: NodeStatus[]): number | null {
   const values = nodes.flatMap((node) => node.min_slack_s ?? []);
   return values.length > 0 ? Math.min(...values) : null;
+}
+
+export function countStalls({ groups, gateways }: ClusterStatus): StallCounts {
+  const sources = [...groups, ...gateways];
+  return {
+    stalled_viewers: sumBy(sources, (source) => source.stalled_viewers),
+    recent_stall_count: sumBy(sources, (source) => source.recent_stall_count),
+  };
+}
+
+/** Returns the refusals of the last minute, and the resources that were short. */
+export function countRefusals({ groups, gateways }: ClusterStatus): { count: number; resources: string[] } {
+  const refusals = [
+    ...groups
+      .flatMap((group) => Object.entries(group.recent_refusals ?? {}))
+      .map(([resource, count]) => ({ resource, count })),
+    ...gateways.map((gateway) => ({ resource: "gateway_link", count: gateway.recent_refusal_count })),
+  ].filter(({ count }) => count > 0);
+  return {
+    count: sumBy(refusals, ({ count }) => count),
+    resources: [...new Set(refusals.map(({ resource }) => resource))],
+  };
 }

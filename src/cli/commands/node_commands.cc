@@ -54,14 +54,23 @@ struct RetireCommand : NodeCommand {
   void Run(CommandContext& context) const { SendRequest(context, {.method = "DELETE"}, "is retired"); }
 };
 
+// `kind` is the server's kind as a path spells it, and `label` as a message does.
+void RetireServer(CommandContext& context, std::string_view kind, std::string_view label, const std::string& name) {
+  const ApiRequest request{.method = "DELETE", .target = fmt::format("/v1/{}/{}", kind, EncodeUrlComponent(name))};
+  context.PrintResult(context.OpenSession(Role::kAdmin).CallApi(request),
+                      fmt::format("{} {} is retired", label, QuoteText(name)));
+}
+
 struct RetireHeadendCommand {
   void AddOptions(CLI::App& app) { app.add_option("HEADEND", name, "The head-end's name")->required(); }
+  void Run(CommandContext& context) const { RetireServer(context, "headends", "Head-end", name); }
 
-  void Run(CommandContext& context) const {
-    const ApiRequest request{.method = "DELETE", .target = "/v1/headends/" + EncodeUrlComponent(name)};
-    context.PrintResult(context.OpenSession(Role::kAdmin).CallApi(request),
-                        fmt::format("Head-end {} is retired", QuoteText(name)));
-  }
+  std::string name;
+};
+
+struct RetireGatewayCommand {
+  void AddOptions(CLI::App& app) { app.add_option("GATEWAY", name, "The gateway's name")->required(); }
+  void Run(CommandContext& context) const { RetireServer(context, "gateways", "Gateway", name); }
 
   std::string name;
 };
@@ -77,6 +86,8 @@ void AddNodeCommands(CLI::App& app, CommandContext& context) {
   AddCommand<RetireCommand>(group, context, "retire", "Remove a node that holds no slot from the cluster");
   AddCommand<RetireHeadendCommand>(AddCommandGroup(app, "headends", "Retire a head-end"), context, "retire",
                                    "Remove a stopped head-end from the cluster");
+  AddCommand<RetireGatewayCommand>(AddCommandGroup(app, "gateways", "Retire a gateway"), context, "retire",
+                                   "Remove a stopped gateway from the status");
 }
 
 }  // namespace stripecast

@@ -161,7 +161,8 @@ class ConfigWriter {
     }
     if (kind == ProcessKind::kHeadend) MergeTable(config, MakeHeadendConfig(name));
     if (kind == ProcessKind::kNode) MergeTable(config, MakeNodeConfig(name));
-    if (kind == ProcessKind::kGateway) config.insert("headends", ListUrls(ProcessKind::kHeadend));
+    if (kind == ProcessKind::kGateway)
+      MergeTable(config, toml::table{{"name", name}, {"headends", ListUrls(ProcessKind::kHeadend)}});
     return config;
   }
 

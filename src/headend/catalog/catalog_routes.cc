@@ -65,6 +65,7 @@ size_t CountDamagedTitles(const CatalogContext& context) {
   std::set<uint64_t> title_ids;
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = context.store.index().GetGroupContents(index);
+    if (group.awaits_reports) continue;
     if (std::popcount(group.GetFaultySlots()) <= 1 && contents.damaged_replicas.empty()) continue;
     for (const auto& [id, title] : contents.replicas) {
       if (IsTitleDamaged(*title, is_intact)) title_ids.insert(title->title_id());

@@ -121,6 +121,7 @@ void ClusterRoutes::ChangeGroup(const ApiCall& call, const GroupView& group, con
 void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
   Json status = MakeClusterStatus(controller_.state(), controller_.view(), controller_.events(), loop_.Now(),
                                   loop_.GetWallTime());
+  status["gateways"] = gateways_.DescribeGateways();
   status["cluster_id"] = context_.keys.cluster_id;
   call.Reply(std::move(status));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "headend/cluster/cluster_controller.h"
+#include "headend/cluster/gateway_registry.h"
 
 namespace stripecast {
 
@@ -30,6 +31,7 @@ class ClusterRoutes {
   EventLoop& loop_;
   ClusterController& controller_;
   uint32_t group_size_;
+  GatewayRegistry gateways_{context_};
 };
 
 }  // namespace stripecast

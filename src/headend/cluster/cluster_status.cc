@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <set>
 
 #include "headend/cluster/group_change.h"
+#include "protocol/experience.h"
 
 namespace stripecast {
 namespace {
+
+constexpr double kMinRebuildBytesPerSecond = 100'000;
 
 struct NodeEntry {
   const proto::NodeProperties* properties = nullptr;
@@ -30,10 +34,12 @@ std::string_view GetUnassignedState(const ClusterState& state, const proto::Node
   return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
 }
 
+bool IsUnavailable(const GroupView& group) { return std::popcount(group.GetFaultySlots()) > 1; }
+
 std::string_view GetRedundancy(const GroupView& group) {
   const SlotMask faulty_slots = group.GetFaultySlots();
   if (faulty_slots == 0) return "full";
-  if (std::popcount(faulty_slots) > 1) return "unavailable";
+  if (IsUnavailable(group)) return "unavailable";
   return (group.suspected_slots | group.unreachable_slots) == 0 ? "rebuilding" : "degraded";
 }
 
@@ -64,15 +70,18 @@ Duration GetRemainingMaintenance(const NodeEntry& entry, WallTime wall_time) {
   return entry.group == nullptr ? 0s : GetMaintenanceEnd(entry.group->config.slots(entry.slot)) - wall_time;
 }
 
-Json DescribeRebuild(const proto::NodeReport& report) {
+Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {
   const proto::StorageStatus& storage = report.status().storage();
   const uint64_t remaining_bytes =
       std::max(storage.rebuild_total_bytes(), storage.rebuild_done_bytes()) - storage.rebuild_done_bytes();
   const double rate = report.rebuild_bytes_per_second();
+  // Replicas with a copy in another group can still be rebuilt.
+  const bool is_blocked = IsUnavailable(group) && rate < kMinRebuildBytesPerSecond;
   return {{"done_bytes", storage.rebuild_done_bytes()},
           {"total_bytes", storage.rebuild_total_bytes()},
           {"mbit", rate * 8e-6},
-          {"remaining_s", rate >= 1 ? Json(static_cast<double>(remaining_bytes) / rate) : Json()}};
+          {"is_blocked", is_blocked},
+          {"remaining_s", rate >= 1 && !is_blocked ? Json(static_cast<double>(remaining_bytes) / rate) : Json()}};
 }
 
 Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallTime wall_time) {
@@ -103,7 +112,7 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
           {"free_bytes", storage.free_bytes()},
           {"stored_bytes", storage.stored_bytes()},
           {"maintenance_remaining_s", maintenance_remaining > 0s ? Json(ToSeconds(maintenance_remaining)) : Json()},
-          {"rebuild", entry.state == "rebuilding" ? DescribeRebuild(report) : Json()}};
+          {"rebuild", entry.state == "rebuilding" ? DescribeRebuild(*entry.group, report) : Json()}};
 }
 
 // Returns whether clients are still given an address from which a slot's holder has moved.
@@ -120,6 +129,7 @@ Json DescribeGroup(const GroupView& group) {
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
   }
+  const bool has_capacity = !IsUnavailable(group) && !group.config.is_draining();
   return {{"group", group.config.group()},
           {"size", group.config.slots_size()},
           {"version", group.config.version()},
@@ -130,9 +140,11 @@ Json DescribeGroup(const GroupView& group) {
           {"is_draining", group.config.is_draining()},
           {"has_spare", group.has_spare},
           {"has_stale_address", HasStaleAddress(group)},
-          {"is_admitting", group.admission.is_admitting()},
+          {"is_admitting", group.admission.is_admitting() && !IsUnavailable(group)},
           {"admitted_viewers", group.admission.admitted_viewers()},
-          {"capacity_viewers", group.admission.capacity_viewers()},
+          {"capacity_viewers", has_capacity ? group.admission.capacity_viewers() : 0},
+          {"stalled_viewers", group.admission.stalled_viewers()},
+          {"recent_stall_count", group.admission.recent_stall_count()},
           {"admitted_mbit", group.admission.admitted_mbit()},
           {"utilization", group.admission.utilization()}};
 }
@@ -164,14 +176,16 @@ void SetLabelledGauges(prometheus::Registry& metrics, const std::string& name, c
 
 Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const EventLog& events, TimePoint now,
                        WallTime wall_time) {
-  Json status = {{"headend", state.self.name()},
-                 {"time_unix_s", ToSeconds(wall_time.time_since_epoch())},
-                 {"is_metadata_available", state.is_metadata_available},
-                 {"spare_count", state.GetSpares(now).size()},
-                 {"nodes", Json::array()},
-                 {"groups", Json::array()},
-                 {"headends", DescribeHeadends(state, view, now)},
-                 {"events", Json::array()}};
+  Json status = {
+      {"headend", state.self.name()},
+      {"time_unix_s", ToSeconds(wall_time.time_since_epoch())},
+      {"is_metadata_available", state.is_metadata_available},
+      {"is_starting", std::ranges::any_of(view.GetGroups() | std::views::values, &GroupView::awaits_reports)},
+      {"spare_count", state.GetSpares(now).size()},
+      {"nodes", Json::array()},
+      {"groups", Json::array()},
+      {"headends", DescribeHeadends(state, view, now)},
+      {"events", Json::array()}};
   for (const NodeEntry& entry : ListNodes(state, view, now)) {
     const proto::NodeReport* report = state.FindReport(NodeId{entry.properties->node_id()}, now);
     status["nodes"].push_back(
@@ -203,14 +217,20 @@ void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, Ti
 
   std::map<std::string_view, int> group_counts = {{"full", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};
   int owned_count = 0;
+  uint32_t viewer_count = 0;
+  uint32_t stalled_count = 0;
   int without_spare_count = 0;
   for (const auto& [index, group] : view.GetGroups()) {
     ++group_counts[GetRedundancy(group)];
+    viewer_count += group.admission.admitted_viewers();
+    stalled_count += group.is_owned ? group.admission.stalled_viewers() : 0;
     owned_count += group.is_owned ? 1 : 0;
     without_spare_count += group.has_spare ? 0 : 1;
   }
   SetLabelledGauges(metrics, "cluster_groups", "Groups of the whole cluster", "redundancy", group_counts);
   GetGauge(metrics, "cluster_groups_without_spare", "Groups that no live spare could join").Set(without_spare_count);
+  GetGauge(metrics, "cluster_viewers", "Admitted viewers of the whole cluster").Set(viewer_count);
+  GetStalledViewerGauge(metrics).Set(stalled_count);
   GetGauge(metrics, "owned_groups", "Groups that this head-end owns").Set(owned_count);
 
   std::map<std::string_view, int> headend_counts = {{"up", 0}, {"down", 0}};

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// Returns the body of GET /v1/status, which docs/openapi.yaml describes, except for its cluster_id.
+// Returns the body of GET /v1/status, which docs/openapi.yaml describes, except for its cluster_id and gateways.
 Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const EventLog& events, TimePoint now,
                        WallTime wall_time);
 

@@ -24,7 +24,8 @@ struct GroupView {
   SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
   SlotMask unrebuilt_slots = 0;    // The holder is rebuilding or catching up.
   bool has_spare = false;          // A live spare could take at least one of the slots.
-  bool may_rebuild = false;  // A rebuild runs or a spare exists, or a node that could show either has yet to answer.
+  bool may_rebuild = false;     // A rebuild runs or a spare exists, or a node that could show either has yet to answer.
+  bool awaits_reports = false;  // This head-end has just started, and several slots have yet to answer.
   proto::AdmissionStatus admission;
 
   // Returns 0 if the group has full redundancy.

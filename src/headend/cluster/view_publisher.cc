@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "headend/cluster/spare_policy.h"
@@ -96,11 +97,13 @@ void ViewPublisher::RefreshView() {
   }
   const TimePoint now = loop_.Now();
   const std::vector<Spare> spares = state_.GetSpares(now);
+  if (!is_loaded_) load_time_ = now;
   previous_groups_.swap(groups_);
   auto reusable_groups = std::exchange(groups_, {});
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     GroupView& view = groups_[config->group()] = std::move(reusable_groups[config->group()]);
     UpdateGroupView(state_, *config, spares, now, view);
+    view.awaits_reports = now - load_time_ < kReportTimeout && std::popcount(view.unreachable_slots) > 1;
     previous_groups_.try_emplace(config->group());
   }
   is_loaded_ = state_.records.read_count > 0;

@@ -39,6 +39,7 @@ class ViewPublisher final : public ClusterView {
   EventLog& events_;
   std::unique_ptr<Timer> refresh_timer_;
   bool is_loaded_ = false;
+  TimePoint load_time_;
   std::map<GroupIndex, GroupView> groups_;
   std::map<GroupIndex, GroupView> previous_groups_;  // The next refresh overwrites them, which needs no allocation.
 

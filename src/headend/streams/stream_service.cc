@@ -1,5 +1,6 @@
 #include "headend/streams/stream_service.h"
 
+#include "headend/streams/experience_collector.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_routes.h"
@@ -27,12 +28,14 @@ struct OwnedGroup {
       : quorum(context, group),
         admission(context, quorum),
         coordinator(context, router, quorum, admission),
+        experience(context, group),
         exporter(context, group,
                  [this] { return completions.empty() && admission.GetStatus().admitted_viewers() == 0; }) {}
 
   PositionQuorum quorum;
   GroupAdmission admission;
   StreamCoordinator coordinator;
+  ExperienceCollector experience;
   PositionExporter exporter;
   std::list<RecordCompletion> completions;  // Of the operations in progress.
 };
@@ -54,7 +57,10 @@ class StreamServiceImpl final : public StreamService {
     cluster.AddOwnershipObserver(std::bind_front(&StreamServiceImpl::HandleOwnership, this));
     cluster.SetAdmissionSource([this](GroupIndex index) {
       const OwnedGroup* group = FindRecoveredGroup(index);
-      return group == nullptr ? proto::AdmissionStatus() : group->admission.GetStatus();
+      if (group == nullptr) return proto::AdmissionStatus();
+      proto::AdmissionStatus status = group->admission.GetStatus();
+      group->experience.FillStatus(status);
+      return status;
     });
     cluster.AddRemovalCheck([this](GroupIndex index) {
       OwnedGroup* group = FindRecoveredGroup(index);

@@ -1,0 +1,30 @@
+# Testing with real players
+
+## Problem
+
+Viewers reported freezes after seeks on an idle cluster, although the browser tests passed. Those tests used a 3.75 s buffer
+and made one seek. `tools/players` instead runs five players with their default settings, and nginx with a copy of the gateway's own files as the reference.
+
+## Decisions
+
+- **Measure the playhead, not events.** The players' buffering events mean different things. A playhead polled every 40 ms
+  is the same for all; a stall is the time without progress.
+- **Limit the downlink to 50 Mbit/s, with a 15-minute film.** Otherwise players hold most seek targets in their buffers.
+- **Test `playbin3` by default.** From nginx, the older `playbin` crashed in a DASH drag and froze on a slow downlink in HLS.
+  `playbin3` aborted in 2 of 3 DASH trials from nginx when seeks overlapped, so the tool now lets each seek finish first.
+- **mpv seeks in HLS only on request.** Debian 12's mpv froze at its first uncached seek from nginx too.
+- The first version passed a step in which the reference had crashed. Such a step now fails.
+
+## Results
+
+The wait after a drag from 0:05 to 0:59, in seconds, on a shared 32-core host. 0.1.0 ran once; the others are medians of three alternating runs.
+
+| Player | nginx | 0.1.0 | One playback, one stream (132f36a) |
+|---|---|---|---|
+| hls.js | 0.11 | 20.3 | 0.09 |
+| dash.js | 0.10 | 38.5 | 0.09 |
+| Shaka Player, HLS and DASH | 0.30, 0.34 | over 40 | 0.30, 0.30 |
+| mpv, DASH | 0.00 | 0.52 | 0.00 |
+| GStreamer, HLS and DASH | 0.34, 2.20 | over 40 | 0.34, 1.72 |
+
+Over all 11 steps, no median wait or stall exceeded nginx's by more than 0.12 s. On a full group with faults, 0.1.0 froze six of the eight players for over 40 s.

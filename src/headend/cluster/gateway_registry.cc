@@ -1,0 +1,90 @@
+#include "headend/cluster/gateway_registry.h"
+
+#include "protocol/address.h"
+#include "protocol/proto_json.h"
+
+namespace stripecast {
+namespace {
+
+constexpr const char* kKeyPrefix = "gateways/";
+constexpr Duration kHeartbeatTimeout = 5s;
+constexpr Duration kReadInterval = 2s;
+constexpr size_t kMaxGatewayCount = 1000;
+
+}  // namespace
+
+GatewayRegistry::GatewayRegistry(HeadendContext context)
+    : context_(context),
+      loop_(context.runtime.loop),
+      start_time_(loop_.Now()),
+      timer_(loop_.CreateTimer([this] { ReadNames(); })) {
+  context.api.AddRoute("PUT", {"/v1/gateways/{name}", ListFieldNames(proto::GatewayStatus())}, Role::kBackend,
+                       std::bind_front(&GatewayRegistry::HandleHeartbeat, this));
+  context.api.AddRoute("DELETE", "/v1/gateways/{name}", Role::kAdmin,
+                       std::bind_front(&GatewayRegistry::RetireGateway, this));
+  timer_->StartAfter(0s);
+}
+
+Json GatewayRegistry::DescribeGateways() const {
+  Json entries = Json::array();
+  for (const auto& [name, heartbeat] : gateways_) {
+    Json entry = ConvertMessageToJson(IsLive(name) ? heartbeat.status : proto::GatewayStatus());
+    entry.update({{"name", name}, {"state", IsLive(name) ? "up" : "down"}});
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+bool GatewayRegistry::IsLive(const std::string& name) const {
+  return loop_.Now() - gateways_.at(name).receive_time < kHeartbeatTimeout;
+}
+
+void GatewayRegistry::HandleHeartbeat(const ApiCall& call) {
+  const std::string name = call.GetParameter("name");
+  if (const auto valid = ValidateServerName(name); !valid) return call.Fail(ForwardError(valid));
+  proto::GatewayStatus status;
+  if (const auto parsed = ParseMessageFromJson(call.body(), status); !parsed) return call.Fail(ForwardError(parsed));
+  if (gateways_.size() >= kMaxGatewayCount && !gateways_.contains(name)) {
+    return call.Fail(MakeError(ErrorCode::kFailedPrecondition, "cannot add {}: {} gateways are listed; retire some",
+                               name, gateways_.size()));
+  }
+  if (gateways_.insert_or_assign(name, Heartbeat{std::move(status), loop_.Now()}).second) timer_->StartAfter(0s);
+  call.Reply(Json::object());
+}
+
+void GatewayRegistry::RetireGateway(const ApiCall& call) {
+  const std::string name = call.GetParameter("name");
+  if (!gateways_.contains(name)) return call.Fail(MakeError(ErrorCode::kNotFound, "there is no gateway \"{}\"", name));
+  if (IsLive(name)) {
+    return call.Fail(MakeError(ErrorCode::kFailedPrecondition, "cannot retire {}: it is running; stop it first", name));
+  }
+  context_.store.Commit({.mutations = {{kKeyPrefix + name, std::nullopt}}},
+                        lifetime_.Bind([this, call, name](const Result<Revision>& committed) {
+                          if (!committed) return call.Fail(ForwardError(committed));
+                          gateways_.erase(name);
+                          call.Reply({{"message", name + " is retired"}});
+                        }));
+}
+
+void GatewayRegistry::ReadNames() {
+  context_.store.ReadAllPages(MakePrefixRange(kKeyPrefix), lifetime_.Bind([this](const Result<RangeResult>& keys) {
+    timer_->StartAfter(kReadInterval);
+    if (keys) ReconcileNames(*keys);
+  }));
+}
+
+void GatewayRegistry::ReconcileNames(const RangeResult& stored_keys) {
+  std::set<std::string> stored_names;
+  for (const KeyValue& entry : stored_keys.entries) stored_names.insert(entry.key.substr(std::strlen(kKeyPrefix)));
+  // After a start of this process, each gateway has kHeartbeatTimeout for its first heartbeat.
+  for (const std::string& name : stored_names) gateways_.try_emplace(name, Heartbeat{.receive_time = start_time_});
+  std::erase_if(gateways_,
+                [&](const auto& entry) { return !stored_names.contains(entry.first) && !IsLive(entry.first); });
+  for (const auto& [name, heartbeat] : gateways_) {
+    // The next read repeats a failed write.
+    if (!stored_names.contains(name))
+      context_.store.Commit({.mutations = {{kKeyPrefix + name, name}}}, [](const auto&) {});
+  }
+}
+
+}  // namespace stripecast
