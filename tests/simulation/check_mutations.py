@@ -101,11 +101,11 @@ MUTATIONS = [
         needs_rollbacks=True,
     ),
     Mutation(
-        "no group directory on the nodes",
-        "Durability|Position|Access",
-        "src/protocol/catalog_stamp.cc",
-        r"other\.groups\(\)\) (?=MergeGroupEntry)",
-        r"\g<0>if (FindGroupEntry(stamp, entry.group()) != nullptr) ",
+        "a catalog that counts as complete with one group",
+        "Durability|Position",
+        "src/headend/catalog/catalog_store.cc",
+        r"if \(auto restored = check_groups_\(\); !restored\) return restored;",
+        "if (!usable_group_ids_.empty()) return {};",
         needs_rollbacks=True,
     ),
     Mutation(
