@@ -3,7 +3,7 @@
 #define LINUX  // NOLINT(*-macro-usage): intel-ipsec-mb aligns gcm_key_data only if this is defined.
 #include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
@@ -21,14 +21,28 @@ IMB_MGR* GetManager() {
   return kManager;
 }
 
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext CreateMacContext() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  MacContext context(EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free);
+  std::string digest = "SHA256";
+  const std::array parameters{OSSL_PARAM_construct_utf8_string("digest", digest.data(), 0), OSSL_PARAM_construct_end()};
+  EVP_MAC_CTX_set_params(context.get(), parameters.data());
+  return context;
+}
+
 // HKDF-Expand-Label with an empty context, for an `output` of at most one hash.
 void ExpandLabel(ByteSpan secret, std::string_view label, MutableByteSpan output) {
   const std::string full_label = fmt::format("tls13 {}", label);
   const std::string input = std::string{0, static_cast<char>(output.size()), static_cast<char>(full_label.size())} +
                             full_label + std::string{0, 1};
   std::array<uint8_t, EVP_MAX_MD_SIZE> block{};
-  if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), AsBytes(input).data(), input.size(),
-           block.data(), nullptr) == nullptr)
+  // Fetching the algorithms costs several times as much as the hash, so each thread keeps a context.
+  thread_local const MacContext kContext = CreateMacContext();
+  if (EVP_MAC_init(kContext.get(), secret.data(), secret.size(), nullptr) != 1 ||
+      EVP_MAC_update(kContext.get(), AsBytes(input).data(), input.size()) != 1 ||
+      EVP_MAC_final(kContext.get(), block.data(), nullptr, block.size()) != 1)
     throw std::bad_alloc();
   std::copy_n(block.begin(), output.size(), output.begin());
   OPENSSL_cleanse(block.data(), block.size());

@@ -28,6 +28,7 @@ FIRST_COUNTS = {
     "nginx": {"kill": 660, "cut": 660, "pause": 720},
 }
 COUNT_STEP = 20
+BASE_LINK_MBIT = 400  # The counts above scale with the link rate.
 SEEDS = (1, 2, 3)
 COLUMN_DIGITS = {
     "viewers_mean": 0,
@@ -48,11 +49,12 @@ class CapacitySearch:
 
     async def measure_capacity(self) -> str:
         """Raises the count while all seeds pass, then lowers it until they do. Returns a table row."""
-        count = FIRST_COUNTS[self._system][self._fault]
+        scale = self._arguments.link_mbit / BASE_LINK_MBIT
+        count, step = round(scale * FIRST_COUNTS[self._system][self._fault]), math.ceil(scale * COUNT_STEP)
         while await self._passes_trials(count) and not self._reports[count][0]["refusal_count"]:
-            count += COUNT_STEP
+            count += step
         while count and not await self._passes_trials(count):
-            count -= min(COUNT_STEP, math.ceil(count / 2))
+            count -= min(step, math.ceil(count / 2))
         cells = [self._system, self._fault, str(count)]
         for key, digits in COLUMN_DIGITS.items():
             cells.append(" / ".join(f"{report[key]:.{digits}f}" for report in self._reports.get(count, [])))
@@ -69,7 +71,8 @@ class CapacitySearch:
 
     async def _run_trial(self, count: int, seed: int) -> Report:
         """Reuses the report of an earlier invocation if the output directory has it."""
-        name = f"{self._system}-{self._fault}-{count}-{seed}"
+        scheme = "https" if self._arguments.tls else "http"
+        name = f"{self._system}-{scheme}-{self._arguments.link_mbit}-{self._fault}-{count}-{seed}"
         scenario_path, report_path, log_path = (
             self._arguments.output / f"{name}.{suffix}" for suffix in ("scenario.json", "json", "log")
         )
@@ -77,15 +80,19 @@ class CapacitySearch:
             document = load_scenario(REPOSITORY / "scenarios/benchmark.json").document
             document.update(name=name, seed=seed)
             document["viewers"]["count"] = count
+            document["cluster"]["link_mbit"] = self._arguments.link_mbit
             (event,) = document["events"]
             event |= FAULTS[self._fault] | {"target": f"node:0.{seed}"}
             if self._fault == "cut":
                 event["for_s"] = document["duration_s"] - event["at_s"]
             scenario_path.write_text(json.dumps(document))
             runner = (
-                ["tools.scenario"] if self._system == "stripecast" else ["tools.benchmark.peer_trial", self._system]
+                ["tools.scenario", "--set=node.disk_mib_s=6000"]
+                if self._system == "stripecast"
+                else ["tools.benchmark.peer_trial", self._system]
             )
             flags = [f"--programs={self._arguments.programs}", f"--data-directory={self._arguments.data_directory}"]
+            flags += ["--tls"] if self._arguments.tls else []
             command = [sys.executable, "-m", *runner, scenario_path, f"--report={report_path}", *flags]
             await wait_for_exit(start_process(command, log_path))
         if not report_path.exists():
@@ -115,6 +122,8 @@ def main() -> int:
     parser.add_argument(
         "--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4), help="trials at once (%(default)s)"
     )
+    parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="use TLS and HTTPS")
+    parser.add_argument("--link-mbit", type=int, default=BASE_LINK_MBIT, help="with 10000, also give --jobs 1")
     add_directory_options(parser)
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)

@@ -1,31 +1,35 @@
 """The systems that Stripecast is compared with, each in its best known configuration."""
 
 import json
+import math
 import secrets
 import subprocess
 from abc import ABC, abstractmethod
 
+from tools.scenario.configuration import Configurator
 from tools.scenario.processes import Command, wait_until
 from tools.scenario.server import Server
 
 PORT = 9000
-
-
-async def wait_for_response(server: Server, target: str, *curl_flags: str) -> None:
-    async def send_request() -> bool:
-        command = ["curl", "-q", "--fail", "--noproxy", "*", "--max-time", "10", *curl_flags, url]
-        return subprocess.run(command, capture_output=True).returncode == 0
-
-    url = f"http://{server.host.address}:{PORT}{target}"
-    await wait_until(send_request, f"{url} succeeds")
+MBIT_PER_NGINX_WORKER = 2500
 
 
 class Peer(ABC):
     store_flags: tuple[str, ...] = ()
     progress_timeout_s: float
 
-    def __init__(self, servers: list[Server]) -> None:
+    def __init__(self, servers: list[Server], configurator: Configurator) -> None:
         self.servers = servers
+        self.configurator = configurator
+
+    async def wait_for_response(self, server: Server, target: str, *curl_flags: str) -> None:
+        async def send_request() -> bool:
+            command = ["curl", "-q", "--fail", "--noproxy", "*", "--max-time", "10", *tls_flags, *curl_flags, url]
+            return subprocess.run(command, capture_output=True).returncode == 0
+
+        tls_flags = ["--cacert", str(self.configurator.ca_file)] if self.configurator.ca_file else []
+        url = f"{self.configurator.scheme}://{server.host.address}:{PORT}{target}"
+        await wait_until(send_request, f"{url} succeeds")
 
     @abstractmethod
     def configure_server(self, server: Server) -> Command:
@@ -47,24 +51,34 @@ class Nginx(Peer):
 
     def configure_server(self, server: Server) -> Command:
         modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+        tls_directives = ""
+        if self.configurator.ca_file:
+            certificate, key = self.configurator.issue_certificate(server)
+            tls_directives = f"""ssl_certificate {certificate}; ssl_certificate_key {key}; ssl_protocols TLSv1.3;
+                ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256; ssl_conf_command Options KTLS;
+                ssl_ecdh_curve X25519; ssl_session_timeout 1h; ssl_buffer_size 64k; output_buffers 2 256k;"""
         (server.data_directory / "nginx.conf").write_text(
-            f"""daemon off; master_process off; user root; pid nginx.pid; error_log stderr;
-            events {{ worker_connections 8192; }}
+            f"""daemon off; user root; pid nginx.pid; error_log stderr;
+            worker_processes {math.ceil(server.host.link_mbit / MBIT_PER_NGINX_WORKER)};
+            events {{ worker_connections 15000; }}
             http {{
                 sendfile on; tcp_nopush on; access_log off; open_file_cache max=1000; keepalive_requests 100000;
                 keepalive_timeout 1h; {" ".join(f"{module}_temp_path temporary;" for module in modules)}
                 server {{
-                    listen {server.host.address}:{PORT} backlog=4096;
+                    listen {server.host.address}:{PORT} backlog=4096 reuseport {"ssl" if tls_directives else ""};
+                    {tls_directives}
                     location = /health {{ return 200; }}
                     location /video {{ root .; dav_methods PUT; create_full_put_path on; client_max_body_size 0; }}
                 }}
             }}"""
         )
-        return ["prlimit", "--nofile=16384", "nginx", "-e", "stderr", "-p", server.data_directory, "-c", "nginx.conf"]
+        # In a PID namespace, the workers end with their master.
+        prefix = ["prlimit", "--nofile=16384", "unshare", "--pid", "--fork", "--kill-child"]
+        return [*prefix, "nginx", "-e", "stderr", "-p", server.data_directory, "-c", "nginx.conf"]
 
     async def prepare_upload(self) -> None:
         for server in self.servers:
-            await wait_for_response(server, "/health")
+            await self.wait_for_response(server, "/health")
 
 
 class Minio(Peer):
@@ -75,6 +89,12 @@ class Minio(Peer):
     password = secrets.token_hex(16)
 
     def configure_server(self, server: Server) -> Command:
+        certificate_directory = server.data_directory.with_suffix(".certificates")
+        (certificate_directory / "CAs").mkdir(parents=True)
+        if self.configurator.ca_file:
+            files = (*self.configurator.issue_certificate(server), self.configurator.ca_file)
+            for name, path in zip(("public.crt", "private.key", "CAs/ca.crt"), files):
+                (certificate_directory / name).write_bytes(path.read_bytes())
         return [
             "env",
             f"HOME={server.data_directory.parent}",
@@ -90,7 +110,8 @@ class Minio(Peer):
             "minio",
             "server",
             f"--address={server.host.address}:{PORT}",
-            *(f"http://{peer.host.address}:{PORT}{peer.data_directory}" for peer in self.servers),
+            f"--certs-dir={certificate_directory}",
+            *(f"{self.configurator.scheme}://{peer.host.address}:{PORT}{peer.data_directory}" for peer in self.servers),
         ]
 
     async def prepare_upload(self) -> None:
@@ -103,11 +124,11 @@ class Minio(Peer):
         policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
         flags = ["-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"benchmark:{self.password}"]
         flags += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        await wait_for_response(self.servers[0], "/video", *flags, "--data-binary", "")
-        await wait_for_response(self.servers[0], "/video?policy=", *flags, "--data-binary", policy)
+        await self.wait_for_response(self.servers[0], "/video", *flags, "--data-binary", "")
+        await self.wait_for_response(self.servers[0], "/video?policy=", *flags, "--data-binary", policy)
         for server in self.servers:
             # This requires a write quorum without the server's own drive, so all other drives must be online.
-            await wait_for_response(server, "/minio/health/cluster?maintenance=true")
+            await self.wait_for_response(server, "/minio/health/cluster?maintenance=true")
 
     def has_full_redundancy(self) -> bool:
         """MinIO acknowledges a PUT that has reached only seven of eight drives."""

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/token_bucket.h"
+#include "io/connection_wrapper.h"
 
 namespace stripecast {
 namespace {
@@ -62,10 +63,10 @@ class ReadScheduler {
   std::unique_ptr<Timer> timer_;
 };
 
-class DownlinkConnection final : public Connection {
+class DownlinkConnection final : public ConnectionWrapper {
  public:
   DownlinkConnection(std::unique_ptr<Connection> connection, std::shared_ptr<ReadScheduler> scheduler)
-      : connection_(std::move(connection)), scheduler_(std::move(scheduler)) {}
+      : ConnectionWrapper(std::move(connection)), scheduler_(std::move(scheduler)) {}
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
     if (allowed_bytes_ == 0) return 0;
@@ -75,14 +76,14 @@ class DownlinkConnection final : public Connection {
       remaining_bytes -= prefix.emplace_back(destination.first(std::min(destination.size(), remaining_bytes))).size();
       if (remaining_bytes == 0) break;
     }
-    Result<size_t> byte_count = connection_->Read(prefix);
+    Result<size_t> byte_count = inner()->Read(prefix);
     allowed_bytes_ -= byte_count.value_or(0);
     scheduler_->RecordRead(byte_count.value_or(0), /*is_backlogged=*/allowed_bytes_ == 0);
     return byte_count;
   }
 
   void WaitReadable(Callback<> on_ready) override {
-    connection_->WaitReadable([this, on_ready = std::move(on_ready)]() mutable {
+    inner()->WaitReadable([this, on_ready = std::move(on_ready)]() mutable {
       scheduler_->WaitForTurn(lifetime_.Bind([this, on_ready = std::move(on_ready)]() mutable {
         allowed_bytes_ = scheduler_->GetTurnBytes();
         on_ready();
@@ -90,13 +91,7 @@ class DownlinkConnection final : public Connection {
     });
   }
 
-  Result<size_t> Write(std::span<const ByteSpan> sources) override { return connection_->Write(sources); }
-  void WaitWritable(Callback<> on_ready) override { connection_->WaitWritable(std::move(on_ready)); }
-  [[nodiscard]] SendStatistics GetSendStatistics() const override { return connection_->GetSendStatistics(); }
-  void EnableResetOnClose() override { connection_->EnableResetOnClose(); }
-
  private:
-  std::unique_ptr<Connection> connection_;
   std::shared_ptr<ReadScheduler> scheduler_;
   size_t allowed_bytes_ = 0;
   Lifetime lifetime_;

@@ -35,11 +35,15 @@ struct LoadOptions {
   size_t reserved_memory_mib = 0;
 };
 
+void AddTlsOptions(CLI::App& command, TlsOptions& tls) {
+  command.add_option("--tls", tls.mode)->check(CLI::IsMember({"auto", "always", "off"}));
+  command.add_option("--ca-file", tls.ca_file, "Verifies the servers' certificates");
+}
+
 void AddClusterOptions(CLI::App& command, LoadOptions& options) {
   command.add_option("--headend", options.access.headend_urls, "A head-end's URL; repeatable")->required();
   command.add_option("--token-file", options.token_file, "Contains an admin token")->required();
-  command.add_option("--tls", options.access.tls.mode)->check(CLI::IsMember({"auto", "always", "off"}));
-  command.add_option("--ca-file", options.access.tls.ca_file, "Verifies the servers' certificates");
+  AddTlsOptions(command, options.access.tls);
   command.parse_complete_callback([&options] {
     options.access.token = std::string(absl::StripAsciiWhitespace(ReadSmallFile(options.token_file)));
   });
@@ -139,6 +143,7 @@ void AddSegmentCommands(CLI::App& app, LoadOptions& options) {
   CLI::App& play = AddCommand(app, options, "play-segments", "Like play, from those servers");
   for (CLI::App* command : {&upload, &play}) {
     command->add_option("--servers", store.servers, "Each server's HOST:PORT")->required()->expected(2, -1);
+    AddTlsOptions(*command, store.tls);
     command->add_flag("--two-copies", store.has_two_copies, "The servers share no storage; keep each unit on two");
   }
   upload.final_callback([&] { UploadSegments(store, Library(ReadScenario(options))); });
@@ -146,7 +151,7 @@ void AddSegmentCommands(CLI::App& app, LoadOptions& options) {
   AddViewerOptions(play, options);
   play.add_option("--progress-timeout", store.progress_timeout_s, "Seconds of silence before a download moves");
   play.final_callback([&] {
-    const auto system = GetValueOrThrow(SystemRuntime::Create({.mode = "off"}));
+    const auto system = GetValueOrThrow(SystemRuntime::Create(store.tls));
     RunViewers(*system, *CreateSegmentService(system->GetRuntime().loop, store), options);
   });
 }

@@ -48,7 +48,7 @@ std::string GetSegmentPath(const GeneratedTitle& title, UnitIndex unit) {
 void UploadSegments(const SegmentStore& store, const Library& library) {
   std::atomic<uint32_t> next_index = 0;
   RunOnThreads(store.servers.size(), [&] {
-    const auto system = GetValueOrThrow(SystemRuntime::Create({.mode = "off"}));
+    const auto system = GetValueOrThrow(SystemRuntime::Create(store.tls));
     const auto client = HttpClient::Create(system->GetRuntime());
     for (uint32_t index = next_index++; index < library.title_count(); index = next_index++) {
       const GeneratedTitle title = library.GetTitle(index);

@@ -15,6 +15,7 @@ struct SegmentStore {
   bool has_two_copies = false;
   // A download that receives nothing for this long continues on another server.
   double progress_timeout_s = 1;
+  TlsOptions tls = {.mode = "off"};
 
   // Returns the indexes of the servers from which `unit` can be read.
   [[nodiscard]] std::vector<size_t> ListServers(const GeneratedTitle& title, UnitIndex unit) const;

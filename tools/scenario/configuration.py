@@ -69,7 +69,7 @@ class Configurator:
             "snapshot-count": 1000,
         }
         if self.ca_file:
-            certificate, key = self._issue_certificate(member)
+            certificate, key = self.issue_certificate(member)
             flags |= {"cert-file": certificate, "key-file": key, "peer-cert-file": certificate, "peer-key-file": key}
             flags |= {"peer-trusted-ca-file": self.ca_file, "peer-client-cert-auth": "true"}
         return ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
@@ -106,7 +106,7 @@ class Configurator:
             "tls.mode": "always" if self.ca_file else "off",
         }
         if self.ca_file:
-            certificate, key = self._issue_certificate(server)
+            certificate, key = self.issue_certificate(server)
             settings |= {"tls.ca_file": self.ca_file, "tls.certificate_file": certificate, "tls.private_key_file": key}
         settings |= role_settings
         for name, value in self._options.settings.items():
@@ -116,7 +116,7 @@ class Configurator:
         path.write_text("".join(f"{name} = {json.dumps(value, default=str)}\n" for name, value in settings.items()))
         return [self._options.program_directory / f"stripecast-{role}", "--config", path]
 
-    def _issue_certificate(self, server: Server) -> tuple[Path, Path]:
+    def issue_certificate(self, server: Server) -> tuple[Path, Path]:
         self._run_cli("certificates", "issue", self._directory, "--name", server.name, "--host", server.host.address)
         return self._directory / f"{server.name}.crt", self._directory / f"{server.name}.key"
 
