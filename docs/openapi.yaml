@@ -245,6 +245,7 @@ paths:
       parameters:
         - {name: after, in: query, description: The `next_after` of the previous page., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: prepared, in: query, schema: {type: boolean}, description: Only titles that are prepared for an audience.}
         - {name: damaged, in: query, description: List only the damaged titles., schema: {type: boolean}}
       security: [{backend: []}, {ingest: []}]
       responses:
@@ -268,6 +269,36 @@ paths:
       summary: Delete a title; its admitted viewers can finish
       description: With `version`, a repeated call succeeds and leaves a later version in place.
       parameters: [{name: version, in: query, schema: {type: integer, minimum: 1}}]
+      responses:
+        "200": {$ref: "#/components/responses/Changed"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/titles/{name}/preparation:
+    parameters: [{$ref: "#/components/parameters/TitleName"}]
+    get:
+      summary: Get the audience that a title is prepared for, and the progress
+      responses:
+        "200":
+          description: The preparation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preparation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Make and keep the copies and mirror layers that an audience needs
+      description: It returns before they are complete. If the audience does not fit, the cluster builds all that helps.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [viewers]
+              properties: {viewers: {type: integer, minimum: 1, maximum: 10000000}}
+      responses:
+        "200":
+          description: The preparation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preparation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: End the preparation, so that the copies and layers follow demand again
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
@@ -455,6 +486,17 @@ components:
         replica: {$ref: "#/components/schemas/Replica"}
         group: {$ref: "#/components/schemas/GroupConfig"}
         is_damaged: {type: boolean}
+    Preparation:
+      type: object
+      properties:
+        name: {type: string}
+        viewers: {type: integer, description: The announced audience; 0 if the title is not prepared.}
+        fits: {type: boolean}
+        capacity_viewers:
+          type: integer
+          description: The viewers that fit beside the present viewers of other titles, once no replica is pending.
+        groups: {type: array, items: {type: integer}, description: Those that have or are getting every rendition.}
+        pending_replica_count: {type: integer, description: Replicas that are being copied or mirrored.}
     TitleLocation:
       type: object
       properties:

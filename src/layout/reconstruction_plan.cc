@@ -64,6 +64,22 @@ std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece
   return pieces;
 }
 
+std::vector<PieceId> PlanMirrorParity(const StripeMap& map, PieceId piece, SlotMask faulty_slots) {
+  // The layer cuts one segment of the lower layers in two, and either part determines the parity.
+  const UnitIndex cut = map.GetCoveredUnits(piece).end;
+  const Segment segment = FindSegment(map, piece.layer - 1, cut - 1);
+  std::vector<PieceId> pieces;
+  AppendUnits({cut, segment.units.end}, pieces);
+  if (std::ranges::none_of(pieces, [&](PieceId unit) { return HasSlot(faulty_slots, map.GetSlot(unit)); })) {
+    pieces.push_back(PieceId::ForParity(piece.index, segment.end_layer));
+    return pieces;
+  }
+  pieces.clear();
+  AppendUnits({segment.units.begin, cut}, pieces);
+  if (segment.begin_layer) pieces.push_back(PieceId::ForParity(piece.index, *segment.begin_layer));
+  return pieces;
+}
+
 DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, ViewerXor viewer_xor) {
   const StripeMap one_stripe{.group_size = group_size, .unit_count = group_size - 1};
   const double unit_loss_share = 1.0 / (group_size * one_stripe.unit_count);

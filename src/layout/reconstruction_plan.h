@@ -26,6 +26,10 @@ std::vector<PieceId> PlanViewerReconstruction(const StripeMap& map, uint32_t mir
 // Returns pieces of layer 0, all on other slots, whose XOR is `piece`.
 std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece);
 
+// Returns the fewest units that, with parities of lower layers, have the mirror parity `piece` as their XOR. None is on
+// a slot of `faulty_slots`, which has at most one.
+std::vector<PieceId> PlanMirrorParity(const StripeMap& map, PieceId piece, SlotMask faulty_slots);
+
 // The work of a whole group for each unit played while one slot is excluded, averaged over the slots. A healthy group
 // has 1 of each.
 struct DegradedCost {

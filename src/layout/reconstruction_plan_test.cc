@@ -75,6 +75,24 @@ TEST(ReconstructionPlanTest, EveryPieceIsOnOneSlotAndHasTheDerivedChecksum) {
   }));
 }
 
+TEST(ReconstructionPlanTest, AMirrorParityFollowsFromLowerLayersWithoutAnyOneOtherSlot) {
+  EXPECT_TRUE(rc::check([] {
+    const RandomReplica replica;
+    const StripeMap& map = replica.map;
+    const PieceId parity =
+        PieceId::ForParity(*rc::gen::inRange(0U, map.GetStripeCount()), std::max(1U, replica.mirror_level));
+    for (SlotIndex faulty_slot = 0; faulty_slot < map.group_size; ++faulty_slot) {
+      if (faulty_slot == map.GetSlot(parity)) continue;
+      Buffer sum = MakeZeros(GetPieceLength(replica.manifest, map, parity));
+      for (const PieceId piece : PlanMirrorParity(map, parity, GetSlotBit(faulty_slot))) {
+        RC_ASSERT(map.GetSlot(piece) != faulty_slot && piece.layer < parity.layer);
+        replica.AddUnits(map.GetCoveredUnits(piece), sum);
+      }
+      RC_ASSERT(GetPieceChecksum(replica.manifest, map, parity) == ComputeChecksum(sum.span()));
+    }
+  }));
+}
+
 TEST(ReconstructionPlanTest, DegradedCostFallsWithPrefixXorAndMirrorLevel) {
   EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kNone).transfer_count, 1 + (42.0 / 56), 1e-9);
   EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kPrefix).transfer_count, 1 + (21.0 / 56), 1e-9);

@@ -71,4 +71,5 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
     for pattern in ("/v1/status", "/v1/titles", "/v1/titles/{name}", "/v1/catalog", "/v1/streams/{stream_id}"):
         check_call("GET", pattern)
     check_call("POST", "/v1/titles/{name}/ingests", {"rendition_count": 1, "replace": True})
+    check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
     check_call("POST", "/v1/catalog/restore")

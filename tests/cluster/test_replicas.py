@@ -45,6 +45,38 @@ def test_premiere_is_copied_to_idle_groups_and_reclaimed(start_cluster: StartClu
     assert cluster.export_title("film") == make_film().read_bytes()
 
 
+def test_title_is_prepared_in_degraded_groups_and_released(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    settings = {"headend.catalog.reclaim_delay_s": 1}
+    cluster = start_cluster(settings, groups=2, group_size=4, spares=0, headends=2, gateways=0, link_mbit=40)
+    film = make_film(duration_s=60)
+    cluster.run("ingest", film, make_film(duration_s=60, bitrate_mbit=0.4), "--title", "film")
+    source_group = list_replicas(cluster, "film")[0]["group"]
+    for group in range(2):
+        cluster.kill_node(group, 1 + group)
+    wait_until(
+        lambda: {group["redundancy"] for group in cluster.get_status()["groups"]} == {"degraded"}, "both degrade"
+    )
+
+    assert cluster.request("PUT", "/v1/titles/film/preparation", {"viewers": 0}).status == 400
+    assert cluster.request("PUT", "/v1/titles/unknown/preparation", {"viewers": 1}).status == 404
+    assert cluster.run_json("titles", "prepare", "film", "--viewers", 5)["groups"] == [source_group]
+    assert cluster.run_json("titles", "prepare", "film", "--viewers", 120)["groups"] == [0, 1]
+    assert "do not fit" in cluster.run("titles", "prepare", "film", "--viewers", 1000, check=False).stderr
+    assert [replica["mirror_level"] for replica in list_replicas(cluster, "film")] == [2] * 4
+    assert cluster.list_title_names("--prepared") == ["film"]
+    backend = Backend(cluster)
+    for stream_id in admit_streams(backend, "film", 120):  # Three links of 40 Mbit/s cannot carry them.
+        backend.call("DELETE", stream_id)
+
+    cluster.up()
+    wait_until(lambda: cluster.run("verify", check=False).returncode == 0, "the restarted nodes have their shares")
+    assert count_replicas_by_group(cluster) == [2, 2]
+    cluster.run("titles", "release", "film")
+    assert cluster.list_title_names("--prepared") == []
+    wait_until(lambda: sum(count_replicas_by_group(cluster)) == 2, "the copies are reclaimed")
+    assert cluster.export_title("film") == film.read_bytes()
+
+
 def test_mirror_layers_follow_demand_and_stay_while_pinned(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     # Each film has two stripes, so the budget holds one layer of one title.
     settings = {"headend.catalog.reclaim_delay_s": 1, "headend.catalog.max_storage_overhead": 1.27}

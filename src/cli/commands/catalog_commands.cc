@@ -10,11 +10,9 @@ namespace {
 
 using TitleList = std::vector<proto::TitleInfo>;
 
-TitleList ListTitles(ClientSession& session, bool is_damaged_only) {
+TitleList ListTitles(ClientSession& session, decltype(&CatalogApi::ListAllTitles) list = &CatalogApi::ListAllTitles) {
   CatalogApi catalog(session.GetHeadends());
-  return session.Await<TitleList>([&](auto done) {
-    is_damaged_only ? catalog.ListDamagedTitles(std::move(done)) : catalog.ListAllTitles(std::move(done));
-  });
+  return session.Await<TitleList>([&](auto done) { (catalog.*list)(std::move(done)); });
 }
 
 // Each title is serialized at once, on its own line, because JSON values take several times the memory of their text.
@@ -40,14 +38,20 @@ struct TitlesCommand {
   void AddOptions(CLI::App& app) {
     app.add_flag("--damaged", is_damaged_only,
                  "Only titles with lost units; ingest their sources again to repair them");
+    app.add_flag("--prepared", is_prepared_only, "Only titles that are prepared for an audience")
+        ->excludes("--damaged");
   }
 
   void Run(CommandContext& context) const {
-    const TitleList titles = ListTitles(context.OpenSession(Role::kBackend), is_damaged_only);
+    auto list = &CatalogApi::ListAllTitles;
+    if (is_damaged_only) list = &CatalogApi::ListDamagedTitles;
+    if (is_prepared_only) list = &CatalogApi::ListPreparedTitles;
+    const TitleList titles = ListTitles(context.OpenSession(Role::kBackend), list);
     PrintLine(context.is_json() ? FormatTitlesAsJson(titles) : FormatTitlesAsTable(titles));
   }
 
   bool is_damaged_only = false;
+  bool is_prepared_only = false;
 };
 
 struct DeleteCommand {
@@ -71,7 +75,7 @@ struct VerifyCommand {
     if (!selected_name.empty()) {
       names.push_back(selected_name);
     } else {
-      for (const auto& title : ListTitles(session, /*is_damaged_only=*/false)) names.push_back(title.name());
+      for (const auto& title : ListTitles(session)) names.push_back(title.name());
     }
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
     Json reports = Json::array();
@@ -135,7 +139,8 @@ struct RestoreCommand {
 }  // namespace
 
 void AddCatalogCommands(CLI::App& app, CommandContext& context) {
-  AddCommand<TitlesCommand>(app, context, "titles", "List the titles");
+  AddPreparationCommands(
+      AddCommand<TitlesCommand>(app, context, "titles", "List the titles, or prepare one for a premiere"), context);
   AddCommand<DeleteCommand>(app, context, "delete", "Delete a title; its admitted viewers can finish");
   AddCommand<VerifyCommand>(app, context, "verify", "Read all data and parity of titles, and repair what is damaged");
   CLI::App& group = AddCommandGroup(app, "catalog", "Summarize or restore the catalog");

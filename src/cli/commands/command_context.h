@@ -30,6 +30,8 @@ class CommandContext {
   // As above, also for a local cluster whose head-ends are not running.
   ClientSession& OpenSessionUnchecked(Role role);
 
+  bool has_run_command = false;
+
  private:
   bool is_json_ = false;
   std::string cluster_directory_;

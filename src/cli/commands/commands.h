@@ -10,12 +10,20 @@
 namespace stripecast {
 
 // Adds the subcommand `name` to `parent`. A Command holds its parsed arguments and has the methods
-// `void AddOptions(CLI::App&)` and `void Run(CommandContext&)`. Run throws on failure.
+// `void AddOptions(CLI::App&)` and `void Run(CommandContext&)`. Run throws on failure, and is skipped if a subcommand
+// of this one is selected.
 template <typename Command>
-void AddCommand(CLI::App& parent, CommandContext& context, const std::string& name, const std::string& description) {
+CLI::App& AddCommand(CLI::App& parent, CommandContext& context, const std::string& name,
+                     const std::string& description) {
   auto command = std::make_shared<Command>();
-  CLI::App* app = parent.add_subcommand(name, description)->callback([command, &context] { command->Run(context); });
+  CLI::App* app = parent.add_subcommand(name, description);
+  app->callback([app, command, &context] {
+    if (!app->get_subcommands().empty()) return;
+    context.has_run_command = true;
+    command->Run(context);
+  });
   if constexpr (requires { command->AddOptions(*app); }) command->AddOptions(*app);
+  return *app;
 }
 
 inline CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, const std::string& description) {
@@ -46,6 +54,7 @@ void AddPlayCommand(CLI::App& app, CommandContext& context);
 void AddExportCommand(CLI::App& app, CommandContext& context);
 void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
+void AddPreparationCommands(CLI::App& titles, CommandContext& context);
 void AddStreamCommands(CLI::App& app, CommandContext& context);
 void AddGroupCommands(CLI::App& app, CommandContext& context);
 void AddNodeCommands(CLI::App& app, CommandContext& context);

@@ -20,12 +20,6 @@ void AddAllCommands(CLI::App& app, CommandContext& context) {
   }
 }
 
-// CLI11's own check would report a misspelled command as a missing one.
-bool IsCommandMissing(CLI::App& app) {
-  const std::vector<CLI::App*> selected = app.get_subcommands();
-  return selected.empty() ? !app.get_subcommands(/*filter=*/{}).empty() : IsCommandMissing(*selected.front());
-}
-
 int RunCli(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecast"));
   spdlog::set_pattern("%n: %l: %v");
@@ -53,7 +47,8 @@ int RunCli(int argc, char** argv) {
                                       : "stripecast: " + EscapeControlCharacters(error.what()));
     std::_Exit(EXIT_FAILURE);
   }
-  if (!IsCommandMissing(app)) return EXIT_SUCCESS;
+  // CLI11's own check would report a misspelled command as a missing one.
+  if (context.has_run_command) return EXIT_SUCCESS;
   PrintDiagnostic(app.help() + "\nstripecast: a command is required");
   return kUsageExitStatus;
 }

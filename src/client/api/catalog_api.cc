@@ -73,6 +73,10 @@ void CatalogApi::ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> don
   ListRemainingTitles(client_, "&damaged=true", {}, std::move(done));
 }
 
+void CatalogApi::ListPreparedTitles(Completion<std::vector<proto::TitleInfo>> done) {
+  ListRemainingTitles(client_, "&prepared=true", {}, std::move(done));
+}
+
 void CatalogApi::LocateTitle(const std::string& name, Completion<proto::TitleLocation> done) {
   CallApi(client_, {"GET", GetTitlePath(name)}, std::move(done));
 }

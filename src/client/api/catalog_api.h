@@ -38,6 +38,7 @@ class CatalogApi {
   void ListAllTitles(Completion<std::vector<proto::TitleInfo>> done);
   // Returns the titles that have a rendition with no intact replica.
   void ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done);
+  void ListPreparedTitles(Completion<std::vector<proto::TitleInfo>> done);
   void LocateTitle(const std::string& name, Completion<proto::TitleLocation> done);
   // The title is unlisted at once; its data is removed when its admitted streams have ended.
   void DeleteTitle(const std::string& name, Completion<> done);

@@ -113,8 +113,10 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
   const bool is_newer = std::exchange(config_version_, config.version()) < config.version();
   for (Link& link : links_) {
     const std::string& address = config.slots(static_cast<int>(link.slot)).viewer_address();
-    // Within one version, nodes may still disagree on the address of a peer that restarted.
-    if (address == link.address || (!is_newer && link.state == LinkState::kSubscribed)) continue;
+    // Within one version, nodes may disagree on the address of a peer that restarted or whose disk was copied.
+    const bool is_outvoted = 2 * std::popcount(link.dissenting_slots) >= config.slots_size();
+    if (address == link.address || (!is_newer && !is_outvoted && link.state == LinkState::kSubscribed)) continue;
+    link.dissenting_slots = 0;
     link.address = address;
     link.backoff = {};
     Disconnect(link.slot, "the slot has a new holder");
@@ -200,7 +202,15 @@ void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
 void GroupLinks::HandleView(Link& link, const proto::GroupView& view) {
   link.suspected_slots = view.suspected_slots();
   UpdateSuspectedSlots();
-  if (view.has_config()) UpdateConfig(view.config());
+  if (view.config().version() < config_version_ || std::cmp_not_equal(view.config().slots_size(), links_.size()))
+    return;
+  for (Link& other : links_) {
+    other.dissenting_slots &= ~GetSlotBit(link.slot);
+    if (view.config().slots(static_cast<int>(other.slot)).viewer_address() != other.address) {
+      other.dissenting_slots |= GetSlotBit(link.slot);
+    }
+  }
+  UpdateConfig(view.config());
 }
 
 void GroupLinks::UpdateSuspectedSlots() {

@@ -95,7 +95,8 @@ class GroupLinks {
     std::optional<TimePoint> probe_time;  // Of the unanswered probe.
     size_t payload_byte_count = 0;        // Without the incomplete slice.
     bool is_group_late = false;
-    SlotMask suspected_slots = 0;  // As this node reports them.
+    SlotMask suspected_slots = 0;   // As this node reports them.
+    SlotMask dissenting_slots = 0;  // The nodes that name another process as this slot's holder.
     std::string failure_reason;
   };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <memory>
 
 #include "headend/catalog/catalog_options.h"
@@ -39,11 +40,13 @@ struct CatalogContext {
   void UpdateReplica(ReplicaId id, std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit,
                      Completion<> done) const;
 
-  // Sends `request` to every slot of `group`, and completes when all calls have.
+  // Sends `request` to the slots of `group` in `slots`, and completes when all calls have.
   template <typename Request>
-  void CallAllSlots(const proto::GroupConfig& group, Request request, Duration timeout, Completion<> done) const {
-    const auto on_reply = JoinCompletions(group.slots_size(), std::move(done));
+  void CallSlots(const proto::GroupConfig& group, SlotMask slots, Request request, Duration timeout,
+                 Completion<> done) const {
+    const auto on_reply = JoinCompletions(std::popcount(slots & (GetSlotBit(group.slots_size()) - 1)), std::move(done));
     for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
+      if (!HasSlot(slots, slot)) continue;
       *request.mutable_target() = GetSlotTarget(group, slot);
       headend.rpc_client.Call<proto::Empty>(
           GetSlotAddress(group, slot), request, timeout,

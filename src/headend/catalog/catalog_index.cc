@@ -33,6 +33,8 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
 
   entry = {std::move(title), sequence};
   CountBytes(entry.title, 1);
+  prepared_names_.erase(entry.title.name());
+  if (entry.title.prepared_viewer_count() != 0) prepared_names_.insert(entry.title.name());
   titles_by_id_[TitleId{entry.title.title_id()}] = &entry.title;
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);

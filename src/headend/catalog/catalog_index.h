@@ -52,6 +52,7 @@ class CatalogIndex {
   [[nodiscard]] const std::map<ReplicaId, const proto::TitleRecord*>& pending_replicas() const {
     return pending_replicas_;
   }
+  [[nodiscard]] const std::set<std::string>& prepared_names() const { return prepared_names_; }
 
  private:
   // `sign` is 1 to add the title's bytes and -1 to subtract them.
@@ -62,6 +63,7 @@ class CatalogIndex {
   absl::flat_hash_map<ReplicaId, const proto::TitleRecord*> titles_by_replica_;
   std::map<GroupIndex, GroupContents> groups_;
   std::map<ReplicaId, const proto::TitleRecord*> pending_replicas_;
+  std::set<std::string> prepared_names_;
   CatalogTotals totals_;
 };
 

@@ -21,12 +21,14 @@ Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
     return MakeError(ErrorCode::kInvalidArgument, "the parameter \"limit\" must be from 1 to {}", kMaxPageSize);
   }
   const bool is_damaged_only = call.GetParameter("damaged") == "true";
+  const bool is_prepared_only = call.GetParameter("prepared") == "true";
   const ReplicaPredicate is_intact = context.GetIntactPredicate();
   const auto& entries = context.store.index().entries();
   proto::TitlePage page;
   for (auto entry = entries.upper_bound(call.GetParameter("after")); entry != entries.end(); ++entry) {
     const proto::TitleInfo* version = FindCurrentVersion(entry->second.title);
     if (version == nullptr || (is_damaged_only && !IsTitleDamaged(entry->second.title, is_intact))) continue;
+    if (is_prepared_only && entry->second.title.prepared_viewer_count() == 0) continue;
     if (page.titles_size() == limit) {
       page.set_next_after(page.titles().rbegin()->name());
       break;
@@ -79,7 +81,7 @@ size_t CountDamagedTitles(const CatalogContext& context) {
 CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector)
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
-  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged"}}, Role::kAny,
+  api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared"}}, Role::kAny,
                MakeReadRoute(HandleList, Requirement::kAllGroups));
   api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed"}}, Role::kAny, [this](const ApiCall& call) {
     const bool is_confirmed = call.GetParameter("confirmed") == "true";

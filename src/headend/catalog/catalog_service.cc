@@ -5,6 +5,7 @@
 #include "headend/catalog/group_directory.h"
 #include "headend/catalog/ingest_routes.h"
 #include "headend/catalog/orphan_collector.h"
+#include "headend/catalog/preparation_routes.h"
 #include "headend/catalog/repair_service.h"
 #include "headend/catalog/replica_planner.h"
 #include "headend/catalog/replica_reconciler.h"
@@ -25,6 +26,7 @@ class CatalogServiceImpl final : public CatalogService {
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
         Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });
+    AddPreparationRoutes(context_, planner_);
     work_timer_->StartAfter(kWorkInterval);
     monitoring_timer_->StartAfter(kMonitoringInterval);
   }

@@ -25,6 +25,24 @@ Task<StateCounts> CountMarkerStates(RpcClient& client, const proto::GroupConfig&
   co_return counts;
 }
 
+Task<> CheckReplicaIsDurable(RpcClient& client, proto::GroupConfig group, ReplicaId id) {
+  auto result = co_await CountMarkerStates(client, group, id);
+  StateCounts& counts = *result;
+  bool is_durable = counts[proto::REPLICA_STATE_SERVING] + 1 >= group.slots_size() &&
+                    counts[proto::REPLICA_STATE_RETIRING] + counts[proto::REPLICA_STATE_DELETED] == 0;
+  proto::ProbeReplicaRequest request;
+  request.set_replica_id(std::to_underlying(id));
+  for (SlotIndex slot = 0; is_durable && std::cmp_less(slot, group.slots_size()); ++slot) {
+    *request.mutable_target() = GetSlotTarget(group, slot);
+    const auto presence =
+        co_await CallRpc<proto::ReplicaPresence>(client, GetSlotAddress(group, slot), request, kRequestTimeout);
+    is_durable = presence && presence->is_stored();
+  }
+  if (is_durable) co_return {};
+  co_return MakeError(ErrorCode::kUnavailable, "replica {} lacks commit markers or a slot's share in group {}",
+                      FormatId(id), group.group());
+}
+
 }  // namespace
 
 Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConfig group, ReplicaId id) {
@@ -41,22 +59,17 @@ Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConf
 
 Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::TitleRecord& title,
                                  const proto::ReplicaRecord& replica) {
-  std::vector<std::pair<int, Task<StateCounts>>> candidates;
+  std::vector<Task<>> checks;
   for (const proto::ReplicaRecord* other : ListServingReplicas(title, replica.info().rendition())) {
     if (!context.IsIntact(*other)) continue;
     const proto::GroupConfig& group = context.cluster.FindGroup(other->info().group())->config;
-    candidates.emplace_back(group.slots_size(),
-                            CountMarkerStates(context.headend.rpc_client, group, GetReplicaId(*other)));
+    checks.push_back(CheckReplicaIsDurable(context.headend.rpc_client, group, GetReplicaId(*other)));
   }
-  for (const auto& candidate : candidates) {
-    auto result = co_await candidate.second;
-    StateCounts& counts = *result;
-    if (counts[proto::REPLICA_STATE_SERVING] + 1 >= candidate.first &&
-        counts[proto::REPLICA_STATE_RETIRING] + counts[proto::REPLICA_STATE_DELETED] == 0) {
-      co_return {};
-    }
+  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact replica");
+  for (const Task<>& check : checks) {
+    if (!result) result = co_await check;
   }
-  co_return MakeError(ErrorCode::kUnavailable, "no other replica has its commit markers on all nodes but one yet");
+  co_return result;
 }
 
 }  // namespace stripecast

@@ -38,8 +38,8 @@ Task<> OrphanCollector::EraseOrphan(proto::GroupConfig group, ReplicaId id) {
   result = co_await CheckReplicaIsUnpublished(context_, group, id);
   if (!result) co_return result;
   spdlog::info("erasing replica {} of group {}, which was never published", FormatId(id), group.group());
-  co_return co_await CallAsync(&CatalogContext::CallAllSlots<proto::PutMarkersRequest>, context_, group, request,
-                               kRequestTimeout);
+  co_return co_await CallAsync(&CatalogContext::CallSlots<proto::PutMarkersRequest>, context_, group, ~SlotMask{0},
+                               request, kRequestTimeout);
 }
 
 }  // namespace stripecast

@@ -39,7 +39,11 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
   for (const auto& [group_index, group] : groups) {
     uint64_t total_bytes = std::numeric_limits<uint64_t>::max();
     uint64_t free_bytes = total_bytes;
-    for (const SlotView& slot : group.slots) {
+    const bool is_readable = std::popcount(group.GetFaultySlots()) <= 1;
+    for (SlotIndex slot_index = 0; slot_index < group.slots.size(); ++slot_index) {
+      const SlotView& slot = group.slots[slot_index];
+      // This head-end may have no status of a node that is down.
+      if (is_readable && HasSlot(group.unreachable_slots, slot_index)) continue;
       total_bytes = std::min(total_bytes, slot.status.storage().total_bytes());
       free_bytes = std::min(free_bytes, slot.status.storage().free_bytes());
     }
@@ -50,6 +54,7 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
     spaces[group_index] = {.group_size = group_size,
                            .is_draining = group.config.is_draining(),
                            .refusal_cause = GetRefusalCause(group),
+                           .accepts_copies = is_readable && !group.config.is_draining(),
                            .total_bytes = total_bytes * group_size,
                            .used_bytes = contents.stored_bytes - contents.reclaiming_bytes,
                            .free_bytes = free_bytes * group_size};

@@ -15,8 +15,10 @@ struct GroupSpace {
 
   uint32_t group_size = 0;
   bool is_draining = false;
-  // Why the group accepts no writes, such as "slot 5 is down"; empty if it does.
+  // Why the group accepts no ingests or moves, such as "slot 5 is down"; empty if it does.
   std::string refusal_cause;
+  // Copies for demand and mirror layers also go to a group with one faulty slot, whose rebuild completes them.
+  bool accepts_copies = false;
   uint64_t total_bytes = 0;
   // Both count the writes in progress as complete.
   uint64_t used_bytes = 0;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "headend/catalog/policy/demand_policy.h"
 #include "headend/catalog/policy/load_forecast.h"
 
 namespace stripecast {
@@ -49,21 +48,49 @@ void LogActions(const DemandSnapshot& snapshot, const std::vector<PolicyAction>&
 ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_xor)
     : context_(context),
       cost_model_{viewer_xor, viewer_xor != ViewerXor::kNone && context.options.mirrors != "off"},
-      timer_(context.loop.CreateTimer([this] { CollectDemand(); })) {
+      timer_(context.loop.CreateTimer([this] { StartRound(); })) {
   timer_->StartAfter(kMinRoundInterval);
 }
 
-void ReplicaPlanner::CollectDemand() {
+void ReplicaPlanner::FetchPreparationStatus(TitleId title_id, Completion<PreparationStatus> done) {
+  CollectDemand([this, title_id, done = std::move(done)](const proto::DemandReport& report) mutable {
+    for (const auto& [index, group] : context_.cluster.GetGroups()) {
+      if (std::popcount(group.GetFaultySlots()) <= 1 &&
+          std::ranges::count(report.groups(), index, &proto::GroupDemand::group) == 0) {
+        return done(MakeError(ErrorCode::kUnavailable, "the owner of group {} has not reported its load", index));
+      }
+    }
+    SnapshotBuilder builder = StartSnapshot(report);
+    const proto::TitleRecord* title = context_.store.FindById(title_id);
+    if (title != nullptr && title->current_version() != 0 && title->prepared_viewer_count() == 0) {
+      builder.AddPreparation(*title);
+    }
+    done(GetPreparationStatus(GetSettings(), builder.TakeSnapshot(), title_id));
+  });
+}
+
+PolicySettings ReplicaPlanner::GetSettings() const {
+  return {context_.options.max_storage_overhead, context_.options.mirrors == "full"};
+}
+
+void ReplicaPlanner::StartRound() {
   const auto& groups = context_.cluster.GetGroups();
   if (groups.empty() || !groups.begin()->second.is_owned || !context_.store.IsLoaded()) {
     history_.reset();
     return timer_->StartAfter(kMinRoundInterval);
   }
+  CollectDemand(std::bind_front(&ReplicaPlanner::RunRound, this));
+}
+
+void ReplicaPlanner::CollectDemand(Callback<const proto::DemandReport&> done) {
   std::set<std::string> owner_addresses;
-  for (const auto& [index, group] : groups) owner_addresses.insert(group.config.owner().rpc_address());
+  for (const auto& [index, group] : context_.cluster.GetGroups())
+    owner_addresses.insert(group.config.owner().rpc_address());
   const auto report = std::make_shared<proto::DemandReport>();
+  if (owner_addresses.empty()) return done(*report);
   const auto on_reply =
-      JoinCompletions(owner_addresses.size(), lifetime_.Bind([this, report](const Result<>&) { RunRound(*report); }));
+      JoinCompletions(owner_addresses.size(),
+                      lifetime_.Bind([report, done = std::move(done)](const Result<>&) mutable { done(*report); }));
   for (const std::string& address : owner_addresses) {
     context_.headend.rpc_client.Call<proto::DemandReport>(address, proto::GetDemandRequest(), kDemandTimeout,
                                                           [report, on_reply](const Result<proto::DemandReport>& reply) {
@@ -78,8 +105,7 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (!history_) history_.emplace(now, context_.options.reclaim_delay);
   DemandSnapshot snapshot = BuildSnapshot(report);
   history_->UpdateSnapshot(now, snapshot);
-  const std::vector<PolicyAction> actions =
-      PlanForDemand({context_.options.max_storage_overhead, context_.options.mirrors == "full"}, snapshot);
+  const std::vector<PolicyAction> actions = PlanForDemand(GetSettings(), snapshot);
   history_->RecordActions(now, actions);
   if (!actions.empty()) LogActions(snapshot, actions);
 
@@ -108,10 +134,17 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
       on_recorded);
 }
 
-DemandSnapshot ReplicaPlanner::BuildSnapshot(const proto::DemandReport& report) {
+SnapshotBuilder ReplicaPlanner::StartSnapshot(const proto::DemandReport& report) const {
   const CatalogIndex& index = context_.store.index();
   SnapshotBuilder builder(context_.cluster.GetGroups(), index, cost_model_);
   for (const auto& demand : report.groups()) builder.AddDemand(demand);
+  for (const std::string& name : index.prepared_names()) builder.AddPreparation(*index.FindByName(name));
+  return builder;
+}
+
+DemandSnapshot ReplicaPlanner::BuildSnapshot(const proto::DemandReport& report) {
+  const CatalogIndex& index = context_.store.index();
+  SnapshotBuilder builder = StartSnapshot(report);
   auto entry = index.entries().lower_bound(scan_cursor_);
   for (size_t i = 0; i < kScannedTitlesPerRound && entry != index.entries().end(); ++i, ++entry) {
     builder.AddTitle(entry->second.title);
@@ -135,6 +168,11 @@ void ReplicaPlanner::RecordAction(const PolicyAction& action, ReplicaId replaced
       copy.set_version(version);
       copy.set_target_mirror_level(action.mirror_level);
       copy.mutable_write()->set_replaced_replica_id(std::to_underlying(replaced_replica));
+      if (IsMove(copy)) return {};
+      for (const uint32_t lower : ListLowerRenditions(title, action.rendition)) {
+        if (FindActiveReplica(title, lower, action.group) != nullptr) continue;
+        AddReplica(title, ReplicaId{context_.loop.GenerateRandom()}, lower, group->config).set_version(version);
+      }
     }
     return {};
   };

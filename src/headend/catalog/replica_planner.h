@@ -5,6 +5,7 @@
 #include "headend/catalog/catalog_context.h"
 #include "headend/catalog/move_planner.h"
 #include "headend/catalog/policy/demand_history.h"
+#include "headend/catalog/policy/demand_policy.h"
 #include "headend/catalog/snapshot_builder.h"
 
 namespace stripecast {
@@ -15,9 +16,17 @@ class ReplicaPlanner {
  public:
   ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_xor);
 
+  // Works on every head-end. Fails with kUnavailable while the demand of a readable group is unknown.
+  void FetchPreparationStatus(TitleId title_id, Completion<PreparationStatus> done);
+
  private:
-  void CollectDemand();
+  [[nodiscard]] PolicySettings GetSettings() const;
+  // The report omits the groups whose owners do not answer.
+  void CollectDemand(Callback<const proto::DemandReport&> done);
+  void StartRound();
   void RunRound(const proto::DemandReport& report);
+  // Adds the titles that have demand or are prepared.
+  [[nodiscard]] SnapshotBuilder StartSnapshot(const proto::DemandReport& report) const;
   DemandSnapshot BuildSnapshot(const proto::DemandReport& report);
   // `replaced_replica` retires when the copy that `action` starts is published.
   void RecordAction(const PolicyAction& action, ReplicaId replaced_replica, Completion<> done);

@@ -62,12 +62,11 @@ void ReplicaReconciler::StartSteps() {
 
 bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
                                   const GroupView& group, Duration phase_age, Completion<> done) {
-  const bool is_healthy = group.GetFaultySlots() == 0;
   if (IsCopying(replica)) return CopyReplica(title, replica, group, std::move(done));
   if (IsWriting(replica)) {
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
-  } else if (replica.target_mirror_level() != 0 && is_healthy) {
+  } else if (replica.target_mirror_level() != 0 && std::popcount(group.GetFaultySlots()) <= 1) {
     if (!marker_sender_.IsSendable(title, replica)) return false;
     BuildMirror(title, replica, group, std::move(done));
   } else if (HasLostSuccessor(context_, title, replica)) {
@@ -139,7 +138,8 @@ bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto
                                    done = std::move(done)](const Result<>& result) mutable {
     FinishCopy(id, assignment_hash, result, std::move(done));
   });
-  if (sources.empty() || group.GetFaultySlots() != 0) {
+  // A faulty slot rebuilds its share when it gets the commit marker. A move would then have lowered the redundancy.
+  if (sources.empty() || std::popcount(group.GetFaultySlots()) > (IsMove(replica) ? 0 : 1)) {
     on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
     return true;
   }
@@ -150,7 +150,7 @@ bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto
   *request.mutable_replica() = replica.info();
   request.set_manifest_sha256(FindRendition(title, replica)->manifest_sha256());
   *request.mutable_source() = *sources[*source_index];
-  context_.CallAllSlots(group.config, std::move(request), kJobTimeout, std::move(on_copied));
+  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kJobTimeout, std::move(on_copied));
   return true;
 }
 
@@ -189,7 +189,9 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
   proto::BuildMirrorRequest request;
   *request.mutable_marker() = MakeMarker(title, replica);
   *request.mutable_stamp() = context_.store.state().stamp();
-  context_.CallAllSlots(group.config, std::move(request), kJobTimeout, lifetime_.Bind(std::move(on_built)));
+  request.set_faulty_slots(group.GetFaultySlots());
+  context_.CallSlots(group.config, ~group.GetFaultySlots(), std::move(request), kJobTimeout,
+                     lifetime_.Bind(std::move(on_built)));
 }
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #include "headend/catalog/snapshot_builder.h"
 
+#include "base/time.h"
 #include "layout/reconstruction_plan.h"
 
 namespace stripecast {
@@ -16,7 +17,7 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     GroupSnapshot& group = snapshot_.groups.back();
     group.group_size = space.group_size;
     group.is_healthy = space.refusal_cause.empty();
-    group.writable_bytes = group.is_healthy ? space.free_bytes : 0;
+    group.writable_bytes = space.accepts_copies ? space.free_bytes : 0;
     group.level_costs.resize(cost_model.has_mirrors ? GetMaxMirrorLevel(space.group_size) + 1 : 1);
     for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
       group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.viewer_xor).transfer_count;
@@ -57,6 +58,18 @@ void SnapshotBuilder::AddTitle(const proto::TitleRecord& title) {
   for (const auto& replica : title.replicas()) AddRendition(title, replica.info().rendition());
 }
 
+void SnapshotBuilder::AddPreparation(const proto::TitleRecord& title) {
+  Preparation preparation{TitleId{title.title_id()}, title.prepared_viewer_count()};
+  for (const proto::RenditionInfo& info : FindCurrentVersion(title)->renditions()) {
+    const RenditionSnapshot* rendition = AddRendition(title, preparation.rendition_indexes.size());
+    if (rendition == nullptr) return;
+    preparation.rendition_indexes.push_back(rendition - snapshot_.renditions.data());
+    const double mean_bitrate = 8 * static_cast<double>(info.data_bytes()) / ToSeconds(Duration(info.duration_us()));
+    preparation.bitrate = std::max(preparation.bitrate, mean_bitrate + info.stripe_bits_per_second_deviation());
+  }
+  snapshot_.preparations.push_back(std::move(preparation));
+}
+
 RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title, uint32_t rendition) {
   const std::pair key(TitleId{title.title_id()}, rendition);
   if (const auto known = rendition_indexes_.find(key); known != rendition_indexes_.end()) {
@@ -72,7 +85,12 @@ RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title
       continue;
     }
     const bool is_busy = IsCopying(replica) || replica.target_mirror_level() != 0;
-    added.replicas.push_back({replica.info().group(), GetPlannedMirrorLevel(replica), is_busy});
+    const bool has_dependent = std::ranges::any_of(title.replicas(), [&](const proto::ReplicaRecord& other) {
+      return &other != &replica && other.info().group() == replica.info().group() &&
+             (IsServing(other) || IsCopying(other)) &&
+             std::ranges::count(ListLowerRenditions(title, other.info().rendition()), rendition) != 0;
+    });
+    added.replicas.push_back({replica.info().group(), GetPlannedMirrorLevel(replica), is_busy, 0, has_dependent});
   }
   if (added.data_bytes == 0) return nullptr;
   rendition_indexes_[key] = snapshot_.renditions.size();

@@ -23,6 +23,8 @@ class SnapshotBuilder {
   void AddDemand(const proto::GroupDemand& demand);
   // Adds the renditions of `title` even if they have no demand.
   void AddTitle(const proto::TitleRecord& title);
+  // Does nothing unless every rendition of `title` has an intact replica.
+  void AddPreparation(const proto::TitleRecord& title);
   DemandSnapshot TakeSnapshot() { return std::move(snapshot_); }
 
  private:

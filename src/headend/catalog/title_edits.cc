@@ -288,6 +288,7 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
 
 bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, uint64_t epoch) {
   for (auto& replica : *title.mutable_replicas()) NormalizeReplica(title.current_version(), replica);
+  if (title.current_version() == 0) title.clear_prepared_viewer_count();
   if (title.SerializeAsString() == previous.SerializeAsString()) return false;
 
   EraseIf(*title.mutable_versions(), [&](const proto::TitleInfo& info) {

@@ -75,6 +75,15 @@ std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleR
   return replicas;
 }
 
+std::vector<uint32_t> ListLowerRenditions(const proto::TitleRecord& title, uint32_t rendition) {
+  const auto& renditions = FindCurrentVersion(title)->renditions();
+  std::vector<uint32_t> indexes;
+  for (int index = 0; index < renditions.size(); ++index) {
+    if (renditions[index].data_bytes() < renditions[static_cast<int>(rendition)].data_bytes()) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 std::optional<size_t> ChooseCopySource(const proto::TitleRecord& title, const proto::ReplicaRecord& copy,
                                        size_t source_count) {
   size_t index = 0;

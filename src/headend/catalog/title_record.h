@@ -44,6 +44,10 @@ proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::Re
 // Damaged replicas are included only if no other exists.
 std::vector<const proto::ReplicaRecord*> ListServingReplicas(const proto::TitleRecord& title, uint32_t rendition);
 
+// Returns the renditions of the current version with a lower bitrate than `rendition`. Its adaptive viewers play them
+// too, and need a second reservation unless they are in the same group.
+std::vector<uint32_t> ListLowerRenditions(const proto::TitleRecord& title, uint32_t rendition);
+
 // Returns which of `source_count` sources, ordered from the idlest, `copy` reads, or nullopt if it waits for the
 // earlier copies of its rendition. Copies that shared a busy source would all finish late; see
 // journal/demand-policy.md.

@@ -23,11 +23,11 @@ void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass p
                      });
 }
 
-void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
-                                 Completion<Buffer> done) {
+void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,
+                                 BackgroundClass priority, Completion<Buffer> done) {
   ChainExecutor::Request request{.replica = replica, .priority = GetPriority(priority)};
   for (const PieceId piece : pieces) {
-    std::ranges::copy(PlanPieceReconstruction(replica->map, piece), std::back_inserter(request.pieces));
+    std::ranges::copy(plan_piece(replica->map, piece), std::back_inserter(request.pieces));
     proto::BatchPart& part = request.batch_parts.emplace_back();
     part.set_stripe(GetPieceStripe(replica->map, piece));
     part.set_length(GetPieceLength(replica->manifest, replica->map, piece));

@@ -16,8 +16,8 @@ class DataPath final : public BackgroundIo {
   ChainExecutor& chain_executor() { return chain_executor_; }
 
   void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) override;
-  void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, BackgroundClass priority,
-                         Completion<Buffer> done) override;
+  void ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,
+                         BackgroundClass priority, Completion<Buffer> done) override;
   void SendReply(RpcResponder responder, Buffer payload, BackgroundClass priority, Callback<> on_sent) override;
   void AcquireDisk(size_t byte_count, BackgroundClass priority, Callback<> on_granted) override;
 

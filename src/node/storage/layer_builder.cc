@@ -57,14 +57,16 @@ Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const Pie
   co_return built;
 }
 
-Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level) {
+Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots) {
   const auto lock = co_await store_.LockReplica(id);
   const auto replica = co_await store_.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   if (const uint32_t max_level = GetMaxMirrorLevel((*replica)->map.group_size); level > max_level) {
     co_return MakeError(ErrorCode::kInvalidArgument, "mirror level {} exceeds the maximum of {}", level, max_level);
   }
-  const PieceSource source = CreateChainSource(background_io_, *replica, priority_);
+  const PieceSource source = CreateChainSource(
+      background_io_, *replica, priority_,
+      [faulty_slots](const StripeMap& map, PieceId piece) { return PlanMirrorParity(map, piece, faulty_slots); });
   Result<> built;
   for (uint32_t layer = 1; built && layer <= level; ++layer) built = co_await BuildLayer(*replica, layer, source);
   co_return built;

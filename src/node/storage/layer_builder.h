@@ -15,8 +15,9 @@ class LayerBuilder {
   // Does nothing if the layer exists, and keeps the valid prefix that an earlier attempt left, also before a crash. The
   // caller holds the replica's lock.
   Task<> BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source);
-  // Computes layers 1 to `level` of a stored replica within the group. Takes the replica's lock.
-  Task<> BuildMirrorLayers(ReplicaId id, uint32_t level);
+  // Computes layers 1 to `level` of a stored replica within the group, without `faulty_slots`. Takes the replica's
+  // lock.
+  Task<> BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots);
 
  private:
   struct Batch {

@@ -68,7 +68,8 @@ Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId 
     if (bytes) co_return bytes;
   }
   const std::vector<PieceId> pieces{piece};
-  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io_, replica, pieces, priority);
+  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io_, replica, pieces,
+                                       PlanPieceReconstruction, priority);
 }
 
 }  // namespace stripecast

@@ -20,9 +20,11 @@ Task<Buffer> ZeroFillIfLost(Task<Buffer> reconstruction, size_t length) {
 
 }  // namespace
 
-PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority) {
-  return [&background_io, replica = std::move(replica), priority](const std::vector<PieceId>& pieces) {
-    return CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io, replica, pieces, priority);
+PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority,
+                              PiecePlanner plan_piece) {
+  return [&background_io, replica = std::move(replica), priority,
+          plan_piece = std::move(plan_piece)](const std::vector<PieceId>& pieces) {
+    return CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io, replica, pieces, plan_piece, priority);
   };
 }
 

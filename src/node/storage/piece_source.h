@@ -12,7 +12,8 @@ namespace stripecast {
 using PieceSource = std::function<Task<Buffer>(const std::vector<PieceId>&)>;
 
 // Computes pieces from the other slots of this group.
-PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority);
+PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority,
+                              PiecePlanner plan_piece = PlanPieceReconstruction);
 
 // Asks `source` for each piece separately, and substitutes zeros for those that are lost. Those fail verification, so
 // they are never sent.

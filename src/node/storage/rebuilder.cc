@@ -69,7 +69,8 @@ Task<> Rebuilder::RunJob(RebuildJob job) {
   if (!key) co_return ForwardError(key);
   if (!job.is_mirror) co_return co_await restorer_.RestoreReplica(*key);
   if (lost_jobs_.contains({job.id, false})) co_return MakeError(ErrorCode::kDataLoss, "its layer 0 is lost");
-  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetTargetMirrorLevel(job.id));
+  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetTargetMirrorLevel(job.id),
+                                                store_.membership().GetSuspectedSlots());
 }
 
 void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {

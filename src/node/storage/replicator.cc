@@ -22,9 +22,9 @@ Replicator::Replicator(ReplicaStore& store, BackgroundIo& background_io)
       mirror_limit_(store.loop(), kMaxConcurrentMirrorCount),
       copy_limit_(store.loop(), kMaxConcurrentCopyCount) {}
 
-Task<> Replicator::BuildMirror(ReplicaId id, uint32_t level) {
+Task<> Replicator::BuildMirror(ReplicaId id, uint32_t level, SlotMask faulty_slots) {
   const auto permit = co_await mirror_limit_.Acquire();
-  auto built = co_await builder_.BuildMirrorLayers(id, level);
+  auto built = co_await builder_.BuildMirrorLayers(id, level, faulty_slots);
   if (!built || store_.GetStoredMirrorLevel(id) >= level) co_return built;
   co_return MakeError(ErrorCode::kFailedPrecondition, "a newer marker removed mirror layers of replica {}",
                       FormatId(id));

@@ -10,7 +10,7 @@ class Replicator {
  public:
   Replicator(ReplicaStore& store, BackgroundIo& background_io);
 
-  Task<> BuildMirror(ReplicaId id, uint32_t level);
+  Task<> BuildMirror(ReplicaId id, uint32_t level, SlotMask faulty_slots);
   Task<> CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request);
 
  private:

@@ -120,9 +120,8 @@ class StorageServiceImpl final : public StorageService {
   void AddServerMethods() {
     AddSlotMethod<proto::PutMarkersRequest>(Role::kServer,
                                             [this](const auto& request, const Buffer&) { return PutMarkers(request); });
-    AddSlotMethod<proto::BuildMirrorRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
-      return BuildMirror(request.marker(), request.stamp());
-    });
+    AddSlotMethod<proto::BuildMirrorRequest>(
+        Role::kServer, [this](const auto& request, const Buffer&) { return BuildMirror(request); });
     AddMethod<proto::ExchangeStampRequest>(Role::kServer,
                                            [this](const auto& request) { return ExchangeStamp(request); });
     AddSlotMethod<proto::CopyReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
@@ -181,11 +180,14 @@ class StorageServiceImpl final : public StorageService {
     co_return report;
   }
 
-  Task<> BuildMirror(proto::ReplicaMarker marker, const proto::CatalogStamp& stamp) {
-    if (auto merged = store_.marker_log().MergeStamp(stamp); !merged) co_return merged;
+  Task<> BuildMirror(proto::BuildMirrorRequest request) {
+    const proto::ReplicaMarker& marker = request.marker();
+    if (auto merged = store_.marker_log().MergeStamp(request.stamp()); !merged) co_return merged;
     ApplyMarker(marker);
     auto built = co_await store_.marker_log().SyncMarkers();
-    if (built) built = co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level());
+    if (built)
+      built =
+          co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level(), request.faulty_slots());
     co_return built;
   }
 

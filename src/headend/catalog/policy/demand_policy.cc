@@ -6,11 +6,21 @@ namespace stripecast {
 
 std::vector<PolicyAction> PlanForDemand(const PolicySettings& settings, DemandSnapshot snapshot) {
   Plan plan{.settings = settings, .snapshot = std::move(snapshot)};
+  for (const Preparation& preparation : plan.snapshot.preparations) PlanPreparation(plan, preparation);
   plan.forecast = ForecastLoad(plan.snapshot);
   PlanCopies(plan);
   PlanMirrors(plan);
   PlanReclamation(plan);
   return std::move(plan.actions);
+}
+
+PreparationStatus GetPreparationStatus(const PolicySettings& settings, DemandSnapshot snapshot, TitleId title_id) {
+  Plan plan{.settings = settings, .snapshot = std::move(snapshot)};
+  for (const Preparation& preparation : plan.snapshot.preparations) {
+    PreparationStatus status = PlanPreparation(plan, preparation);
+    if (preparation.title_id == title_id) return status;
+  }
+  return {};
 }
 
 }  // namespace stripecast

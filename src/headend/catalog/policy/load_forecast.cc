@@ -33,9 +33,10 @@ double GetReplicaCost(const DemandSnapshot& snapshot, const ReplicaSnapshot& rep
   return costs[std::min<size_t>(replica.mirror_level, costs.size() - 1)];
 }
 
-std::vector<double> GetCurrentUtilizations(const DemandSnapshot& snapshot) {
+std::vector<double> GetCurrentUtilizations(const DemandSnapshot& snapshot, std::optional<TitleId> ignored_title) {
   std::vector<double> utilizations(snapshot.groups.size());
   for (const RenditionSnapshot& rendition : snapshot.renditions) {
+    if (rendition.title_id == ignored_title) continue;
     for (const ReplicaSnapshot& replica : rendition.replicas) {
       utilizations[replica.group] += GetUtilization(snapshot, replica, replica.admitted_bitrate);
     }

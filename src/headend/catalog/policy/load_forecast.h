@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "headend/catalog/policy/snapshot.h"
@@ -17,8 +18,9 @@ struct LoadForecast {
 
 double GetReplicaCost(const DemandSnapshot& snapshot, const ReplicaSnapshot& replica);
 
-// Returns the utilization of each group by the streams that are admitted now.
-std::vector<double> GetCurrentUtilizations(const DemandSnapshot& snapshot);
+// Returns the utilization of each group by the streams that are admitted now, except those of `ignored_title`.
+std::vector<double> GetCurrentUtilizations(const DemandSnapshot& snapshot,
+                                           std::optional<TitleId> ignored_title = std::nullopt);
 
 LoadForecast ForecastLoad(const DemandSnapshot& snapshot);
 

@@ -19,6 +19,10 @@ struct BlockedAddition {
   uint64_t byte_count = 0;
 };
 
+inline uint64_t GetReplicaBytes(const RenditionSnapshot& rendition, uint32_t mirror_level) {
+  return rendition.data_bytes + ((1 + mirror_level) * rendition.parity_bytes);
+}
+
 struct Plan {
   [[nodiscard]] double GetBudgetBytes() const {
     return settings.max_storage_overhead * static_cast<double>(snapshot.title_bytes);
@@ -38,6 +42,12 @@ struct Plan {
   void AddAction(PolicyAction::Kind kind, const RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
     actions.push_back({kind, rendition.title_id, rendition.rendition, replica.group, replica.mirror_level});
   }
+  void AddCopy(RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
+    rendition.replicas.push_back(replica);
+    ++snapshot.groups[replica.group].active_copy_count;
+    SpendBytes(replica.group, GetReplicaBytes(rendition, replica.mirror_level));
+    AddAction(PolicyAction::Kind::kCopy, rendition, replica);
+  }
 
   PolicySettings settings;
   // Reflects the additions in `actions`.
@@ -47,16 +57,13 @@ struct Plan {
   std::vector<PolicyAction> actions;
 };
 
-inline uint64_t GetReplicaBytes(const RenditionSnapshot& rendition, uint32_t mirror_level) {
-  return rendition.data_bytes + ((1 + mirror_level) * rendition.parity_bytes);
-}
-
 // Returns the value of an extra replica that serves `bitrate`, on the scale of the values of mirror layers.
 inline double GetReplicaValue(double bitrate, uint64_t byte_count) {
   constexpr double kEquivalentCostSaving = 0.2;
   return bitrate * kEquivalentCostSaving / static_cast<double>(byte_count);
 }
 
+PreparationStatus PlanPreparation(Plan& plan, const Preparation& preparation);
 void PlanCopies(Plan& plan);
 void PlanMirrors(Plan& plan);
 void PlanReclamation(Plan& plan);

@@ -75,11 +75,7 @@ void PlanCopies(Plan& plan) {
       plan.blocked_additions.push_back({copy->value, copy->byte_count});
       return;
     }
-    RenditionSnapshot& rendition = plan.snapshot.renditions[copy->rendition_index];
-    rendition.replicas.push_back(copy->replica);
-    ++plan.snapshot.groups[target].active_copy_count;
-    plan.SpendBytes(target, copy->byte_count);
-    plan.AddAction(PolicyAction::Kind::kCopy, rendition, copy->replica);
+    plan.AddCopy(plan.snapshot.renditions[copy->rendition_index], copy->replica);
     plan.forecast = ForecastLoad(plan.snapshot);
   }
 }

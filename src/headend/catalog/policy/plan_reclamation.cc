@@ -17,18 +17,24 @@ struct Removal {
   PolicyAction action;
 };
 
-// Returns whether the other replicas' groups can serve the rendition's recent peak without `removed`.
+// Returns whether the other replicas' groups can serve the rendition's recent peak without `removed`. A copy in a
+// degraded group may lack a slot, so one of them must be healthy.
 bool IsRedundant(const Plan& plan, const RenditionSnapshot& rendition, const ReplicaSnapshot& removed) {
   const auto replica_count = static_cast<double>(rendition.replicas.size());
   const double added_bitrate =
       (rendition.recent_peak_demand / (replica_count - 1)) - (rendition.demand / replica_count);
-  return std::ranges::all_of(rendition.replicas, [&](const ReplicaSnapshot& replica) {
-    if (&replica == &removed) return true;
-    const GroupSnapshot& group = plan.snapshot.groups[replica.group];
-    if (!group.is_healthy || group.capacity <= 0) return false;
-    const double added = added_bitrate * GetReplicaCost(plan.snapshot, replica) / group.capacity;
-    return added < kNegligibleUtilization || plan.forecast.utilizations[replica.group] + added < kBusyUtilization;
-  });
+  const auto is_durable = [&](const ReplicaSnapshot& replica) {
+    return &replica != &removed && plan.snapshot.groups[replica.group].is_healthy;
+  };
+  return std::ranges::any_of(rendition.replicas, is_durable) &&
+         std::ranges::all_of(rendition.replicas, [&](const ReplicaSnapshot& replica) {
+           if (&replica == &removed) return true;
+           const GroupSnapshot& group = plan.snapshot.groups[replica.group];
+           if (group.capacity <= 0) return false;
+           const double added = added_bitrate * GetReplicaCost(plan.snapshot, replica) / group.capacity;
+           return added < kNegligibleUtilization ||
+                  plan.forecast.utilizations[replica.group] + added < kBusyUtilization;
+         });
 }
 
 // Appends the removal of the rendition's newest replica if it is redundant, and of the top layer of each other replica.
@@ -36,7 +42,7 @@ void AppendRemovals(const Plan& plan, const RenditionSnapshot& rendition, std::v
   const double bitrate = rendition.recent_peak_demand / static_cast<double>(rendition.replicas.size());
   for (const ReplicaSnapshot& replica : rendition.replicas) {
     PolicyAction action{PolicyAction::Kind::kRetire, rendition.title_id, rendition.rendition, replica.group};
-    if (rendition.replicas.size() > 1 && &replica == &rendition.replicas.back() &&
+    if (rendition.replicas.size() > 1 && &replica == &rendition.replicas.back() && !replica.has_dependent &&
         IsRedundant(plan, rendition, replica)) {
       const uint64_t byte_count = GetReplicaBytes(rendition, replica.mirror_level);
       removals.push_back({GetReplicaValue(bitrate, byte_count), byte_count, action});

@@ -15,7 +15,7 @@ struct GroupSnapshot {
   std::vector<double> level_costs{1};
   // Every slot is up and complete.
   bool is_healthy = false;
-  // 0 if the group accepts no writes.
+  // 0 if the group accepts no copies or layers.
   uint64_t writable_bytes = 0;
   // A replica can be copied only between groups of one size.
   uint32_t group_size = 0;
@@ -30,6 +30,8 @@ struct ReplicaSnapshot {
   // A copy or a mirror layer is being written.
   bool is_busy = false;
   double admitted_bitrate = 0;
+  // The group also has a higher rendition of the title, whose viewers use this replica.
+  bool has_dependent = false;
 };
 
 struct RenditionSnapshot {
@@ -47,11 +49,22 @@ struct RenditionSnapshot {
   bool is_reclaimable = false;
 };
 
+// An audience that an operator has announced for one title.
+struct Preparation {
+  TitleId title_id{};
+  uint32_t viewer_count = 0;
+  // What each viewer needs while the audience passes through the title's largest units.
+  double bitrate = 0;
+  // Of all its renditions, in DemandSnapshot::renditions.
+  std::vector<size_t> rendition_indexes;
+};
+
 struct DemandSnapshot {
   // Indexed by group.
   std::vector<GroupSnapshot> groups;
   // Every rendition with demand, and any others that may be reclaimed from.
   std::vector<RenditionSnapshot> renditions;
+  std::vector<Preparation> preparations;
   uint64_t title_bytes = 0;
   // Of one replica of each title, without mirror layers.
   uint64_t base_bytes = 0;

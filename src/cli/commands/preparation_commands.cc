@@ -1,0 +1,74 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+#include "io/http.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+
+std::string GetPreparationPath(const std::string& name) {
+  return fmt::format("/v1/titles/{}/preparation", EncodeUrlComponent(name));
+}
+
+struct PrepareCommand {
+  void AddOptions(CLI::App& app) {
+    AddTitleArgument(app, name)->required();
+    app.add_option("--viewers", viewer_count, "The number of viewers who will watch at once")
+        ->required()
+        ->check(MakeRangeValidator(1, 10'000'000));
+    app.add_flag("!--no-wait", is_waiting, "Return before the copies and mirror layers are complete");
+  }
+
+  void Run(CommandContext& context) const {
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    const std::string path = GetPreparationPath(name);
+    Json status = session.CallApi({.method = "PUT", .target = path, .body = {{"viewers", viewer_count}}});
+    for (uint32_t printed_count = 0; is_waiting && status.at("pending_replica_count") != 0;) {
+      const uint32_t pending_count = status.at("pending_replica_count");
+      if (std::exchange(printed_count, pending_count) != pending_count && !context.is_json()) {
+        PrintDiagnostic(fmt::format("Replicas left to copy or mirror: {}", pending_count));
+      }
+      session.Sleep(kPollInterval);
+      status = session.CallApi({.target = path});
+    }
+    if (status.at("viewers") != viewer_count) {
+      ThrowError("the preparation of {} was changed to {} viewers meanwhile", QuoteText(name),
+                 status.at("viewers").dump());
+    }
+    const uint32_t capacity = status.at("capacity_viewers");
+    context.PrintResult(status, fmt::format("{} {} ready for up to {} viewers, in groups {}", QuoteText(name),
+                                            status.at("pending_replica_count") == 0 ? "is" : "will be", capacity,
+                                            status.at("groups").dump()));
+    if (status.at("fits") == true) return;
+    ThrowError(
+        "{} viewers do not fit: beside the present viewers of other titles, the groups that can store {} have capacity "
+        "for {}; add groups, or undo the preparation with `stripecast titles release`",
+        viewer_count, QuoteText(name), capacity);
+  }
+
+  std::string name;
+  uint32_t viewer_count = 0;
+  bool is_waiting = true;
+};
+
+struct ReleaseCommand {
+  void AddOptions(CLI::App& app) { AddTitleArgument(app, name)->required(); }
+
+  void Run(CommandContext& context) const {
+    context.OpenSession(Role::kAdmin).CallApi({.method = "DELETE", .target = GetPreparationPath(name)});
+    context.PrintResult({{"name", name}},
+                        fmt::format("The copies and layers of {} now follow demand", QuoteText(name)));
+  }
+
+  std::string name;
+};
+
+}  // namespace
+
+void AddPreparationCommands(CLI::App& titles, CommandContext& context) {
+  AddCommand<PrepareCommand>(titles, context, "prepare", "Make and keep the copies and layers that an audience needs");
+  AddCommand<ReleaseCommand>(titles, context, "release", "End the preparation of a title");
+}
+
+}  // namespace stripecast
