@@ -28,3 +28,7 @@ The wait after a drag from 0:05 to 0:59, in seconds, on a shared 32-core host. 0
 | GStreamer, HLS and DASH | 0.34, 2.20 | over 40 | 0.34, 1.72 |
 
 Over all 11 steps, no median wait or stall exceeded nginx's by more than 0.12 s. On a full group with faults, 0.1.0 froze six of the eight players for over 40 s.
+
+One more run, after the redesign of delivery (048cc37), passed every step, now also with a reference for all of GStreamer's. On a group of
+50 Mbit/s nodes that 66 other viewers filled, with a node and the head-end dead, no player or other viewer stalled. The longest
+waits were 0.9 to 3.7 s, and 16 s for GStreamer's DASH, which fills a long buffer before it plays.

@@ -114,7 +114,7 @@ HLS, DASH = "master.m3u8", "manifest.mpd"
 HLS_JS = "window.player = new Hls(); player.loadSource(arguments[0]); player.attachMedia(video)"
 DASH_JS = "window.player = dashjs.MediaPlayer().create(); player.initialize(video, arguments[0], true)"
 SHAKA = "window.player = new shaka.Player(); player.attach(video).then(() => player.load(arguments[0]))"
-MPV = "mpv --no-config --no-terminal --idle --vo=null --ao=null --ytdl=no --input-ipc-client=fd://0".split()
+MPV = "mpv --no-config --no-terminal --idle --vo=null --ao=null --input-ipc-client=fd://0".split()
 GSTREAMER = [sys.executable, str(Path(__file__).with_name("gstreamer_player.py"))]
 
 DEFAULT_PLAYER_KINDS = {
