@@ -32,3 +32,4 @@ Over all 11 steps, no median wait or stall exceeded nginx's by more than 0.12 s.
 One more run, after the redesign of delivery (048cc37), passed every step, now also with a reference for all of GStreamer's. On a group of
 50 Mbit/s nodes that 66 other viewers filled, with a node and the head-end dead, no player or other viewer stalled. The longest
 waits were 0.9 to 3.7 s, and 16 s for GStreamer's DASH, which fills a long buffer before it plays.
+With mpv 0.41, `--players mpv-hls-seeks` passed both parts in one run, at most 0.13 s behind nginx.
