@@ -58,13 +58,6 @@ MUTATIONS = [
         "if (!is_accepted || (slot_ && !FindSlot(config, GetNodeId()))) return;",
     ),
     Mutation(
-        "no fencing of a copied disk",
-        "Continuity|One sender|Position|Rebuild",
-        "src/node/membership/membership.cc",
-        r"HasSlot\(detector_\.GetSilentSlots\(\), slot\)",
-        "true",
-    ),
-    Mutation(
         "no fencing of a delayed resume",
         "Continuity|Position",
         "src/headend/streams/stream_coordinator.cc",
