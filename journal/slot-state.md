@@ -47,3 +47,9 @@ after the remount; before, none did in 90 s.
 An empty mount point looks like a new disk, and nothing on it can say otherwise. An option that requires a mount point would be off
 for most users, and the mount table is misleading under systemd, which bind-mounts a service's state directory. The group's
 configuration therefore records where the device number changes along the path. It survives a loss of etcd.
+
+## What the simulator detects
+
+With the three old rules restored together, the directed simulations failed as follows: the stale-position test, 12 of the 16 copied-disk
+cases, and 1 of the 8 seeds of the deletion test. The random whole-system simulation also starts copies and makes disks read-only, but
+none of its 300 seeds failed with the old rules, because it has no invariant on a slot's holder and parity hides one confused slot.

@@ -1,0 +1,32 @@
+# A premiere in a degraded cluster
+
+With a node dead in every group, 0.1.0 made no copy, because it published a replica only with all of its pieces.
+
+## Copies without one slot
+
+The healthy slots now write their shares, and the faulty one rebuilds its own from the commit marker. A flag in the catalog could have
+marked such a copy as incomplete, but it would have to survive a loss of etcd. Instead the owner asks every slot of the successor
+before it erases a replica. The cost is that a complete successor does not count either while its group is degraded.
+
+A mirror parity was the XOR of a prefix of its stripe, which may include the dead slot. Each layer cuts one segment of the lower layers in
+two, so either part and a local parity give it. For all six layers of a group of eight, that is 9 to 11 transfers instead of 21 (computed).
+
+| `premiere_six_groups.json`, before admission by forecast | Mean viewers of 1,900 | Stalled |
+|---|---|---|
+| Simulated, without these copies | 713 | 0 |
+| Simulated, seeds 33 to 35 | 1,900 each | 0, 64, 0 |
+| Simulated on a later build, seeds 33 to 37 | 1,900 each | 0, 0, 0, 1, 0 |
+| Real processes with TLS, one run | 1,899.9 | 0, with a least slack of 2.4 s and no refusal |
+
+All five copies were planned within 11 s, while the source was below 40% of its capacity, so the transfer itself needed no change.
+A source that is full before the crowd arrives was not measured.
+
+## Preparing a title
+
+Adding the announced audience to the demand was considered first. The demand policy stays within the budget until viewers are refused, and
+cannot say whether an audience fits. A separate greedy step takes the copy or layer with the most viewers per byte, and the same
+function answers the API on any head-end.
+
+Its two margins are estimates, not measurements: 85% of a group's capacity, for a crowd's uneven load on the links, and one standard
+deviation of the stripes' bitrates, for a crowd that passes through the largest scenes together. They have not been compared with
+admission by forecast.
