@@ -697,4 +697,14 @@ components:
         stalled_viewers: *stalled_viewers
         recent_stall_count: *recent_count
         admitted_mbit: {type: number}
+        limiting_resource: {type: string, description: "The most loaded resource: link, disk or cpu."}
+        cpu_mbit: {type: number, description: What the weakest node sends with all of its CPU time.}
+        recent_refusals:
+          type: object
+          description: The refusals of the last minute, by the resource that was short.
+          properties:
+            link: {type: integer}
+            disk: {type: integer}
+            cpu: {type: integer}
+            start_rate: {type: integer}
         utilization: {type: number, description: "The reserved share of the most loaded resource, from 0 to 1."}

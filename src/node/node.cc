@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "io/http.h"
+#include "node/cpu_monitor.h"
 #include "node/delivery/viewer_service.h"
 #include "node/storage/storage_service.h"
 
@@ -9,9 +10,11 @@ namespace {
 
 class NodeImpl final : public Node {
  public:
-  NodeImpl(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options, Callback<Error> on_fatal_error)
+  NodeImpl(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter, const KeyRing& keys, NodeOptions options,
+           Callback<Error> on_fatal_error)
       : runtime_(runtime),
         disk_(disk),
+        cpu_meter_(cpu_meter),
         keys_(keys),
         options_(std::move(options)),
         on_fatal_error_(std::move(on_fatal_error)),
@@ -54,6 +57,7 @@ class NodeImpl final : public Node {
   }
 
   void StartServices() {
+    cpu_monitor_ = std::make_unique<CpuMonitor>(cpu_meter_, runtime_.loop.Now());
     data_path_ = std::make_unique<DataPath>(GetContext(), *membership_, *store_);
     storage_service_ = StorageService::Start(GetContext(), *membership_, *store_, *data_path_);
     viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
@@ -61,6 +65,7 @@ class NodeImpl final : public Node {
       proto::NodeStatus status;
       *status.mutable_delivery() = viewer_service_->GetStatus();
       *status.mutable_storage() = storage_service_->GetStatus();
+      *status.mutable_cpu() = cpu_monitor_->UpdateStatus(status, runtime_.loop.Now());
       // A slot is not rebuilt until it also has the positions.
       if (!positions_->HasCopiedRecords()) status.mutable_storage()->clear_complete_epoch();
       return status;
@@ -78,11 +83,13 @@ class NodeImpl final : public Node {
 
   Runtime runtime_;
   Disk& disk_;
+  const CpuMeter& cpu_meter_;
   const KeyRing& keys_;
   NodeOptions options_;
   Callback<Error> on_fatal_error_;
 
   // Each component may use those above it.
+  std::unique_ptr<CpuMonitor> cpu_monitor_;
   std::unique_ptr<RpcClient> rpc_client_;
   std::unique_ptr<RpcServer> rpc_server_;
   std::unique_ptr<Listener> viewer_listener_;
@@ -98,9 +105,9 @@ class NodeImpl final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::Start(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options,
-                                          Callback<Error> on_fatal_error) {
-  auto node = std::make_unique<NodeImpl>(runtime, disk, keys, std::move(options), std::move(on_fatal_error));
+Result<std::unique_ptr<Node>> Node::Start(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter, const KeyRing& keys,
+                                          NodeOptions options, Callback<Error> on_fatal_error) {
+  auto node = std::make_unique<NodeImpl>(runtime, disk, cpu_meter, keys, std::move(options), std::move(on_fatal_error));
   if (const auto bound = node->BindListeners(); !bound) return ForwardError(bound);
   node->OpenMembership();
   return node;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "io/cpu_meter.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 #include "node/node_options.h"
@@ -13,9 +14,9 @@ namespace stripecast {
 class Node {
  public:
   // Binds the listeners and starts recovery. `on_fatal_error` runs if the node cannot continue, for example on a disk
-  // of another cluster. `disk` and `keys` must outlive the node.
-  static Result<std::unique_ptr<Node>> Start(Runtime runtime, Disk& disk, const KeyRing& keys, NodeOptions options,
-                                             Callback<Error> on_fatal_error);
+  // of another cluster. `disk`, `cpu_meter` and `keys` must outlive the node.
+  static Result<std::unique_ptr<Node>> Start(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter,
+                                             const KeyRing& keys, NodeOptions options, Callback<Error> on_fatal_error);
   virtual ~Node() = default;
 };
 

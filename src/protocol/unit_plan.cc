@@ -25,7 +25,10 @@ UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_
   if (!is_reconstructed) return plan;
 
   if (epoch == 0 && CanLookAhead(unit)) ++plan.xor_units.end;
-  if (ticket_.topology() == proto::TOPOLOGY_FIXED_COLLECTOR) {
+  if (ticket_.topology() == proto::TOPOLOGY_CHAIN) {
+    // The parity slot sends no other unit of the stripe, so it has the capacity to send a kept result to a crowd.
+    plan.sender = map_.GetSlot(PieceId::ForParity(map_.GetStripe(unit)));
+  } else if (ticket_.topology() == proto::TOPOLOGY_FIXED_COLLECTOR) {
     plan.sender = (plan.sender + 1) % map_.group_size;
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.

@@ -12,6 +12,7 @@ import pytest
 from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
+from tests.cluster.backend import Backend
 from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.hls_client import ingest_film
 from tests.cluster.local_cluster import LocalCluster
@@ -88,6 +89,7 @@ def test_shows_stalled_viewers_an_unavailable_group_and_its_blocked_rebuild(
     wait_for_text(browser, ".group:first-child", "Group 1unavailable")
     capacities = [group["capacity_viewers"] for group in cluster.get_status()["groups"]]
     assert capacities[0] > 0 == capacities[1]
+    assert cluster.request("POST", "/v1/streams", {"title": titles_by_group[1]}).status == 503
 
     cluster.run("nodes", "replace", names[0], "--force")
     wait_for_text(browser, ".rebuild.critical", "is blocked")
@@ -101,7 +103,11 @@ def test_shows_refusals(start_cluster: StartCluster, browser: Chrome, make_film:
     open_dashboard(browser, cluster)
     assert cluster.request("GET", url, role=None).status == 503
     wait_for_text(browser, "#banner.warning", "viewers are being refused: 1 in the last minute (gateway_link)")
-    assert sum_metric(cluster, "gateways", 'refusals_total{resource="gateway_link"}') == 1
+    backend = Backend(cluster)
+    while backend.admit(title="film").status == 200:
+        pass
+    wait_for_text(browser, "#banner.warning", "viewers are being refused: 2 in the last minute (link, gateway_link)")
+    assert sum_metric(cluster, "headends", 'refusals_total{resource="link"}') == 1
 
 
 def test_remembers_a_dead_gateway_and_reports_no_loss_after_a_restart(

@@ -23,6 +23,8 @@ class SizeCommand {
     add_number("--bitrate-deviation", deviation_share_, 0, 10, "Standard deviation between stripes, over the mean");
     add_number("--link-mbit", resources_.link_mbit, 1, 1e6, "The link rate of a node");
     add_number("--disk-mib-s", resources_.disk_mib_s, 1, 1e6, "The read rate of a node's disk");
+    add_number("--cpu-mbit", resources_.cpu_mbit, 1, 1e7, "What a node's CPUs can send: cpu_mbit of `status --json`")
+        ->default_str("");
     add_number("--group-size", resources_.group_size, kMinGroupSize, kMaxGroupSize, "Nodes in each group");
     add_number("--mirror-level", mirror_level_, 0, kMaxGroupSize, "Mirror layers of every title");
     add_number("--library-tb", library_tb_, 0, 1e6, "The size of all titles");
@@ -31,7 +33,7 @@ class SizeCommand {
 
   void Run(CommandContext& context) const {
     const uint32_t group_size = resources_.group_size;
-    const uint32_t group_capacity = ComputeGroupCapacity();
+    const auto [group_capacity, resource] = ComputeGroupCapacity();
     const double stored_tb = library_tb_ * (group_size + mirror_level_) / (group_size - 1);
     const double groups_for_viewers = static_cast<double>(viewer_count_) / group_capacity;
     const double groups_for_storage = stored_tb / (group_size * disk_tb_ * kMaxDiskFillShare);
@@ -43,6 +45,7 @@ class SizeCommand {
          {"nodes", group_count * group_size},
          {"spares", spare_count},
          {"limited_by", limit},
+         {"limiting_resource", GetResourceName(resource)},
          {"viewers_per_group", group_capacity},
          {"viewer_capacity", group_count * group_capacity},
          {"stored_tb", stored_tb}},
@@ -50,11 +53,12 @@ class SizeCommand {
                      {"Nodes", fmt::format("{}, and {} spare", group_count * group_size, spare_count)},
                      {"Viewers", fmt::format("{} ({} in each group, with one node dead and its rebuild running)",
                                              group_count * group_capacity, group_capacity)},
+                     {"Tightest resource", std::string(GetResourceName(resource))},
                      {"Storage", fmt::format("{:.1f} of {:.1f} TB", stored_tb, group_count * group_size * disk_tb_)}}));
   }
 
  private:
-  [[nodiscard]] uint32_t ComputeGroupCapacity() const {
+  [[nodiscard]] std::pair<uint32_t, Resource> ComputeGroupCapacity() const {
     if (mirror_level_ > GetMaxMirrorLevel(resources_.group_size)) {
       ThrowError("--mirror-level {} exceeds {}, the highest level in a group of {}", mirror_level_,
                  GetMaxMirrorLevel(resources_.group_size), resources_.group_size);
@@ -66,7 +70,9 @@ class SizeCommand {
     const uint32_t capacity = ComputeMaxStreamCount(resources_, PriceStream(resources_.group_size, profile));
     if (capacity == 0)
       ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
-    return capacity;
+    StreamLoad load;
+    load.Add(PriceStream(resources_.group_size, profile), capacity);
+    return {capacity, ComputeLoadShare(resources_, load).resource};
   }
 
   uint32_t viewer_count_ = 0;

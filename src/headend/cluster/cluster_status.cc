@@ -146,6 +146,10 @@ Json DescribeGroup(const GroupView& group) {
           {"stalled_viewers", group.admission.stalled_viewers()},
           {"recent_stall_count", group.admission.recent_stall_count()},
           {"admitted_mbit", group.admission.admitted_mbit()},
+          {"limiting_resource", group.admission.limiting_resource()},
+          {"cpu_mbit", group.admission.cpu_mbit()},
+          {"recent_refusals", std::map<std::string, uint32_t>(group.admission.recent_refusals().begin(),
+                                                              group.admission.recent_refusals().end())},
           {"utilization", group.admission.utilization()}};
 }
 

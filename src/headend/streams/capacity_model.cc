@@ -15,38 +15,45 @@ constexpr double kUnitSeconds = 2;
 constexpr double kBitrateDeviationCount = 3;
 constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
-constexpr double kMaxInPhaseBacklogSeconds = 0.5;
-constexpr double kPeakDeviationCount = 2;
-constexpr double kMinCrowdShare = 0.1;
-constexpr double kMaxSkewShare = 0.035;
+// Leaves CPU time for seeks, for the failover itself, and for the error of the measurement.
+constexpr double kCpuUtilization = 0.8;
+constexpr std::array kNodeResources{Resource::kLink, Resource::kDisk, Resource::kCpu};
 // Acknowledgements of reports, announcements and short packets, which do not shrink with the bitrate.
 constexpr double kStreamOverheadBitsPerSecond = 10'000;
 // The margin that `utilization` leaves covers the overhead up to this share of the bitrate.
 constexpr double kCoveredOverheadShare = 0.01;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
-double GetDiskRate(const GroupResources& resources) { return resources.disk_mib_s * (8 << 20); }
 double GetSurvivorCount(const GroupResources& resources) { return resources.group_size - 1; }
 
-double GetStreamShare(const GroupResources& resources) {
+double GetStreamShare(const GroupResources& resources, Resource resource) {
+  // A rebuild yields to viewers when CPU time is short.
+  if (resource == Resource::kCpu) return std::min(resources.utilization, kCpuUtilization);
   return resources.utilization - (resources.reserves_rebuild ? kRebuildShare : 0);
 }
 
-// `rate` is the mean demand of `load` on a resource of which each survivor has `node_capacity`.
-double ComputeResourceShare(const GroupResources& resources, const StreamLoad& load, double rate,
-                            double node_capacity) {
-  const double capacity = GetSurvivorCount(resources) * node_capacity;
-  const auto get_deviation = [&](double variance) {
-    return std::sqrt(std::max(variance, 0.0)) * rate / load.played_rate;
-  };
+// Returns the share of a survivor's `resource` that `load` takes, plus `deviation_count` times the root of `variance`.
+double ComputeSurvivorShare(const GroupResources& resources, Resource resource, const StreamLoad& load,
+                            double deviation_count, double variance) {
+  if (std::round(load.stream_count) < 1 || load.played_rate <= 0) return 0;
+  double rate = resource == Resource::kDisk ? load.disk_rate : load.link_rate;
+  rate *= 1 + (deviation_count * std::sqrt(std::max(variance, 0.0)) / load.played_rate);
+  if (resource == Resource::kCpu) rate += 1e6 * resources.cpu_stream_mbit * load.stream_count;
+  return rate / (GetSurvivorCount(resources) * GetNodeRate(resources, resource));
+}
 
-  // Bitrates above their means can last for minutes, so they must fit in the budget.
-  const double sustained_rate = rate + (kBitrateDeviationCount * get_deviation(load.stripe_variance));
+double ComputeSustainedShare(const GroupResources& resources, Resource resource, const StreamLoad& load) {
+  return ComputeSurvivorShare(resources, resource, load, kBitrateDeviationCount, load.stripe_variance);
+}
+
+double ComputeResourceShare(const GroupResources& resources, Resource resource, const StreamLoad& load) {
   // A node's excess by chance peaks after half a stripe and is gone after a whole one, so slack may absorb it.
   const double half_stripe_s = GetSurvivorCount(resources) * kUnitSeconds / 2;
-  const double burst_rate = rate + (kPlacementDeviationCount * get_deviation(load.unit_second_moment));
-  return std::max(sustained_rate / (capacity * GetStreamShare(resources)),
-                  burst_rate / (capacity * (1 + kMaxPlacementBacklogSeconds / half_stripe_s)));
+  const double burst_share =
+      ComputeSurvivorShare(resources, resource, load, kPlacementDeviationCount, load.unit_second_moment);
+  // Bitrates above their means can last for minutes, so they must fit in the budget.
+  return std::max(ComputeSustainedShare(resources, resource, load) / GetStreamShare(resources, resource),
+                  burst_share / (1 + kMaxPlacementBacklogSeconds / half_stripe_s));
 }
 
 }  // namespace
@@ -57,6 +64,7 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
   stripe_variance += weight * other.stripe_variance;
   unit_second_moment += weight * other.unit_second_moment;
   played_rate += weight * other.played_rate;
+  stream_count += weight * other.stream_count;
 }
 
 StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
@@ -68,13 +76,40 @@ StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
           .disk_rate = rate * cost.read_count,
           .stripe_variance = stripe_variance,
           .unit_second_moment = (rate * rate) + ((group_size - 1) * stripe_variance),
-          .played_rate = rate};
+          .played_rate = rate,
+          .stream_count = 1};
 }
 
-double ComputeLoadShare(const GroupResources& resources, const StreamLoad& load) {
-  if (load.played_rate <= 0) return 0;
-  return std::max(ComputeResourceShare(resources, load, load.link_rate, GetLinkGoodput(resources.link_mbit)),
-                  ComputeResourceShare(resources, load, load.disk_rate, GetDiskRate(resources)));
+StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile) {
+  const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.viewer_xor);
+  return {.link_rate = profile.bits_per_second * (cost.transfer_count - 1),
+          .disk_rate = profile.bits_per_second * (cost.read_count - 1)};
+}
+
+double GetNodeRate(const GroupResources& resources, Resource resource) {
+  if (resource == Resource::kDisk) return resources.disk_mib_s * (8 << 20);
+  if (resource != Resource::kCpu) return GetLinkGoodput(resources.link_mbit);
+  return resources.cpu_mbit > 0 ? 1e6 * resources.cpu_mbit : std::numeric_limits<double>::infinity();
+}
+
+Resource GetSlowestResource(const GroupResources& resources) {
+  return std::ranges::min(kNodeResources, {}, [&](Resource resource) { return GetNodeRate(resources, resource); });
+}
+
+double GetGroupRate(const GroupResources& resources) {
+  return GetSurvivorCount(resources) * GetNodeRate(resources, GetSlowestResource(resources));
+}
+
+LoadShare ComputeLoadShare(const GroupResources& resources, const StreamLoad& load) {
+  const auto compute_share = [&](Resource resource) {
+    return LoadShare{ComputeResourceShare(resources, resource, load), resource};
+  };
+  return std::ranges::max(kNodeResources | std::views::transform(compute_share), {}, &LoadShare::value);
+}
+
+double ComputeNodeShare(const GroupResources& resources, const StreamLoad& load) {
+  const auto compute_share = [&](Resource resource) { return ComputeSustainedShare(resources, resource, load); };
+  return std::ranges::max(kNodeResources | std::views::transform(compute_share));
 }
 
 uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad& stream_load) {
@@ -82,42 +117,20 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
   const auto is_admissible = [&](uint32_t stream_count) {
     StreamLoad load;
     load.Add(stream_load, stream_count);
-    return ComputeLoadShare(resources, load) <= 1;
+    return ComputeLoadShare(resources, load).value <= 1;
   };
   return static_cast<uint32_t>(std::ranges::partition_point(counts, is_admissible) - counts.begin());
 }
 
 double ComputeBudget(const GroupResources& resources) {
-  return GetSurvivorCount(resources) * std::min(GetLinkGoodput(resources.link_mbit), GetDiskRate(resources)) *
-         GetStreamShare(resources);
-}
-
-double ComputeBusiestLinkLimit(const GroupResources& resources) {
-  return GetLinkGoodput(resources.link_mbit) * std::min(1.0, GetStreamShare(resources) + kMaxSkewShare);
+  const auto compute_budget = [&](Resource resource) {
+    return GetNodeRate(resources, resource) * GetStreamShare(resources, resource);
+  };
+  return GetSurvivorCount(resources) * std::ranges::min(kNodeResources | std::views::transform(compute_budget));
 }
 
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length) {
-  return 8.0 * unit_length <= kUnitSeconds * std::min(GetLinkGoodput(resources.link_mbit), GetDiskRate(resources));
-}
-
-double ComputeInPhaseLimit(const GroupResources& resources, const StreamLoad& group_load, double window_s) {
-  // Within the window, the node sends a unit for each stream in phase instead of that stream's even share.
-  const double excess_s = (kUnitSeconds * resources.group_size) - window_s;
-  if (excess_s <= 0) return std::numeric_limits<double>::infinity();
-  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources.link_mbit);
-  return (capacity * (window_s + kMaxInPhaseBacklogSeconds) - group_load.link_rate * window_s) / excess_s;
-}
-
-double ComputeCrowdLimit(const GroupResources& resources, const StreamLoad& group_load, const StreamLoad& stream_load,
-                         double window_s) {
-  const double relative_variance = (stream_load.unit_second_moment / std::pow(stream_load.played_rate, 2)) - 1;
-  const double peak_ratio = 1 + (kPeakDeviationCount * std::sqrt(std::max(0.0, relative_variance)));
-  const double period_s = window_s + kUnitSeconds;
-  const double excess_s = (2 * peak_ratio * kUnitSeconds * resources.group_size) - period_s;
-  if (excess_s <= 0) return std::numeric_limits<double>::infinity();
-  const double capacity = GetSurvivorCount(resources) * GetLinkGoodput(resources.link_mbit);
-  return std::max(kMinCrowdShare * capacity,
-                  (capacity * (period_s + kMaxPlacementBacklogSeconds) - group_load.link_rate * period_s) / excess_s);
+  return 8.0 * unit_length <= kUnitSeconds * GetNodeRate(resources, GetSlowestResource(resources));
 }
 
 }  // namespace stripecast

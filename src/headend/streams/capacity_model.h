@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "headend/streams/refusal.h"
 #include "layout/reconstruction_plan.h"
 
 namespace stripecast {
@@ -13,6 +14,9 @@ struct GroupResources {
   double disk_mib_s = 0;
   bool reserves_rebuild = false;  // A spare exists or a rebuild runs.
   double utilization = 0;         // See AdmissionOptions.
+  double cache_bytes = 0;         // For kept reconstructions.
+  double cpu_mbit = 0;            // What a node sends with all of its CPU time; 0 if that is not known.
+  double cpu_stream_mbit = 0;     // The traffic that takes as much CPU time as one stream's control messages.
 };
 
 struct StreamProfile {
@@ -32,33 +36,38 @@ struct StreamLoad {
   double stripe_variance = 0;
   double unit_second_moment = 0;
   double played_rate = 0;
+  double stream_count = 0;
 };
 
 StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile);
 
-// Returns the share of the group's tightest limit that `load` takes, margins included. It is admissible up to 1.
-double ComputeLoadShare(const GroupResources& resources, const StreamLoad& load);
+// Returns the part of PriceStream that a stream saves if the nodes have kept its reconstructions.
+StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile);
+
+// Returns the bits that one node's link, disk or CPU can deliver in a second.
+double GetNodeRate(const GroupResources& resources, Resource resource);
+Resource GetSlowestResource(const GroupResources& resources);
+// Returns the sum of the survivors' rates of the slowest resource.
+double GetGroupRate(const GroupResources& resources);
+
+struct LoadShare {
+  double value = 0;  // Admissible up to 1.
+  Resource resource = Resource::kLink;
+};
+
+// Returns the share of the group's tightest limit that `load` takes, margins included.
+LoadShare ComputeLoadShare(const GroupResources& resources, const StreamLoad& load);
+
+// Returns the share of a survivor's time that `load` may take for minutes.
+double ComputeNodeShare(const GroupResources& resources, const StreamLoad& load);
 
 // Returns how many streams that each have `stream_load` are admissible, at most one million.
 uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad& stream_load);
 
-// Returns the admissible sum of link rates or disk rates, whichever is lower, before margins.
+// Returns the admissible sum of rates on the tightest resource, before margins.
 double ComputeBudget(const GroupResources& resources);
-
-// Returns the admissible LayoutSkew::GetMaxLinkRate. The busiest node may use most of the headroom of the mean, and
-// the share of a rebuild, which yields to urgent units.
-double ComputeBusiestLinkLimit(const GroupResources& resources);
 
 // Returns true if one node can send a unit of `unit_length` bytes in the time that a unit plays.
 bool CanSendUnit(const GroupResources& resources, uint32_t unit_length);
-
-// Streams of one replica whose playheads lie within `window_s` need the same unit, and so the same node, within that
-// time. Returns the highest sum of their link rates that leaves that node a harmless backlog.
-double ComputeInPhaseLimit(const GroupResources& resources, const StreamLoad& group_load, double window_s);
-
-// Like ComputeInPhaseLimit, for the worst case in a title with `stream_load`: two long units in a row on one node, at
-// the boundary of two stripes.
-double ComputeCrowdLimit(const GroupResources& resources, const StreamLoad& group_load, const StreamLoad& stream_load,
-                         double window_s);
 
 }  // namespace stripecast

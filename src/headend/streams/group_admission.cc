@@ -1,8 +1,11 @@
 #include "headend/streams/group_admission.h"
 
+#include <bit>
+#include <cmath>
 #include <limits>
 
 #include "headend/streams/stream_id.h"
+#include "protocol/replica_reader.h"
 #include "protocol/ticket_renditions.h"
 
 namespace stripecast {
@@ -10,7 +13,23 @@ namespace {
 
 // The stream by which the capacity of an idle group is stated.
 constexpr double kTypicalBitsPerSecond = 4e6;
-constexpr Duration kCopyReserveDuration = 2 * kRefusalRetryDelay;
+// The bounds of the mean delay after which a refused viewer retries.
+constexpr Duration kMinRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 10s;
+// A paced crowd sends this many requests for each one that can be granted, so that no start goes unused.
+constexpr double kRequestsPerPacedStart = 4;
+constexpr Duration kCopyReserveDuration = 2 * kMinRetryDelay;
+constexpr Duration kCpuUpdateInterval = 250ms;
+
+// Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
+// the capacity that ending streams release, so new viewers must not take it.
+bool HasStartupBacklog(const GroupView& group) {
+  for (SlotIndex slot = 0; slot < group.slots.size(); ++slot) {
+    if (group.slots[slot].status.delivery().has_startup_backlog() && !HasSlot(group.GetFaultySlots(), slot))
+      return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -19,7 +38,16 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
       group_(quorum.fence().group()),
       quorum_(quorum),
       table_(GetResources().group_size),
-      tracker_(context, quorum, table_) {}
+      tracker_(context, quorum, table_),
+      forecast_(table_, std::bind_front(&GroupAdmission::FetchManifest, this)),
+      cpu_timer_(context.loop.CreateTimer([this] { UpdateCpuCapacity(); })) {
+  UpdateCpuCapacity();
+}
+
+void GroupAdmission::UpdateCpuCapacity() {
+  cpu_timer_->StartAfter(kCpuUpdateInterval);
+  cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
+}
 
 GroupResources GroupAdmission::GetResources() const {
   const GroupView& view = *context_.cluster.FindGroup(group_);
@@ -27,10 +55,14 @@ GroupResources GroupAdmission::GetResources() const {
                            .link_mbit = std::numeric_limits<double>::max(),
                            .disk_mib_s = std::numeric_limits<double>::max(),
                            .reserves_rebuild = view.may_rebuild,
-                           .utilization = context_.options.utilization};
+                           .utilization = context_.options.utilization,
+                           .cache_bytes = context_.options.IsBaseline() ? 0 : std::numeric_limits<double>::max(),
+                           .cpu_mbit = cpu_capacity_.node_mbit,
+                           .cpu_stream_mbit = cpu_capacity_.stream_mbit};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
+    resources.cache_bytes = std::min(resources.cache_bytes, slot.properties.cache_mib() * 0x1p20);
   }
   return resources;
 }
@@ -59,24 +91,29 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   if (resources.link_mbit == 0) {
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }
-  if (!CanSendUnit(resources, rendition->max_unit_length())) {
-    return done(MakeError(ErrorCode::kResourceExhausted,
-                          "\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
-                          title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s,
-                          group_));
-  }
   const GroupView& view = *context_.cluster.FindGroup(group_);
-  if (!overload_limit_.AllowsStream(view.slots, table_.size(), context_.loop.Now())) {
-    return done(
-        MakeError(ErrorCode::kResourceExhausted, "the nodes of group {} are short of CPU time; retry later", group_));
+  if (const int faulty_count = std::popcount(view.suspected_slots | view.unrebuilt_slots); faulty_count > 1) {
+    return done(MakeError(ErrorCode::kUnavailable,
+                          "group {} has {} faulty slots and admits no stream; start their nodes", group_,
+                          faulty_count));
   }
-  const Reservation reservation = MakeReservation(record, ticket, *rendition);
-  if (HasStartupBacklog(view) || NeedsRecoveryCapacity(view, ComputeLoadShare(resources, table_.load())) ||
-      !table_.HasCapacity(reservation, resources)) {
-    ExpireRefusals();
-    if (is_last_replica) refusals_.push_back({context_.loop.Now(), replica_id, reservation.profile.bits_per_second});
-    return done(MakeError(ErrorCode::kResourceExhausted, "no capacity for another stream of \"{}\"; retry later",
-                          title->name()));
+  if (!CanSendUnit(resources, rendition->max_unit_length())) {
+    return done(MakeRefusalError(
+        {GetSlowestResource(resources), kMaxRetryDelay},
+        fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
+                    title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
+  }
+  const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.group_size);
+  if (const std::optional<Resource> resource = TryAddStream(reservation, resources)) {
+    if (forecast_.IsAwaitingManifest()) {
+      return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
+    }
+    const Refusal refusal = MakeRefusal(*resource, replica_id, resources);
+    if (is_last_replica) {
+      refusals_.AddRefusal(refusal, replica_id, std::llround(reservation.profile.bits_per_second), context_.loop.Now());
+    }
+    return done(
+        MakeRefusalError(refusal, fmt::format("no capacity for another stream of \"{}\"; retry later", title->name())));
   }
 
   if (ticket.stream_id() == 0) record.mutable_ticket()->set_stream_id(std::to_underlying(GenerateStreamId()));
@@ -87,6 +124,45 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     if (!stored) tracker_.ReleaseStream(id, epoch);
     done(std::move(stored));
   });
+}
+
+std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservation, const GroupResources& resources) {
+  if (HasStartupBacklog(*context_.cluster.FindGroup(group_)))
+    return ComputeLoadShare(resources, table_.load()).resource;
+  const StreamLoad& load = table_.load();
+  if ((load.played_rate / 1e6) + (load.stream_count * cpu_capacity_.stream_mbit) > cpu_capacity_.step_limit_mbit) {
+    return Resource::kCpu;
+  }
+  return forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime());
+}
+
+Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources) {
+  Duration mean_delay = kMinRetryDelay;
+  const auto& waiting_rates = refusals_.GetWaitingRates(context_.loop.Now());
+  if (resource == Resource::kStartRate && waiting_rates.contains(replica)) {
+    const double queue_s =
+        ToSeconds(Audience::kFillTime) * static_cast<double>(waiting_rates.at(replica)) / GetGroupRate(resources);
+    mean_delay = std::clamp(FromSeconds(queue_s / kRequestsPerPacedStart), kMinRetryDelay, kMaxRetryDelay);
+  }
+  return {resource, mean_delay / 2 + Duration(context_.loop.GenerateRandom() % mean_delay.count())};
+}
+
+Task<Manifest> GroupAdmission::FetchManifest(ReplicaId replica_id) {
+  const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);
+  const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, replica_id);
+  const proto::TitleInfo* version = replica == nullptr ? nullptr : FindVersion(*title, replica->version());
+  if (version == nullptr) co_return MakeError(ErrorCode::kNotFound, "replica {} was deleted", FormatId(replica_id));
+  proto::ReplicaLocation location;
+  *location.mutable_replica() = replica->info();
+  *location.mutable_group() = context_.cluster.FindGroup(group_)->config;
+  ReplicaReader reader(context_.loop, context_.rpc_client, std::move(location));
+  for (SlotIndex slot = 0; slot < table_.group_size(); ++slot) {
+    if (HasSlot(context_.cluster.FindGroup(group_)->GetFaultySlots(), slot)) reader.AvoidSlot(slot);
+  }
+  const auto bytes = co_await reader.FetchManifest(
+      version->renditions(static_cast<int>(replica->info().rendition())).manifest_sha256());
+  if (!bytes) co_return ForwardError(bytes);
+  co_return Manifest::Parse(bytes->span());
 }
 
 StreamId GroupAdmission::GenerateStreamId() const {
@@ -123,18 +199,14 @@ void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion do
 
 void GroupAdmission::ReleaseStream(StreamId id) { tracker_.ReleaseStream(id, std::numeric_limits<uint64_t>::max()); }
 
-void GroupAdmission::ExpireRefusals() {
-  while (!refusals_.empty() && context_.loop.Now() - refusals_.front().time > kRefusalRetryDelay) refusals_.pop_front();
-}
-
-std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity() const {
-  const GroupResources resources = GetResources();
+std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupResources& resources,
+                                                                 const StreamLoad& load) const {
   StreamLoad mean_load;
   if (table_.size() == 0) {
     mean_load = PriceStream(resources.group_size,
                             {.bits_per_second = kTypicalBitsPerSecond, .viewer_xor = context_.options.GetViewerXor()});
   } else {
-    mean_load.Add(table_.load(), 1 / static_cast<double>(table_.size()));
+    mean_load.Add(load, 1 / static_cast<double>(table_.size()));
   }
   return {ComputeMaxStreamCount(resources, mean_load), mean_load};
 }
@@ -142,24 +214,31 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity() const {
 proto::AdmissionStatus GroupAdmission::GetStatus() const {
   proto::AdmissionStatus status;
   status.set_admitted_viewers(table_.size());
-  status.set_capacity_viewers(EstimateCapacity().first);
-  status.set_utilization(ComputeLoadShare(GetResources(), table_.load()));
+  const GroupResources resources = GetResources();
+  const StreamLoad load = forecast_.ComputeLoad(resources);
+  const LoadShare share = ComputeLoadShare(resources, load);
+  status.set_capacity_viewers(EstimateCapacity(resources, load).first);
+  status.set_utilization(share.value);
+  status.set_limiting_resource(std::string(GetResourceName(share.resource)));
+  status.set_cpu_mbit(resources.cpu_mbit);
+  for (const std::string_view name : kResourceNames) (*status.mutable_recent_refusals())[std::string(name)] = 0;
+  for (const auto& [resource, counter] : refusals_.counters()) {
+    (*status.mutable_recent_refusals())[std::string(GetResourceName(resource))] = counter.GetCount(context_.loop.Now());
+  }
   status.set_admitted_mbit(table_.load().played_rate / 1e6);
   status.set_is_admitting(true);
   return status;
 }
 
 proto::GroupDemand GroupAdmission::GetDemand() {
-  ExpireRefusals();
   std::map<ReplicaId, proto::ReplicaDemand> replicas;
   for (const auto& [id, usage] : table_.replicas()) replicas[id].set_admitted_bits_per_second(usage.bits_per_second);
-  for (const Refusal& refusal : refusals_) {
-    proto::ReplicaDemand& replica = replicas[refusal.replica];
-    replica.set_refused_bits_per_second(replica.refused_bits_per_second() + refusal.bits_per_second);
+  for (const auto& [id, rate] : refusals_.GetWaitingRates(context_.loop.Now())) {
+    replicas[id].set_refused_bits_per_second(static_cast<double>(rate));
   }
   proto::GroupDemand demand;
   demand.set_group(group_);
-  const auto [stream_count, mean_load] = EstimateCapacity();
+  const auto [stream_count, mean_load] = EstimateCapacity(GetResources(), table_.load());
   demand.set_capacity_bits_per_second(table_.size() == 0 ? ComputeBudget(GetResources())
                                                          : std::max(stream_count, 1U) * mean_load.link_rate);
   for (auto& [id, replica] : replicas) {

@@ -1,16 +1,13 @@
 #pragma once
 
-#include <deque>
-
 #include "headend/catalog/demand_source.h"
-#include "headend/streams/overload_limit.h"
+#include "headend/streams/admission_forecast.h"
+#include "headend/streams/cpu_capacity.h"
+#include "headend/streams/refusal_log.h"
 #include "headend/streams/reservation_tracker.h"
 #include "headend/streams/stream_router.h"
 
 namespace stripecast {
-
-// The mean delay after which a refused viewer retries.
-constexpr Duration kRefusalRetryDelay = 1s;
 
 // Admits streams to one owned group. A ticket exists only after a write quorum has its record, so the next owner
 // recovers every reservation and a deposed owner admits no one. Completions may run inside the call. Not thread-safe.
@@ -40,27 +37,28 @@ class GroupAdmission {
   [[nodiscard]] ReplicaPins GetReplicaPins(ReplicaId replica) const;
 
  private:
-  struct Refusal {
-    TimePoint time;
-    ReplicaId replica{};
-    double bits_per_second = 0;
-  };
-
+  void UpdateCpuCapacity();
   [[nodiscard]] GroupResources GetResources() const;
-  // Returns how many streams of the current mix fit, and the load of one.
-  [[nodiscard]] std::pair<uint32_t, StreamLoad> EstimateCapacity() const;
+  // Returns the resource that `reservation` lacks. Otherwise the caller must put it in the table.
+  std::optional<Resource> TryAddStream(const Reservation& reservation, const GroupResources& resources);
+  Refusal MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources);
+  Task<Manifest> FetchManifest(ReplicaId replica_id);
+  // Returns how many streams fit if those of the table have `load`, and the load of one.
+  [[nodiscard]] std::pair<uint32_t, StreamLoad> EstimateCapacity(const GroupResources& resources,
+                                                                 const StreamLoad& load) const;
   [[nodiscard]] StreamId GenerateStreamId() const;
   void StoreRecord(proto::StreamRecord record, RecordCompletion done);
-  void ExpireRefusals();
 
   StreamContext context_;
   GroupIndex group_;
   PositionQuorum& quorum_;
   ReservationTable table_;
   ReservationTracker tracker_;
-  OverloadLimit overload_limit_;
+  AdmissionForecast forecast_;
+  CpuCapacity cpu_capacity_;
+  std::unique_ptr<Timer> cpu_timer_;
   TimePoint copy_reserve_end_time_;
-  std::deque<Refusal> refusals_;
+  RefusalLog refusals_;
 };
 
 }  // namespace stripecast

@@ -19,24 +19,6 @@ size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
   return covering_counts_.contains(replica) ? covering_counts_.at(replica) : 0;
 }
 
-bool ReservationTable::HasCapacity(const Reservation& candidate, const GroupResources& resources) {
-  const Entry entry{candidate, PriceStream(group_size_, candidate.profile)};
-  StreamLoad load = entry.load;
-  load.Add(load_, 1);
-  if (ComputeLoadShare(resources, load) > 1) return false;
-  const auto usage = replicas_.find(candidate.replica);
-  if (usage != replicas_.end() && !usage->second.phases.HasHeadroom(candidate.phase, resources, load, entry.load))
-    return false;
-  AccountEntry(entry, 1);
-  const bool has_capacity = GetLoadShare(resources) <= 1;
-  AccountEntry(entry, -1);
-  return has_capacity;
-}
-
-double ReservationTable::GetLoadShare(const GroupResources& resources) const {
-  return std::max(ComputeLoadShare(resources, load_), skew_.GetMaxLinkRate() / ComputeBusiestLinkLimit(resources));
-}
-
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
   const Entry entry{reservation, PriceStream(group_size_, reservation.profile), clock_, clock_};
   EraseReservation(id);
@@ -49,7 +31,6 @@ void ReservationTable::EraseReservation(StreamId id) {
   if (!entries_.empty()) return;
   // Discards rounding errors.
   load_ = {};
-  skew_ = LayoutSkew(group_size_);
 }
 
 void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
@@ -62,9 +43,9 @@ void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
 
 void ReservationTable::SetPhase(StreamId id, WallTime phase) {
   Entry& entry = entries_.at(id);
-  PhaseHistogram& phases = replicas_.at(entry.reservation.replica).phases;
-  phases.AddRate(std::exchange(entry.reservation.phase, phase), -entry.load.link_rate);
-  phases.AddRate(phase, entry.load.link_rate);
+  AccountEntry(entry, -1);
+  entry.reservation.phase = phase;
+  AccountEntry(entry, 1);
 }
 
 const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_paused) {
@@ -72,6 +53,11 @@ const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_pause
   if (entry == entries_.end()) return nullptr;
   entry->second.connection_time = clock_;
   if (!is_paused) entry->second.playing_time = clock_;
+  if (is_paused != entry->second.is_paused) {
+    AccountEntry(entry->second, -1);
+    entry->second.is_paused = is_paused;
+    AccountEntry(entry->second, 1);
+  }
   return &entry->second.reservation;
 }
 
@@ -90,14 +76,16 @@ std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration 
 void ReservationTable::AccountEntry(const Entry& entry, int sign) {
   const Reservation& reservation = entry.reservation;
   load_.Add(entry.load, sign);
-  skew_.AddStream(reservation.replica, {group_size_, reservation.seed, reservation.unit_count}, reservation.profile,
-                  entry.load, sign);
-  ReplicaUsage& usage = replicas_[reservation.replica];
+  ReplicaUsage& usage = replicas_[reservation.replica.id];
+  usage.shape = reservation.replica;
   usage.reservation_count += sign;
   usage.bits_per_second += sign * reservation.profile.bits_per_second;
   usage.counts_by_mirror_level.at(reservation.profile.mirror_level) += sign;
-  usage.phases.AddRate(reservation.phase, sign * entry.load.link_rate);
-  if (usage.reservation_count == 0) replicas_.erase(reservation.replica);
+  if (!entry.is_paused) {
+    usage.audience.AddStream(reservation.GetCohortKey(), reservation.profile.bits_per_second, sign);
+    usage.playing_load.Add(entry.load, sign);
+  }
+  if (usage.reservation_count == 0) replicas_.erase(reservation.replica.id);
   for (const ReplicaId replica : reservation.covered_replicas) {
     if ((covering_counts_[replica] += sign) == 0) covering_counts_.erase(replica);
   }

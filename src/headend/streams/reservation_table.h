@@ -7,36 +7,47 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "headend/streams/layout_skew.h"
-#include "headend/streams/phase_histogram.h"
+#include "headend/streams/audience.h"
 #include "layout/stripe_map.h"
 
 namespace stripecast {
 
+// What the catalog knows about the units of a replica.
+struct ReplicaShape {
+  ReplicaId id{};
+  StripeMap map;
+  Duration duration{};
+  double bits_per_second = 0;
+  uint32_t max_unit_length = 0;
+};
+
 struct Reservation {
+  [[nodiscard]] CohortKey GetCohortKey() const { return CohortKey::ForStream(phase, profile); }
+
   uint64_t resume_epoch = 0;  // Of the latest ticket.
-  ReplicaId replica{};
-  uint64_t seed = 0;
-  UnitIndex unit_count = 0;
+  ReplicaShape replica;
   StreamProfile profile;
-  WallTime phase;                           // See PhaseHistogram.
+  WallTime phase;                           // See CohortKey.
   std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
 };
 
 struct ReplicaUsage {
   [[nodiscard]] uint32_t GetPinnedMirrorLevel() const;
 
+  ReplicaShape shape;
   size_t reservation_count = 0;
   double bits_per_second = 0;
   std::array<uint32_t, GetMaxMirrorLevel(kMaxGroupSize) + 1> counts_by_mirror_level{};
-  PhaseHistogram phases;
+  Audience audience;        // The streams that are not paused.
+  StreamLoad playing_load;  // Of the same streams.
 };
 
 // The reservations of one group, their total load and their expiry. Not thread-safe.
 class ReservationTable {
  public:
-  explicit ReservationTable(uint32_t group_size) : group_size_(group_size), skew_(group_size) {}
+  explicit ReservationTable(uint32_t group_size) : group_size_(group_size) {}
 
+  [[nodiscard]] uint32_t group_size() const { return group_size_; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
   [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
@@ -44,11 +55,6 @@ class ReservationTable {
   [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
   // Returns null if the stream has none. Any change of the table invalidates the result.
   [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
-
-  // Returns true if `candidate` fits beside the existing reservations, in total, in its phase and on each link.
-  [[nodiscard]] bool HasCapacity(const Reservation& candidate, const GroupResources& resources);
-  // Returns the reserved share of the tightest limit.
-  [[nodiscard]] double GetLoadShare(const GroupResources& resources) const;
 
   // Adds or replaces a reservation without checking capacity, and restarts its expiry.
   void PutReservation(StreamId id, const Reservation& reservation);
@@ -69,6 +75,7 @@ class ReservationTable {
     StreamLoad load;
     Duration connection_time{};
     Duration playing_time{};
+    bool is_paused = false;
   };
 
   // `sign` is 1 or -1.
@@ -80,7 +87,6 @@ class ReservationTable {
   std::map<ReplicaId, ReplicaUsage> replicas_;
   std::map<ReplicaId, size_t> covering_counts_;
   StreamLoad load_;
-  LayoutSkew skew_;
 };
 
 }  // namespace stripecast

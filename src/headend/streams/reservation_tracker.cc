@@ -34,7 +34,7 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
 }
 
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition) {
+                            const proto::RenditionInfo& rendition, uint32_t group_size) {
   std::vector<ReplicaId> covered_replicas;
   for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
     if (covered.group() == ticket.group() && covered.replica_id() != ticket.replica_id()) {
@@ -42,9 +42,11 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
     }
   }
   return {.resume_epoch = ticket.resume_epoch(),
-          .replica = ReplicaId{ticket.replica_id()},
-          .seed = ticket.seed(),
-          .unit_count = rendition.unit_count(),
+          .replica = {.id = ReplicaId{ticket.replica_id()},
+                      .map = {group_size, ticket.seed(), rendition.unit_count()},
+                      .duration = Duration(rendition.duration_us()),
+                      .bits_per_second = GetMeanBitrate(rendition),
+                      .max_unit_length = rendition.max_unit_length()},
           .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
@@ -94,7 +96,7 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
       } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
-        table_.PutReservation(id, MakeReservation(*record, ticket, *rendition));
+        table_.PutReservation(id, MakeReservation(*record, ticket, *rendition, group_size_));
       }
     }
     done({});
@@ -147,9 +149,9 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
 
 // The level comes from the viewer, so it counts only if the replica has those layers.
 void ReservationTracker::RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level) {
-  const proto::TitleRecord* title = context_.catalog.FindByReplica(reservation.replica);
+  const proto::TitleRecord* title = context_.catalog.FindByReplica(reservation.replica.id);
   if (title == nullptr) return;
-  const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica);
+  const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica.id);
   if (mirror_level <= std::max(replica->info().mirror_level(), replica->retained_mirror_level())) {
     table_.SetMirrorLevel(id, mirror_level);
   }

@@ -12,7 +12,7 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
 
 // Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition);
+                            const proto::RenditionInfo& rendition, uint32_t group_size);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.

@@ -180,7 +180,8 @@ void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, pro
     return quorum_.WriteRecord(record, std::move(done));
   }
   const Reservation* reservation = admission_.FindReservation(id);
-  if (reservation != nullptr && reservation->replica == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
+  if (reservation != nullptr &&
+      reservation->replica.id == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
     return admission_.AdoptTicket(std::move(record), std::move(done));
   }
   const Result<> checked = CheckCoveredReplicas(context_.catalog, record.ticket(), group_);

@@ -3,8 +3,10 @@
 #include <bit>
 
 #include "headend/streams/group_admission.h"
+#include "headend/streams/refusal.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "protocol/experience.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -110,7 +112,8 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
       admission_count_(GetCounter(headend.runtime.metrics, "admissions_total", "Admission requests granted.")),
       resume_count_(GetCounter(headend.runtime.metrics, "resumes_total", "Resume requests granted.")),
       renewal_count_(GetCounter(headend.runtime.metrics, "ticket_renewals_total", "Tickets renewed.")),
-      refusal_count_(GetCounter(headend.runtime.metrics, "refusals_total", "Requests refused for lack of capacity.")) {
+      metrics_(headend.runtime.metrics) {
+  for (const std::string_view name : kResourceNames) GetRefusalCounter(metrics_, std::string(name));
   JsonApi& api = headend.api;
   api.AddRoute("POST", {"/v1/streams", ListFieldNames(proto::AdmitRequest())}, Role::kBackend,
                [this](const ApiCall& call) { HandleAdmission(call); });
@@ -190,10 +193,9 @@ RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
 
 RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
   return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
-    if (!record && record.error().code == ErrorCode::kResourceExhausted) {
-      refusal_count_.Increment();
-      const Duration jitter(context_.loop.GenerateRandom() % kRefusalRetryDelay.count());
-      return call.Fail(ForwardError(record), kRefusalRetryDelay / 2 + jitter);
+    if (const auto refusal = record ? std::nullopt : ParseRefusalError(record.error())) {
+      GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
+      return call.Fail(ForwardError(record), refusal->retry_delay);
     }
     if (!record) return call.Fail(ForwardError(record));
     proto::Ticket& ticket = *record->mutable_ticket();

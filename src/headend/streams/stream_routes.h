@@ -30,7 +30,7 @@ class StreamRoutes {
   prometheus::Counter& admission_count_;
   prometheus::Counter& resume_count_;
   prometheus::Counter& renewal_count_;
-  prometheus::Counter& refusal_count_;
+  prometheus::Registry& metrics_;
   Lifetime lifetime_;
 };
 

@@ -1,1 +1,2 @@
-stripecast_add_library(node_delivery DEPENDS stripecast_node_reconstruction stripecast_node_position)
+stripecast_add_library(node_delivery DEPENDS stripecast_node_reconstruction stripecast_node_position
+                       TEST_DEPENDS stripecast_simulation)

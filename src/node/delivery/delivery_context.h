@@ -4,6 +4,7 @@
 #include "node/delivery/experience_inbox.h"
 #include "node/delivery/health_monitor.h"
 #include "node/delivery/load_monitor.h"
+#include "node/delivery/reconstruction_cache.h"
 #include "node/delivery/reservation_table.h"
 #include "node/position/position_service.h"
 #include "node/reconstruction/data_path.h"
@@ -22,6 +23,7 @@ struct DeliveryContext {
   HealthMonitor& health_monitor;
   DeliveryStatistics& statistics;
   ReservationTable& reservations;
+  ReconstructionCache& reconstructions;
 };
 
 }  // namespace stripecast

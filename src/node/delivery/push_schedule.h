@@ -29,6 +29,10 @@ class PushSchedule {
 
   // Returns the first push of a unit from `first_unit` on, or nullopt if this schedule releases none.
   [[nodiscard]] std::optional<Push> FindPush(UnitIndex first_unit, TimePoint now) const;
+  // Returns the time until `unit` is released if the viewer plays on from `now`.
+  [[nodiscard]] Duration EstimateReleaseDelay(UnitIndex unit, TimePoint now) const {
+    return timeline_.GetReleaseTime(unit) - GetPlayhead(now);
+  }
   // Returns whether the viewer still expects `push`, which an earlier schedule of this generation produced.
   [[nodiscard]] bool IsExpected(const Push& push) const;
 

@@ -18,6 +18,8 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
                            SlotIndex own_slot, Channel& channel)
     : loop_(context.node.runtime.loop),
       schedule_(ticket, *replica, own_slot),
+      cache_reader_(context.reconstructions, replica->id,
+                    [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       stream_{context, ticket, replica, schedule_, channel, flow_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {

@@ -26,6 +26,7 @@ class StreamPusher {
 
   EventLoop& loop_;
   PushSchedule schedule_;
+  ReconstructionCache::Reader cache_reader_;
   EgressScheduler::Flow flow_;
   UnitDelivery::Stream stream_;
   std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.

@@ -73,6 +73,11 @@ void UnitDelivery::Stop() {
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
+  const ReconstructionCache::Key key{stream_.replica->id, push_.unit, push_.plan.xor_units};
+  if (const Buffer kept = stream_.context.reconstructions.FindUnit(key); !kept.empty()) {
+    return stream_.context.node.runtime.loop.Post(
+        lifetime_.Bind([this, kept] { StartTransfer(kept, push_.plan.xor_units); }));
+  }
   chain_request_ = stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
@@ -80,9 +85,12 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
        .priority = push_.priority,
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
-      lifetime_.Bind([this, mirror_level](Result<ChecksummedBuffer> data) {
+      lifetime_.Bind([this, key, mirror_level](Result<ChecksummedBuffer> data) {
         chain_request_.reset();
-        if (data) return StartTransfer(data->buffer, push_.plan.xor_units);
+        if (data) {
+          stream_.context.reconstructions.OfferUnit(key, data->buffer);
+          return StartTransfer(data->buffer, push_.plan.xor_units);
+        }
         // Mirror layers only save traffic: the stripe itself may still be whole.
         if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
 

@@ -21,8 +21,9 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       experience_inbox_(context),
       health_monitor_(membership, store, data_path),
       statistics_(context.runtime, data_path),
-      context_{context,       membership,        store,           positions,   data_path,
-               load_monitor_, experience_inbox_, health_monitor_, statistics_, reservations_},
+      reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
+      context_{context,           membership,      store,       positions,     data_path,       load_monitor_,
+               experience_inbox_, health_monitor_, statistics_, reservations_, reconstructions_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));

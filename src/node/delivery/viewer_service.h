@@ -33,6 +33,7 @@ class ViewerService final : private Subscription::Owner {
   HealthMonitor health_monitor_;
   DeliveryStatistics statistics_;
   ReservationTable reservations_;
+  ReconstructionCache reconstructions_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.

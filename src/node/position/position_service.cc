@@ -87,7 +87,10 @@ class PositionServiceImpl final : public PositionService {
     }
     if (checked) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record);
-    if (report.new_phase && checked) attachment.unreported_phase = report.new_phase;
+    if (report.new_phase && checked) {
+      attachment.phase = report.new_phase;
+      attachment.reported_term.reset();
+    }
     if (report.is_closed && checked) RecordClose(attachment);
 
     if (!on_durable) return;
@@ -109,7 +112,8 @@ class PositionServiceImpl final : public PositionService {
     uint64_t resume_epoch = 0;
     PositionLog::EntryHandle entry;  // It may be null before the first report.
     char state = 0;                  // As of the last report, so that a poll reads no record.
-    std::optional<TimePoint> unreported_phase;
+    std::optional<TimePoint> phase;
+    std::optional<uint64_t> reported_term;  // Of the owner that has `phase`.
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
@@ -154,7 +158,9 @@ class PositionServiceImpl final : public PositionService {
       if (attachment.stream_id == StreamId{}) continue;
       viewers.add_stream_ids(std::to_underlying(attachment.stream_id));
       viewers.mutable_states()->push_back(attachment.state);
-      viewers.add_playheads_ms((now - std::exchange(attachment.unreported_phase, {}).value_or(now)) / 1ms);
+      const bool is_reported =
+          std::exchange(attachment.reported_term, request.fence().term()) == request.fence().term();
+      viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
     ExpireCloses();
     for (const Close& close : closes_) {

@@ -78,6 +78,7 @@ class LoadSimulation {
 
  private:
   void ConfigureServers() {
+    node_quota_.set_core_count(scenario_.at("cluster").value("node_cores", CpuQuota::kUnlimitedCoreCount));
     for (const SimulatedServer* server : cluster_.ListServers("")) {
       server->host().network_jitter = 50us;
       server->host().max_disk_latency = 1ms;

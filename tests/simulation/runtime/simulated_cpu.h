@@ -25,6 +25,7 @@ class CpuQuota {
     return used_seconds_ - period_start_seconds_ < GetPeriodQuota() ? now : period_end_time_;
   }
 
+  [[nodiscard]] double core_count() const { return core_count_; }
   [[nodiscard]] double used_seconds() const { return used_seconds_; }
 
   static constexpr double kUnlimitedCoreCount = 1e6;

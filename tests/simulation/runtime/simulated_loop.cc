@@ -74,6 +74,7 @@ void SimulatedLoop::RunTasks() {
 Duration SimulatedLoop::SettleCpuTime() {
   if (unpaid_cpu_seconds_ < kMinSettledCpuSeconds) return {};
   const double seconds = std::exchange(unpaid_cpu_seconds_, 0);
+  cpu_seconds_ += seconds;
   const TimePoint now = world_.Now();
   return std::max(FromSeconds(seconds),
                   (host_.cpu_quota == nullptr ? now : host_.cpu_quota->Charge(seconds, now)) - now);

@@ -29,6 +29,7 @@ class SimulatedLoop final : public EventLoop {
     unpaid_cpu_seconds_ +=
         host_.cpu_costs.seconds_per_call + (host_.cpu_costs.seconds_per_byte * static_cast<double>(byte_count));
   }
+  [[nodiscard]] double cpu_seconds() const { return cpu_seconds_; }
   void SetPaused(bool is_paused);
   // No callback runs afterwards, and the process's transport and disk have no further effect.
   void Kill() { is_killed_ = true; }
@@ -50,6 +51,7 @@ class SimulatedLoop final : public EventLoop {
   TimePoint origin_;
   WallTime wall_origin_;
   TimerQueue timers_;
+  double cpu_seconds_ = 0;
   double unpaid_cpu_seconds_ = 0;
   uint64_t wakeup_count_ = 0;
   bool are_tasks_scheduled_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/runtime.h"
+#include "tests/simulation/runtime/simulated_cpu_meter.h"
 #include "tests/simulation/runtime/simulated_disk.h"
 #include "tests/simulation/runtime/simulated_transport.h"
 
@@ -25,6 +26,7 @@ class SimulatedProcess {
   Runtime runtime() { return {loop_, transport_, metrics_}; }
   SimulatedLoop& loop() { return loop_; }
   Disk& disk() { return *disk_; }
+  const CpuMeter& cpu_meter() { return cpu_meter_; }
   SimulatedHost& host() { return loop_.host(); }
 
   // As with SIGSTOP: the clock advances and the kernel still accepts connections and data.
@@ -41,6 +43,7 @@ class SimulatedProcess {
  private:
   prometheus::Registry metrics_;
   SimulatedLoop loop_;
+  SimulatedCpuMeter cpu_meter_{loop_};
   SimulatedTransport transport_{loop_};
   std::unique_ptr<Disk> disk_ = CreateSimulatedDisk(loop_);
 };

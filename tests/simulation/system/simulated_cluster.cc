@@ -193,7 +193,8 @@ void SimulatedCluster::StartNodes(uint32_t node_count, NodeOptions options) {
         world_.Schedule(0s, [&server] { server.Kill(); });
         world_.Schedule(1s, [&server] { server.Start(); });
       };
-      return Node::Start(process.runtime(), process.disk(), keys_, options, on_fatal_error).value();
+      return Node::Start(process.runtime(), process.disk(), process.cpu_meter(), keys_, options, on_fatal_error)
+          .value();
     });
   }
 }
