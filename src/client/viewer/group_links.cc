@@ -182,7 +182,8 @@ std::string GroupLinks::GetFaultReason(SlotIndex slot) const {
 LinkActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
   const size_t partial_length = link.channel ? link.channel->partial_payload_length() : 0;
-  return {.payload_byte_count = link.payload_byte_count + partial_length,
+  return {.last_receive_time = link.channel ? link.channel->last_receive_time() : link.close_time,
+          .payload_byte_count = link.payload_byte_count + partial_length,
           .partial_slice_length = partial_length,
           .has_answered = link.state >= LinkState::kAnswering && !link.probe_time,
           .is_group_late = link.is_group_late};

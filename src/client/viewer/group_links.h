@@ -16,6 +16,7 @@ namespace stripecast {
 
 // What a viewer has received from one slot.
 struct LinkActivity {
+  TimePoint last_receive_time;
   size_t payload_byte_count = 0;    // A running total.
   size_t partial_slice_length = 0;  // The part of it that belongs to an incomplete slice.
   bool has_answered = false;        // The node has answered the subscription and every probe.

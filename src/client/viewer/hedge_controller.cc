@@ -5,6 +5,8 @@ namespace {
 
 // Rounds are longer once a deadline has passed, so that stalled viewers send few probes.
 constexpr Duration kOverdueRoundDuration = 1s;
+// The prediction assumes that the sender is alive, and expires after this much silence.
+constexpr Duration kMaxSilence = 750ms;
 
 }  // namespace
 
@@ -40,7 +42,10 @@ std::vector<HedgeController::ExpectedUnit> HedgeController::ListExpectedUnits() 
     if (!state.IsAwaited(unit.index)) {
       unit.time_to_deadline = state.GetDeadline(unit.index) - now;  // It also runs out during a pause.
       const Duration interruption = ComputeTolerableInterruption(missing_units, i, kGuardedSlack + probe_timeout);
-      probe_time = std::max(probe_time, now + unit.time_to_release + interruption);
+      const SlotIndex sender = state.planner().ListPlans(unit.index).front().sender;
+      const TimePoint expiry_time =
+          std::max(due_time, session_.links.GetActivity(sender).last_receive_time) + kMaxSilence;
+      probe_time = std::max(probe_time, std::min(now + unit.time_to_release + interruption, expiry_time));
     }
     units.push_back({unit.index, unit.missing_length, PredictCompletion(missing_units, i), due_time, probe_time});
   }
@@ -67,8 +72,10 @@ void HedgeController::BeginRound(std::span<const ExpectedUnit> units) {
     if (unit.due_time > now) break;
     for (const UnitPlan& plan : session_.state.planner().ListPlans(unit.index)) {
       round.probed_slots |= GetSlotBit(plan.sender);
-      const std::optional<UnitPlan> hedge = requester_.PlanSuffix(unit.index, !plan.is_reconstructed);
-      if (hedge && unit.probe_time <= now) round.probed_slots |= GetSlotBit(hedge->sender);
+      const UnitPlan hedge = requester_.PlanSuffix(unit.index, !plan.is_reconstructed);
+      if (unit.probe_time <= now && !requester_.NeedsSuspectedSlot(unit.index, hedge)) {
+        round.probed_slots |= GetSlotBit(hedge.sender);
+      }
     }
   }
   const proto::ViewerMessage report = session_.reporter.MakeReport();
@@ -143,15 +150,20 @@ void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& uni
 
   const std::pair key(session_.state.schedule().generation(), unit.index);
   const bool is_path_suspect = (unresponsive_slots & ~GetSlotBit(original.sender)) != 0;
-  const std::optional<UnitPlan> hedge = requester_.PlanSuffix(unit.index, !original.is_reconstructed);
-  if (!ShouldHedge(evidence, is_path_suspect, hedged_units_.contains(key))) return;
-  if (!hedge) {
-    // The only source left is a new connection, which does not inherit TCP's retransmission backoff.
-    if (!evidence.has_answered && evidence.sender_time == Duration::max()) session_.links.Reconnect(original.sender);
-    return;
+  const bool was_hedged = hedged_units_.contains(key);
+  if (!ShouldHedge(evidence, is_path_suspect, was_hedged)) return;
+  const UnitPlan hedge = requester_.PlanSuffix(unit.index, !original.is_reconstructed);
+  if (requester_.NeedsSuspectedSlot(unit.index, hedge)) {
+    // That slot may only be slow, which is worth one attempt if the sender is silent. The only other source is a new
+    // connection, which does not inherit TCP's retransmission backoff.
+    if (evidence.has_answered || evidence.sender_time != Duration::max()) return;
+    if (was_hedged || HasSlot(session_.links.GetFaultySlots(), hedge.sender)) {
+      requester_.SetRequests(unit.index, {requester_.PlanSuffix(unit.index, original.is_reconstructed)});
+      return session_.links.Reconnect(original.sender);
+    }
   }
   hedged_units_.insert(key);
-  requester_.SetRequests(unit.index, {original, *hedge});
+  requester_.SetRequests(unit.index, {original, hedge});
   // Posted, because the observer may seek.
   session_.loop.Post(lifetime_.Bind([this, index = unit.index, late_slot = original.sender] {
     if (!session_.links.is_closed()) session_.observer.OnUnitHedged(index, late_slot);

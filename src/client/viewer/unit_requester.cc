@@ -7,12 +7,13 @@ UnitRequester::UnitRequester(const SessionContext& session, Callback<> on_redire
       on_redirect_(std::move(on_redirect)),
       retry_timer_(session.loop.CreateTimer([this] { SendRetries(); })) {}
 
-std::optional<UnitPlan> UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const {
-  const UnitPlan plan =
-      session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit));
+UnitPlan UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const {
+  return session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit));
+}
+
+bool UnitRequester::NeedsSuspectedSlot(UnitIndex unit, const UnitPlan& plan) const {
   const SlotMask storing_slot = GetSlotBit(session_.state.planner().GetStoringSlot(unit));
-  if ((session_.links.suspected_slots() & (is_reconstructed ? ~storing_slot : storing_slot)) != 0) return std::nullopt;
-  return plan;
+  return (session_.links.suspected_slots() & (plan.is_reconstructed ? ~storing_slot : storing_slot)) != 0;
 }
 
 void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans) {
@@ -93,8 +94,7 @@ bool UnitRequester::IsRetryQueued(UnitIndex unit) const {
 }
 
 UnitPlan UnitRequester::PlanDefaultSuffix(UnitIndex unit) const {
-  return session_.state.PlanNewRequest(unit, session_.state.planner().PlanUnit(unit).is_reconstructed,
-                                       session_.assembler.GetReceivedLength(unit));
+  return PlanSuffix(unit, session_.state.planner().PlanUnit(unit).is_reconstructed);
 }
 
 void UnitRequester::SendRetries() {
@@ -109,9 +109,10 @@ void UnitRequester::SendRetries() {
     retry.is_queued = false;
     retry.backoff.RecordAttempt(session_.loop.GenerateRandom());
     retry.earliest_time = now + retry.backoff.delay();
-    const std::optional<UnitPlan> preferred = PlanSuffix(unit, retry.prefers_reconstruction);
-    const bool is_usable = preferred && !HasSlot(session_.links.failed_slots(), preferred->sender);
-    SetRequests(unit, {is_usable ? *preferred : PlanDefaultSuffix(unit)});
+    const UnitPlan preferred = PlanSuffix(unit, retry.prefers_reconstruction);
+    const bool is_usable =
+        !NeedsSuspectedSlot(unit, preferred) && !HasSlot(session_.links.failed_slots(), preferred.sender);
+    SetRequests(unit, {is_usable ? preferred : PlanDefaultSuffix(unit)});
     on_redirect_();
   }
   if (next_time != TimePoint::max()) retry_timer_->StartAt(next_time);

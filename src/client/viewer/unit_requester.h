@@ -13,8 +13,9 @@ class UnitRequester {
   // `on_redirect` runs after a retry or an exclusion has changed a sender.
   UnitRequester(const SessionContext& session, Callback<> on_redirect);
 
-  // Returns a new request for the missing suffix of `unit`, or nullopt if that source is known to be unavailable.
-  [[nodiscard]] std::optional<UnitPlan> PlanSuffix(UnitIndex unit, bool is_reconstructed) const;
+  // Returns a new request for the missing suffix of `unit`.
+  [[nodiscard]] UnitPlan PlanSuffix(UnitIndex unit, bool is_reconstructed) const;
+  [[nodiscard]] bool NeedsSuspectedSlot(UnitIndex unit, const UnitPlan& plan) const;
   // Makes `plans` the requests for `unit`, and tells their senders and the previous ones, which fences those.
   void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
   // A fence does not stop the bytes that are in socket buffers. If the rest of `unit` would occupy the downlink for

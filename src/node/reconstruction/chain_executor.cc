@@ -59,7 +59,7 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
     return {};
   }
 
-  ResultKey key{request.replica->id, request.length, request.pieces};
+  ResultKey key{request.replica->id, request.offset, request.length, request.pieces};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
     const RequestId id{hop.id, hop.completions.size()};
@@ -75,6 +75,7 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
 
   proto::HopTask common_task;
   common_task.set_replica_id(std::to_underlying(request.replica->id));
+  common_task.set_offset(request.offset);
   common_task.set_length(request.length);
   common_task.set_slice_length(slice_length_);
   *common_task.mutable_priority() = EncodePriority(request.priority);
@@ -232,6 +233,9 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
       if (part) {
         const ByteSpan bytes = data->buffer.span();
         hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)));
+      } else if (const size_t offset = std::min<size_t>(hop.task.offset(), data->buffer.size()); offset > 0) {
+        const Buffer suffix = data->buffer.Slice(offset, data->buffer.size() - offset);
+        hop.partial->AddLocalPiece({suffix, ComputeChecksum(suffix.span())});
       } else {
         hop.partial->AddLocalPiece(std::exchange(*data, {}));
       }

@@ -30,6 +30,7 @@ class ChainExecutor : private PeerLinks::Observer {
   struct Request {
     ReplicaHandle replica;  // Need not be stored on this node.
     std::vector<PieceId> pieces;
+    uint32_t offset = 0;  // See HopTask.
     uint32_t length = 0;
     Priority priority;
     UnitIndex first_unplayed_unit = 0;  // See HopTask.
@@ -53,7 +54,7 @@ class ChainExecutor : private PeerLinks::Observer {
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
 
  private:
-  using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<PieceId>>;
+  using ResultKey = std::tuple<ReplicaId, uint32_t, uint32_t, std::vector<PieceId>>;
 
   // This node's part in one chain.
   struct Hop {
