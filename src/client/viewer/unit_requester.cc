@@ -53,6 +53,8 @@ void UnitRequester::ExcludeSlot(SlotIndex slot) {
   session_.state.ExcludeSlot(slot);
   for (auto& [unit, plans] : previous_plans) {
     if (session_.assembler.HasArrived(unit)) continue;
+    // A hedged request does not end because a third slot is excluded, which may only be slow.
+    if (plans.size() > 1 && plans.front().sender != slot && plans.back().sender != slot) continue;
     const UnitPlan suffix = PlanDefaultSuffix(unit);
     const auto kept = std::ranges::find(plans, suffix.is_reconstructed, &UnitPlan::is_reconstructed);
     for (const UnitPlan& plan : plans) {
