@@ -1,0 +1,66 @@
+# The hedged request and the computed start
+
+## Problem
+
+A failover closed the connection and sent the unit again from byte 0. A false alarm was therefore expensive, and [rule](last-resort.md) after
+[rule](congested-viewers.md) postponed it. On 6 Mbit/s downlinks, single faults stalled 37 of about 545 viewers of 4 Mbit/s titles, and the
+median start took 3.9 s.
+
+The largest unit needs 2 of its 4 s on such a downlink. Once the next unit shares the downlink, each second of interruption costs two. Detection
+and reconstruction together get 1 s, and no byte may be sent twice.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a busy node shows that it is alive | Periodic announcements: a timer and messages for every queued unit | The viewer probes when a unit is at risk |
+| When to fence the old sender | At the request: after a false alarm, the chain may pass through the node that is really slow | When either sender has delivered for one probe timeout |
+| What a late unit changes | An exclusion and its hold-down | Only that unit's sender |
+| How to recognize a congested path | Counting exclusions on the nodes; probing all nodes, since small answers often fit in a full queue | Probing the other senders, whose answers wait behind their data |
+| Order on a slow downlink | A window throughout playback: it costs messages, and long lossy paths gain from parallel connections | A window for the first buffer only; after that, the prediction counts the sharing |
+
+The rejected options were not built, apart from those that 0.1.0 had.
+
+## What failed on the way
+
+| Observation | Cause | Change |
+|---|---|---|
+| `downlink_6_mbit.json` still stalled 11 viewers (4 and 8 simulated), and the median seek took 2.57 s | I expected that keeping the connection is always best. But a fence does not stop bytes in socket buffers, and they took half of the downlink | A slow downlink replaces that connection. Three runs then stalled 0, 1 and 2 viewers; the seek took 2.18 s in the first |
+| Two of those three stalls | A reconnection restarted the unit at byte 0 | It requests the suffix first. The next run had no stall and 0.54 s of least slack |
+| A viewer started after a unit of 3.7 kB, and stalled at the next of 39 kB | The first arrived in one burst, which looked like a fast downlink | Such a transfer is only a lower bound |
+| `intermittent_congestion_and_partition.json` stalled a viewer whose chain took over 1.5 s | I expected that predicted slack alone could replace the silence timer | A prediction expires after 0.75 s of silence. The least slack of four simulated seeds went from -1.13, 0.64, 0.15 and 0.51 s to 0.68, 0.42, -10.0 and 0.60 s |
+| That -10.0 s | The group suspected a healthy node during the partition, and its exclusion cancelled the hedged request | The request survives the exclusion of a third slot. That seed was not run again |
+
+## Each rule disabled in turn
+
+One simulated run each: 190 viewers of `downlink_6_mbit.json` with one seek a minute on 200 Mbit/s links, through a pause, a partition from the
+viewers, a slow disk and a kill.
+
+| Disabled | Stalled viewers | Least slack, s | Median start, s |
+|---|---|---|---|
+| Nothing | 0 | 0.27 | 2.10 |
+| Hedged requests | 88 | -3.76 | 2.12 |
+| The computed start: play after one unit | 74 | -2.70 | 1.62 |
+| The suffix: request from byte 0 | 18 | -2.63 | 2.11 |
+| Replacing a fenced connection | 1 | -0.53 | 2.12 |
+| Hedging a sender that answers | 1 | -0.29 | 2.10 |
+| Sharing in the prediction | 1 | -0.13 | 2.02 |
+| Fencing the slower sender | 0 | 0.13 | 2.11 |
+| Requesting the first units in sequence | 0 | 0.29 | 2.93 |
+| The path check; the group's lateness; one request for each unit; the tolerance of the downlink estimate (each alone) | 0 | 0.27 | 2.10 |
+| Doubling the observed queue delay at a start | 0 | 0.58 | 2.10 |
+
+The rules of the last two rows are for congestion, overload, a varying downlink and bursts of starts, none of which this scenario has. They are kept,
+but no measurement justifies them yet.
+
+The viewer has 27 named constants instead of 34, which misses the aim of half. Six causes of an exclusion became three. Announcements, uncertain
+exclusions, the nodes' exclusion counter, resend messages, the history of recent slack and the test for an old schedule are gone.
+
+## Left
+
+- The same scenario at the admitted limit (300 viewers offered) stalled 29, 37, 0 and 49 viewers in four seeds. The group fell about 1.5 s behind during the
+  partition, which a 6 Mbit/s downlink cannot absorb. Up to 43 hedged requests a second against answering senders added to that, because
+  `is_group_late` changed from one answer to the next.
+- `congested_viewers.json` kept 0.27 and 0.36 s of slack against its bound of 0.6 s (0.64 and 1.01 s simulated). Without hedged requests against answering senders, the
+  simulated slack was 0.94 and 0.96 s, but the table shows that a slow disk needs them.
+- With simulated queues on 8 Mbit/s downlinks and round trips of up to 100 ms, a connection carried only about 6 Mbit/s, and 23 of 105 viewers stalled.
