@@ -29,7 +29,7 @@ The rejected options were not built, apart from those that 0.1.0 had.
 | Two of those three stalls | A reconnection restarted the unit at byte 0 | It requests the suffix first. The next run had no stall and 0.54 s of least slack |
 | A viewer started after a unit of 3.7 kB, and stalled at the next of 39 kB | The first arrived in one burst, which looked like a fast downlink | Such a transfer is only a lower bound |
 | `intermittent_congestion_and_partition.json` stalled a viewer whose chain took over 1.5 s | I expected that predicted slack alone could replace the silence timer | A prediction expires after 0.75 s of silence. The least slack of four simulated seeds went from -1.13, 0.64, 0.15 and 0.51 s to 0.68, 0.42, -10.0 and 0.60 s |
-| That -10.0 s | The group suspected a healthy node during the partition, and its exclusion cancelled the hedged request | The request survives the exclusion of a third slot. That seed was not run again |
+| That -10.0 s | The group suspected a healthy node during the partition, and its exclusion cancelled the hedged request | The request survives the exclusion of a third slot. With that and later changes to admission, all four seeds passed with 0.28 to 0.75 s |
 
 ## Each rule disabled in turn
 
@@ -51,7 +51,7 @@ viewers, a slow disk and a kill.
 | Doubling the observed queue delay at a start | 0 | 0.58 | 2.10 |
 
 The rules of the last two rows are for congestion, overload, a varying downlink and bursts of starts, none of which this scenario has. They are kept,
-but no measurement justifies them yet.
+but only the path check has a measurement: without it, one seed of `intermittent_congestion_and_partition.json` stalled a viewer instead of keeping 0.68 s.
 
 The viewer has 27 named constants instead of 34, which misses the aim of half. Six causes of an exclusion became three. Announcements, uncertain
 exclusions, the nodes' exclusion counter, resend messages, the history of recent slack and the test for an old schedule are gone.
