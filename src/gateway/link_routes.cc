@@ -2,6 +2,7 @@
 #include "gateway/routes.h"
 #include "protocol/json_fields.h"
 #include "protocol/signed_url.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
@@ -40,14 +41,14 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (!body) return call.Fail(ForwardError(body));
   const auto title = GetJsonField<std::string>(*body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
-  if (!link.title().empty() && *title != link.title()) {
+  if (!link.title().empty() && NormalizeTitleName(*title) != NormalizeTitleName(link.title())) {
     return call.Fail(MakeError(ErrorCode::kPermissionDenied, "the URL is for another title"));
   }
   const auto stream_text = GetJsonField<std::string>(*body, "stream_id", FormatId(StreamId{}));
   if (!stream_text) return call.Fail(ForwardError(stream_text));
   const Result<StreamId> stream_id = ParseId<StreamId>(*stream_text);
   if (!stream_id) return call.Fail(ForwardError(stream_id));
-  link.set_title(*title);
+  if (link.title().empty()) link.set_title(*title);
 
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
     call.ReplyJson({{"stream_id", FormatId(StreamId{started.claims.stream_id()})},

@@ -1,6 +1,7 @@
 #include "protocol/title_name.h"
 
 #include <google/protobuf/stubs/common.h>
+#include <unicode/normalizer2.h>
 
 #include <algorithm>
 
@@ -31,6 +32,15 @@ Result<> ValidateTitleName(std::string_view name) {
   if (name.empty() || name == "." || name == "..")
     return fail(R"(it is empty, "." or "..", which cannot be a segment of a URL)");
   return {};
+}
+
+std::string NormalizeTitleName(std::string_view name) {
+  UErrorCode status = U_ZERO_ERROR;
+  static const icu::Normalizer2& normalizer = *icu::Normalizer2::getNFCInstance(status);
+  std::string normalized_name;
+  icu::StringByteSink sink(&normalized_name);
+  normalizer.normalizeUTF8(/*options=*/0, name, sink, /*edits=*/nullptr, status);
+  return normalized_name;
 }
 
 std::unexpected<Error> MakeTitleNotFoundError(std::string_view name) {

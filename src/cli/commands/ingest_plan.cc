@@ -88,7 +88,7 @@ IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional
   for (const IngestSource& source : found.sources) {
     PlannedTitle& title = plan.titles.emplace_back(PlanTitle({&source, 1}, std::nullopt));
     if (!title.validity) continue;
-    if (const auto [first, is_new] = first_file_by_name.emplace(title.name, source.path); !is_new) {
+    if (const auto [first, is_new] = first_file_by_name.emplace(NormalizeTitleName(title.name), source.path); !is_new) {
       title.validity =
           MakeError(ErrorCode::kAlreadyExists, "{} has the same title name; ingest this file with --title NAME",
                     first->second.string());

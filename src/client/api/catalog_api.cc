@@ -85,9 +85,11 @@ void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {
   // The deletion of an outdated version would succeed without an effect.
   CallApi<proto::TitleLocation>(
       client_, {"GET", GetTitlePath(name) + "?confirmed=true"},
-      [&client = client_, name, done = std::move(done)](const Result<proto::TitleLocation>& location) mutable {
+      [&client = client_, done = std::move(done)](const Result<proto::TitleLocation>& location) mutable {
         if (!location) return done(ForwardError(location));
-        CallApi(client, {"DELETE", fmt::format("{}?version={}", GetTitlePath(name), location->title().version())},
+        CallApi(client,
+                {"DELETE",
+                 fmt::format("{}?version={}", GetTitlePath(location->title().name()), location->title().version())},
                 std::move(done));
       });
 }

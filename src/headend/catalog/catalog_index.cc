@@ -1,5 +1,7 @@
 #include "headend/catalog/catalog_index.h"
 
+#include "protocol/title_name.h"
+
 namespace stripecast {
 namespace {
 
@@ -17,6 +19,9 @@ const proto::TitleRecord* FindTitle(const auto& titles, auto id) {
 
 const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint64_t sequence) {
   Entry& entry = entries_[title.name()];
+  if (const std::string name = NormalizeTitleName(title.name()); name != title.name()) {
+    unnormalized_names_[name].insert(title.name());
+  }
   CountBytes(entry.title, -1);
   // A renamed title is stored under its new name before its old record is replaced.
   const TitleId previous_id{entry.title.title_id()};
@@ -47,6 +52,22 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
 }
 
 const proto::TitleRecord* CatalogIndex::FindByName(std::string_view name) const {
+  const proto::TitleRecord* match = FindByExactName(name);
+  const auto compare_candidate = [&](const std::string& candidate_name) {
+    const proto::TitleRecord* title = FindByExactName(candidate_name);
+    if (match == nullptr || (title != nullptr && match->current_version() == 0 && title->current_version() != 0)) {
+      match = title;
+    }
+  };
+  const std::string normalized_name = NormalizeTitleName(name);
+  compare_candidate(normalized_name);
+  if (const auto names = unnormalized_names_.find(normalized_name); names != unnormalized_names_.end()) {
+    std::ranges::for_each(names->second, compare_candidate);
+  }
+  return match;
+}
+
+const proto::TitleRecord* CatalogIndex::FindByExactName(std::string_view name) const {
   const auto entry = entries_.find(name);
   return entry == entries_.end() ? nullptr : &entry->second.title;
 }

@@ -41,6 +41,9 @@ class CatalogIndex {
   // Replaces the record with the same name, and returns the stored one.
   const proto::TitleRecord& PutTitle(proto::TitleRecord title, uint64_t sequence);
 
+  [[nodiscard]] const proto::TitleRecord* FindByExactName(std::string_view name) const;
+  // Matches any Unicode normalization of `name`. It prefers a title that has a current version, and then an exact
+  // match.
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const;
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId id) const;
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId id) const;
@@ -59,6 +62,8 @@ class CatalogIndex {
   void CountBytes(const proto::TitleRecord& title, int sign);
 
   EntryMap entries_;
+  // The records whose names are not normalized, by their normalized names.
+  std::map<std::string, std::set<std::string>> unnormalized_names_;
   absl::flat_hash_map<TitleId, const proto::TitleRecord*> titles_by_id_;
   absl::flat_hash_map<ReplicaId, const proto::TitleRecord*> titles_by_replica_;
   std::map<GroupIndex, GroupContents> groups_;

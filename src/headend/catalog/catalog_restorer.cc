@@ -140,7 +140,7 @@ Task<> CatalogRestorer::MergeTitle(const Scan& scan, std::vector<proto::ReplicaM
     proto::TitleRecord merged = *known;
     MergeMarkers(merged, markers);
     if (!FinishEdit(*known, merged, scan.epoch)) co_return {};
-  } else if (const proto::TitleRecord* other = context_.store.FindByName(name)) {
+  } else if (const proto::TitleRecord* other = context_.store.index().FindByExactName(name)) {
     proto::TitleRecord merged;
     MergeMarkers(merged, markers);
     if (GetNameRank(merged) <= GetNameRank(*other)) {

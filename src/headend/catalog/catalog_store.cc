@@ -33,7 +33,8 @@ void CatalogStore::UpdateTitle(std::string name, TitleEdit edit, Completion<> do
   QueueUpdate(
       [this, name = std::move(name), edit = std::move(edit)]() -> Result<> {
         proto::TitleRecord new_title;
-        const proto::TitleRecord* previous = batch_.titles.contains(name) ? &batch_.titles[name] : FindByName(name);
+        const proto::TitleRecord* previous =
+            batch_.titles.contains(name) ? &batch_.titles[name] : index_.FindByExactName(name);
         if (previous == nullptr) {
           new_title.set_name(name);
           new_title.set_title_id(loop_.GenerateRandom());

@@ -24,6 +24,16 @@ Result<uint64_t> GetIngestId(const ApiCall& call) {
   return std::to_underlying(*id);
 }
 
+// Returns the stored form of the name in the call's path. A call that names a version or an ingest may be a repetition,
+// so it stays with an exact match even if that title has been deleted.
+std::string ResolveTitleName(const CatalogIndex& index, const ApiCall& call) {
+  std::string name = call.GetParameter("name");
+  const bool is_repeatable = !call.GetParameter("version").empty() || !call.GetParameter("ingest_id").empty();
+  if (is_repeatable && index.FindByExactName(name) != nullptr) return name;
+  const proto::TitleRecord* title = index.FindByName(name);
+  return title == nullptr ? name : title->name();
+}
+
 Result<Json> HandleRenew(const ApiCall& call, Draft& draft) {
   const auto id = GetIngestId(call);
   if (const auto renewed = id ? RenewIngest(draft.title, *id) : ForwardError(id); !renewed)
@@ -59,7 +69,7 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
   const bool changes_version = endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish");
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
-    const std::string name = call.GetParameter("name");
+    const std::string name = ResolveTitleName(context_.store.index(), call);
     if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
     const auto response = std::make_shared<Json>();
     const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
@@ -69,19 +79,19 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
       *response = std::move(*result);
       return {};
     };
-    context_.store.UpdateTitle(name, edit, [this, call, response, changes_version](const Result<>& result) {
+    context_.store.UpdateTitle(name, edit, [this, name, call, response, changes_version](const Result<>& result) {
       if (!result) return call.Fail(ForwardError(result));
       // The answer that the title exists acknowledges an ingest too.
       if (changes_version || response->value("existing_title", Json()).is_object()) {
-        return replications_.AddTask(ReplicateChange(call, std::move(*response)));
+        return replications_.AddTask(ReplicateChange(name, call, std::move(*response)));
       }
       call.Reply(std::move(*response));
     });
   });
 }
 
-Task<> IngestRoutes::ReplicateChange(ApiCall call, Json response) {
-  const proto::TitleRecord& title = *context_.store.FindByName(call.GetParameter("name"));
+Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json response) {
+  const proto::TitleRecord& title = *context_.store.index().FindByExactName(name);
   std::vector<Task<>> refreshes;
   if (title.current_version() != 1) {
     for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {

@@ -17,7 +17,7 @@ class IngestRoutes {
   void AddRoute(const std::string& method, ApiEndpoint endpoint, Role role, const Handler& handler);
   // Answers `call` with `response` once a committed publication or deletion would survive the loss of etcd, and the
   // other head-ends admit no viewer to an old version.
-  Task<> ReplicateChange(ApiCall call, Json response);
+  Task<> ReplicateChange(const std::string& name, ApiCall call, Json response);
   Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandleDelete(const ApiCall& call, CatalogStore::Draft& draft);
