@@ -36,6 +36,7 @@ paths:
               properties:
                 title: {type: string, description: Omit it to permit the whole catalog.}
                 account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
+                max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
                 expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
       responses:
         "200":
@@ -45,10 +46,72 @@ paths:
               schema:
                 type: object
                 properties:
+                  link_id: {type: string}
                   page_path: {type: string}
                   link_path: {type: string}
                   hls_path: {type: string}
                   dash_path: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/urls/{link_id}:
+    parameters: [{name: link_id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Revoke a signed URL and the streams that it started
+      description: >-
+        It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
+        `unavailable`; repeat it until it succeeds.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/StreamList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/url-checks:
+    post:
+      summary: Check a URL's claims for revocation, as a gateway does before each playback
+      description: >-
+        Fails with 403 if the URL was revoked. The oldest available group decides.
+      security: [{backend: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                link_id: {type: string}
+                account: {type: string}
+                title: {type: string}
+                signed_unix_ms: {type: integer}
+                expiry_unix_s: {type: integer}
+                max_streams: {type: integer}
+      responses:
+        "200": {description: Not revoked.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/streams:
+    parameters: [{name: account, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: List an account's active streams
+      description: >-
+        Fails with `unavailable` unless a read quorum of every group answers. A loss of etcd loses nothing.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/StreamList"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Revoke an account's streams and the URLs signed for it so far
+      description: >-
+        It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
+        `unavailable`; repeat it until it succeeds.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/StreamList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/positions:
+    parameters: [{name: account, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: List an account's latest stream of each title
+      description: >-
+        Fails with `unavailable` unless a read quorum of every group answers. A loss of etcd loses nothing.
+      security: [{backend: []}]
+      responses:
+        "200": {$ref: "#/components/responses/StreamList"}
         default: {$ref: "#/components/responses/Error"}
   /v1/streams:
     post:
@@ -391,6 +454,16 @@ components:
     Stream:
       description: The stream's record.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+    StreamList:
+      description: From the latest start or resume to the earliest.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              streams:
+                type: array
+                items: {$ref: "#/components/schemas/Stream"}
     Changed:
       description: The change is committed.
       content: {application/json: {schema: {type: object, properties: {message: {type: string}}}}}
@@ -553,6 +626,8 @@ components:
         title_version: {type: integer, description: Fails with 404 unless this is 0 or the current version.}
         start_s: {type: number, minimum: 0, default: 0}
         account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
+        max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
+        link_id: {type: string, description: The signed URL whose revocation ends the stream.}
         idempotency_key:
           type: string
           description: At most 128 bytes. The same key, account, title and rendition get the same stream.

@@ -7,6 +7,8 @@
 // The tokens in the gateway's URLs. Each is one path segment.
 namespace stripecast {
 
+enum class LinkId : uint64_t {};
+
 constexpr std::string_view kHlsFileName = "master.m3u8";
 constexpr std::string_view kDashFileName = "manifest.mpd";
 

@@ -15,7 +15,8 @@ auto GetVersion(const proto::StreamRecord& record) {
 }
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
-  return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms());
+  return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
+                    record.link_revocation_unix_ms());
 }
 
 }  // namespace
@@ -47,6 +48,7 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
   target.set_is_revoked(target.is_revoked() || source.is_revoked());
   target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));
+  target.set_link_revocation_unix_ms(std::max(target.link_revocation_unix_ms(), source.link_revocation_unix_ms()));
   return is_newer || GetMonotonicFields(target) != previous_fields;
 }
 

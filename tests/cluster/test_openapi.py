@@ -58,7 +58,7 @@ def test_each_operation_exists_with_its_roles(cluster: LocalCluster) -> None:
 
 
 def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFilm) -> None:
-    parameters = {"name": "film"}
+    parameters = {"name": "film", "account": "17"}
 
     def check_call(method: str, pattern: str, body: object = None) -> Any:
         response = cluster.request(method, pattern.format_map(parameters), body)
@@ -67,7 +67,8 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
         return response.json
 
     cluster.run("ingest", make_film(), "--title", "film")
-    parameters["stream_id"] = check_call("POST", "/v1/streams", {"title": "film"})["stream_id"]
+    parameters["stream_id"] = check_call("POST", "/v1/streams", {"title": "film", "account": "17"})["stream_id"]
+    assert check_call("GET", "/v1/accounts/{account}/streams")["streams"]
     for pattern in ("/v1/status", "/v1/titles", "/v1/titles/{name}", "/v1/catalog", "/v1/streams/{stream_id}"):
         check_call("GET", pattern)
     check_call("POST", "/v1/titles/{name}/ingests", {"rendition_count": 1, "replace": True})

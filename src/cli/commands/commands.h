@@ -56,6 +56,7 @@ void AddUrlCommand(CLI::App& app, CommandContext& context);
 void AddCatalogCommands(CLI::App& app, CommandContext& context);
 void AddPreparationCommands(CLI::App& titles, CommandContext& context);
 void AddStreamCommands(CLI::App& app, CommandContext& context);
+void AddAccountCommands(CLI::App& app, CommandContext& context);
 void AddGroupCommands(CLI::App& app, CommandContext& context);
 void AddNodeCommands(CLI::App& app, CommandContext& context);
 void AddSizeCommand(CLI::App& app, CommandContext& context);

@@ -29,6 +29,8 @@ class PlayCommand {
                       ->check(MakeRangeValidator(0, 1e6));
     auto* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
     auto* account = app.add_option("--account", request_.account, "An account reference to store with the stream");
+    app.add_option("--max-streams", request_.max_streams, "Revoke the account's oldest streams beyond this number")
+        ->needs(account);
     app.add_option("--resume", resumed_stream_id_, "Continue a stream at its stored position")
         ->type_name("STREAM_ID")
         ->excludes(title, start, rendition, account);

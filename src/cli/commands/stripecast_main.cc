@@ -13,9 +13,10 @@ namespace {
 constexpr int kUsageExitStatus = 2;
 
 void AddAllCommands(CLI::App& app, CommandContext& context) {
-  for (const auto add_commands : {AddClusterCommands, AddStatusCommands, AddIngestCommand, AddPlayCommand,
-                                  AddExportCommand, AddUrlCommand, AddCatalogCommands, AddStreamCommands,
-                                  AddGroupCommands, AddNodeCommands, AddSizeCommand, AddCredentialCommands}) {
+  for (const auto add_commands :
+       {AddClusterCommands, AddStatusCommands, AddIngestCommand, AddPlayCommand, AddExportCommand, AddUrlCommand,
+        AddCatalogCommands, AddStreamCommands, AddAccountCommands, AddGroupCommands, AddNodeCommands, AddSizeCommand,
+        AddCredentialCommands}) {
     add_commands(app, context);
   }
 }

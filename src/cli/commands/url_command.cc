@@ -12,7 +12,9 @@ struct UrlCommand {
     app.add_option("--expires-in", expires_in_s, "The lifetime of the URL")
         ->type_name("SECONDS")
         ->check(MakeRangeValidator(1, 1e9));
-    app.add_option("--account", account, "An account reference to store with the URL's streams");
+    auto* account_option = app.add_option("--account", account, "An account reference to store with the URL's streams");
+    app.add_option("--max-streams", max_streams, "Revoke the account's oldest streams beyond this number")
+        ->needs(account_option);
   }
 
   void Run(CommandContext& context) const {
@@ -21,17 +23,18 @@ struct UrlCommand {
     const std::string gateway = context.LoadConfig().gateway;
     if (gateway.empty()) ThrowError("no gateway is configured: pass --gateway URL");
 
-    Json body = {{"account", account}};
+    Json body = {{"account", account}, {"max_streams", max_streams}};
     if (!title.empty()) body["title"] = title;
     if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
     const Json paths = session.CallApi({.method = "POST", .target = "/v1/urls", .body = body});
     const std::string url = JoinUrl(gateway, paths.at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));
-    context.PrintResult({{"url", url}}, url);
+    context.PrintResult({{"url", url}, {"link_id", paths.at("link_id")}}, url);
   }
 
   std::string title;
   std::string account;
   uint32_t expires_in_s = 0;
+  uint32_t max_streams = 0;
   bool is_dash = false;
   bool is_page = false;
 };

@@ -64,6 +64,8 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_title_version(request.title_version);
   message.set_start_s(ToSeconds(request.start_time));
   message.set_account(request.account);
+  message.set_link_id(request.link_id);
+  message.set_max_streams(request.max_streams);
   message.set_idempotency_key(request.idempotency_key);
   message.set_has_prefix_xor(request.has_prefix_xor);
   message.set_is_adaptive(request.adaptivity.is_adaptive);
@@ -86,6 +88,10 @@ void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
 
 void StreamApi::RevokeStream(StreamId id, Completion<> done) {
   CallApi(client_, {.method = "DELETE", .target = GetStreamPath(id)}, std::move(done));
+}
+
+void StreamApi::CheckLink(const proto::LinkClaims& link, Completion<> done) {
+  CallApi(client_, {.method = "POST", .target = "/v1/url-checks", .body = ConvertMessageToJson(link)}, std::move(done));
 }
 
 GrantRenewer StreamApi::CreateGrantRenewer() const {

@@ -6,6 +6,7 @@
 #include "client/viewer/stream_grant.h"
 #include "protocol/api_error.h"
 #include "protocol/stream_api.pb.h"
+#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 
@@ -27,6 +28,8 @@ struct AdmissionRequest {
   std::string idempotency_key;
   bool has_prefix_xor = true;
   Adaptivity adaptivity;
+  uint64_t link_id = 0;
+  uint32_t max_streams = 0;
 };
 
 struct Admission : StreamGrant {
@@ -55,6 +58,8 @@ class StreamApi {
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.
   void RevokeStream(StreamId id, Completion<> done);
+  // Fails with kPermissionDenied if `link` was revoked.
+  void CheckLink(const proto::LinkClaims& link, Completion<> done);
 
   // The client must outlive the result.
   [[nodiscard]] GrantRenewer CreateGrantRenewer() const;

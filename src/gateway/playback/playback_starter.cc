@@ -21,15 +21,24 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
   start->claims.set_stream_id(std::to_underlying(resumed_stream));
   start->done = std::move(done);
   const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
-    if (!location) return start->done(MakeRetryable(ForwardError(location)));
+    if (!location) return FinishLookup(start, ForwardError(location));
     const proto::TitleInfo& title = start->title = location->title();
     start->adaptivity = {
         .is_adaptive = true,
         .has_separate_audio = !titles_with_common_audio_.contains({title.title_id(), title.version()})};
-    if (start->claims.stream_id() != 0) return LookUpStream(start);
-    RequestAdmission(start, /*is_new_playback=*/true);
+    FinishLookup(start, {});
   };
   CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
+  StreamApi(table_.headend())
+      .CheckLink(start->claims.link(), std::bind_front(&PlaybackStarter::FinishLookup, this, start));
+}
+
+void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result) {
+  if (start->lookup_result) start->lookup_result = result;
+  if (--start->pending_lookup_count > 0) return;
+  if (!start->lookup_result) return start->done(MakeRetryable(ForwardError(start->lookup_result)));
+  if (start->claims.stream_id() != 0) return LookUpStream(start);
+  RequestAdmission(start, /*is_new_playback=*/true);
 }
 
 void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
@@ -80,7 +89,9 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
                    .rendition = *rendition,
                    .title_version = start->title.version(),
                    .account = claims.link().account(),
-                   .adaptivity = start->adaptivity},
+                   .adaptivity = start->adaptivity,
+                   .link_id = claims.link().link_id(),
+                   .max_streams = claims.link().max_streams()},
                   open_playback);
 }
 

@@ -34,12 +34,15 @@ class PlaybackStarter {
     Adaptivity adaptivity;
     GatewayReservation reservation;
     StartCallback done;
+    int pending_lookup_count = 2;  // The title and the revocation of the link, which are looked up concurrently.
+    Result<> lookup_result;
   };
   // Rendition indexes by their mean bitrate, from the highest down.
   using Ladder = std::multimap<double, RenditionIndex, std::greater<>>;
 
   // Reserves the gateway for as much of `ladder` as fits, and notes that in the claims. Returns the highest rendition.
   Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, bool is_new_playback);
+  void FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result);
   void LookUpStream(const std::shared_ptr<Start>& start);
   void RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback);
   void OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission);

@@ -88,7 +88,7 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
     MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
   });
   api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kAllGroups));
-  api.AddRoute("POST", {"/v1/urls", {"title", "account", "expires_in_s"}}, Role::kBackend,
+  api.AddRoute("POST", {"/v1/urls", {"title", "account", "expires_in_s", "max_streams"}}, Role::kBackend,
                MakeReadRoute(HandleSignUrls, Requirement::kReachableGroups));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
   api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin, [&context](const ApiCall& call) {

@@ -22,11 +22,17 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
     return MakeError(ErrorCode::kInvalidArgument, "the field \"expires_in_s\" must be a number above 0 and up to {}",
                      ToSeconds(kMaxUrlLifetime));
   }
+  const auto max_streams = call.GetField<uint32_t>("max_streams", 0);
+  if (!max_streams) return ForwardError(max_streams);
+  if (*max_streams != 0 && account->empty())
+    return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
   const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
   proto::LinkClaims link;
   link.set_link_id(loop.GenerateRandom());
   link.set_expiry_unix_s(std::chrono::ceil<std::chrono::seconds>(expiry_time.time_since_epoch()).count());
   link.set_account(*account);
+  link.set_max_streams(*max_streams);
+  link.set_signed_unix_ms(loop.GetWallTime().time_since_epoch() / 1ms);
   link.set_title(*title);
   return link;
 }
@@ -38,6 +44,7 @@ Result<Json> HandleSignUrls(const CatalogContext& context, const ApiCall& call) 
   if (!link) return ForwardError(link);
   const std::string token = SignClaims(context.headend.keys, *link);
   Json paths = {{"page_path", "/player/#" + token}, {"link_path", fmt::format("/links/{}/", token)}};
+  paths["link_id"] = FormatId(LinkId{link->link_id()});
   if (link->title().empty()) return paths;
   const proto::TitleRecord* title = context.store.FindByName(link->title());
   if (title == nullptr || FindCurrentVersion(*title) == nullptr) return MakeTitleNotFoundError(link->title());

@@ -206,24 +206,30 @@ void PositionQuorum::FlushReads() {
 void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done) {
   *request.mutable_fence() = fence_;
   const proto::GroupConfig& config = context_.cluster.FindGroup(fence_.group())->config;
+  ReadFromQuorum(context_, config, request, /*awaits_stragglers=*/true, lifetime_.Bind(std::move(done)));
+}
+
+void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config,
+                    const google::protobuf::MessageLite& request, bool awaits_stragglers,
+                    Completion<StreamRecordMap> done) {
   const uint32_t quorum = GetReadQuorum(config.slots_size());
   const auto merger = std::make_shared<PageMerger>();
   const auto counter = std::make_shared<QuorumCounter>(
-      config, quorum, lifetime_.Bind([merger, quorum, done = std::move(done)](const Result<>& result) mutable {
+      config, quorum, [merger, quorum, done = std::move(done)](const Result<>& result) mutable {
         if (!result) return done(ForwardError(result));
         done(merger->TakeRecords(quorum));
-      }));
-  const std::shared_ptr<Timer> straggler_timer = context_.loop.CreateTimer([counter] { counter->Complete({}); });
-  const auto handle_page = [merger, counter, straggler_timer](SlotIndex slot, const Result<proto::StreamPage>& page) {
+      });
+  const std::shared_ptr<Timer> straggler_timer = context.loop.CreateTimer([counter] { counter->Complete({}); });
+  const auto handle_page = [=](SlotIndex slot, const Result<proto::StreamPage>& page) {
     if (page) merger->AddPage(slot, *page);
     counter->RecordAnswer(page);
     if (!counter->HasQuorum()) return;
-    if (counter->HasAllAnswers()) return counter->Complete({});
+    if (counter->HasAllAnswers() || !awaits_stragglers) return counter->Complete({});
     if (!straggler_timer->IsRunning()) straggler_timer->StartAfter(kStragglerTimeout);
   };
   for (int slot = 0; slot < config.slots_size(); ++slot) {
-    context_.rpc_client.Call<proto::StreamPage>(config.slots(slot).internal_address(), request, kNodeTimeout,
-                                                std::bind_front(handle_page, slot));
+    context.rpc_client.Call<proto::StreamPage>(config.slots(slot).internal_address(), request, kNodeTimeout,
+                                               std::bind_front(handle_page, slot));
   }
 }
 

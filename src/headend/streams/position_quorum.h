@@ -45,6 +45,12 @@ class PositionQuorum {
   Lifetime lifetime_;
 };
 
+// Sends `request`, whose response is StreamPage, to every node of `config`, and merges the records of a read quorum.
+// With `awaits_stragglers`, it waits briefly for the other nodes too.
+void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config,
+                    const google::protobuf::MessageLite& request, bool awaits_stragglers,
+                    Completion<StreamRecordMap> done);
+
 // Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded.
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
                      Duration timeout, Completion<> done);

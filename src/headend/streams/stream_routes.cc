@@ -24,6 +24,9 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
     return MakeError(ErrorCode::kInvalidArgument, "account and idempotency_key may have at most {} bytes each",
                      kMaxReferenceLength);
   }
+  if (request.max_streams() != 0 && request.account().empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
+  }
   if (request.title().empty()) return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is required");
   const proto::TitleRecord* title = catalog.FindByName(request.title());
   const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
@@ -37,6 +40,8 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   record.set_viewer_epoch(1);
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_account(request.account());
+  ticket.set_link_id(request.link_id());
+  ticket.set_max_streams(request.max_streams());
   ticket.set_title_id(title->title_id());
   ticket.set_title_version(version->version());
   ticket.set_rendition(request.rendition());
@@ -231,22 +236,26 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
 RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
   return [this, call](const Result<proto::StreamRecord>& record) {
     if (!record) return call.Fail(ForwardError(record));
-    const proto::Ticket& ticket = record->ticket();
-    proto::StreamInfo info;
-    info.set_stream_id(ticket.stream_id());
-    info.set_account(ticket.account());
-    info.set_title_id(ticket.title_id());
-    if (const auto* title = context_.catalog.FindById(TitleId{ticket.title_id()})) info.set_title(title->name());
-    info.set_title_version(ticket.title_version());
-    info.set_rendition(ticket.rendition());
-    info.set_group(ticket.group());
-    info.set_position_s(ToSeconds(Duration(record->position_us())));
-    info.set_state(GetStateName(*record));
-    info.set_update_unix_s(GetUpdateTime(*record).time_since_epoch() / 1s);
-    info.set_viewer_epoch(record->viewer_epoch());
-    info.set_resume_epoch(ticket.resume_epoch());
-    call.Reply(ConvertMessageToJson(info));
+    call.Reply(DescribeStream(context_.catalog, *record));
   };
+}
+
+Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& record) {
+  const proto::Ticket& ticket = record.ticket();
+  proto::StreamInfo info;
+  info.set_stream_id(ticket.stream_id());
+  info.set_account(ticket.account());
+  info.set_title_id(ticket.title_id());
+  if (const auto* title = catalog.FindById(TitleId{ticket.title_id()})) info.set_title(title->name());
+  info.set_title_version(ticket.title_version());
+  info.set_rendition(ticket.rendition());
+  info.set_group(ticket.group());
+  info.set_position_s(ToSeconds(Duration(record.position_us())));
+  info.set_state(GetStateName(record));
+  info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
+  info.set_viewer_epoch(record.viewer_epoch());
+  info.set_resume_epoch(ticket.resume_epoch());
+  return ConvertMessageToJson(info);
 }
 
 }  // namespace stripecast

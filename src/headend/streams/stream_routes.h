@@ -34,4 +34,7 @@ class StreamRoutes {
   Lifetime lifetime_;
 };
 
+// Returns the JSON form of the StreamInfo of `record`.
+Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& record);
+
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #include "headend/streams/stream_service.h"
 
+#include "headend/streams/account_routes.h"
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
@@ -47,7 +48,9 @@ class StreamServiceImpl final : public StreamService {
       : options_(std::move(options)),
         context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
         router_(context_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
-        routes_(headend, context_, router_) {
+        routes_(headend, context_, router_),
+        accounts_(context_, router_),
+        account_routes_(headend.api, context_, accounts_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
           ExecuteOperation(std::move(operation), [responder](const Result<proto::StreamRecord>& record) {
@@ -98,9 +101,11 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    group->coordinator.ExecuteOperation(std::move(operation), [group, entry](Result<proto::StreamRecord> record) {
+    const bool is_reservation = operation.kind() == proto::StreamOperation::RESERVE;
+    group->coordinator.ExecuteOperation(std::move(operation), [=, this](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
+      if (record && is_reservation) accounts_.EnforceStreamLimit(record->ticket());
       completion(std::move(record));
     });
   }
@@ -109,6 +114,8 @@ class StreamServiceImpl final : public StreamService {
   StreamContext context_;
   StreamRouter router_;
   StreamRoutes routes_;
+  AccountDirectory accounts_;
+  AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
 };
 

@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <optional>
+#include <set>
 
 #include "node/position/position_frame.h"
 
@@ -21,6 +22,16 @@ constexpr size_t kIdFilterSize = size_t{1} << 16;
 size_t GetIdFilterIndex(StreamId id) {
   constexpr int kBitCount = std::countr_zero(PositionArchive::kRecentFileCount * kIdFilterSize);
   return (std::to_underlying(id) >> (64 - kBitCount)) % kIdFilterSize;
+}
+
+uint32_t HashAccount(std::string_view account) { return static_cast<uint32_t>(std::hash<std::string_view>()(account)); }
+
+std::vector<uint32_t> HashAccounts(const StreamRecordMap& records) {
+  std::set<uint32_t> hashes;
+  for (const auto& [id, record] : records) {
+    hashes.insert({HashAccount(record.ticket().account()), static_cast<uint32_t>(record.ticket().link_id())});
+  }
+  return {hashes.begin(), hashes.end()};
 }
 
 std::string GetFilePath(uint32_t file_index) {
@@ -83,6 +94,15 @@ bool PositionArchive::MayHaveRecentRecord(StreamId id) const {
   return HasFile(file) && (filter.empty() || filter[GetIdFilterIndex(id)]);
 }
 
+bool PositionArchive::MayHaveMatch(FileId file, const proto::FindStreams& request) const {
+  if (!HasFile(file)) return false;
+  const auto hashes = account_hashes_.find(std::to_underlying(file));
+  return hashes == account_hashes_.end() ||
+         (!request.account().empty() && std::ranges::binary_search(hashes->second, HashAccount(request.account()))) ||
+         (request.link_id() != 0 &&
+          std::ranges::binary_search(hashes->second, static_cast<uint32_t>(request.link_id())));
+}
+
 void PositionArchive::UpdateFile(FileId file, Update update, FileCompletion done) {
   operations_.push_back({std::to_underlying(file), std::move(update), std::move(done)});
   if (operations_.size() == 1) StartOperation();
@@ -130,6 +150,7 @@ void PositionArchive::ApplyUpdate(StreamRecordMap records) {
 
 void PositionArchive::FinishOperation(Result<StreamRecordMap> result) {
   const uint32_t file_index = operations_.front().file_index;
+  if (result && stored_files_[file_index]) account_hashes_[file_index] = HashAccounts(*result);
   if (result && file_index < kRecentFileCount) {
     id_filters_[file_index].assign(kIdFilterSize, false);
     for (const auto& [id, record] : *result) id_filters_[file_index][GetIdFilterIndex(id)] = true;

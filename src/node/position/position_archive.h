@@ -13,8 +13,8 @@ namespace stripecast {
 
 // The records of idle streams: two hash tables on disk. Each file holds one range of ids, whose high bits are uniformly
 // distributed. The recent files are few, so that each can take new records every minute. The bucket files are many, so
-// that each stays small. Memory does not depend on the number of records. Operations run one at a time, and the
-// queued reads of a file share the result of its current operation. Not thread-safe.
+// that each stays small. Memory is 4 bytes for each account and link in each file. Operations run one at a time, and
+// the queued reads of a file share the result of its current operation. Not thread-safe.
 class PositionArchive {
  public:
   // Recent files sort before bucket files.
@@ -46,6 +46,8 @@ class PositionArchive {
   [[nodiscard]] bool HasFile(FileId file) const { return stored_files_[std::to_underlying(file)]; }
   // Returns false only if no recent file has a record of `id`.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const;
+  // Returns false only if `file` has no record that matches `request`.
+  [[nodiscard]] bool MayHaveMatch(FileId file, const proto::FindStreams& request) const;
 
   // Durably applies `update`, which may be empty, to `file` and drops the records that are older than
   // kPositionRetention. Returns all records of the file.
@@ -69,6 +71,8 @@ class PositionArchive {
   std::bitset<kRecentFileCount + kBucketCount> stored_files_;
   // For each recent file, a Bloom filter of its ids with one hash function. It is empty until the file has been read.
   std::array<std::vector<bool>, kRecentFileCount> id_filters_;
+  // The sorted hashes of the accounts and link ids in each file that has been read, by file index.
+  std::map<uint32_t, std::vector<uint32_t>> account_hashes_;
   std::list<Operation> operations_;
   Lifetime lifetime_;
 };

@@ -45,6 +45,7 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::WriteStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleWrite, this));
   server.AddMethod<proto::ReadStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleRead, this));
   server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
+  server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
 }
 
@@ -105,6 +106,13 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
                        if (page) page->set_is_current(is_current);
                        ReplyWithPage(responder)(std::move(page));
                      });
+}
+
+void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
+  if (!assignment_ || assignment_->first != request.group_id() || !CanAnswerReads()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node has not caught up with the requested group"));
+  }
+  store_.FindRecords(request, ReplyWithPage(responder));
 }
 
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {

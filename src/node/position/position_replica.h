@@ -42,6 +42,7 @@ class PositionReplica {
   void HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder);
   void HandleRead(const proto::ReadStreams& request, const RpcResponder& responder);
   void HandleScan(const proto::ScanStreams& request, const RpcResponder& responder);
+  void HandleFind(const proto::FindStreams& request, const RpcResponder& responder);
   void HandleImport(const proto::ImportStreams& request, const RpcResponder& responder);
 
   void HandleMembershipChange();

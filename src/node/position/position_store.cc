@@ -102,13 +102,34 @@ void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<pr
   MergeFiles(std::move(files), std::move(add_records), CompleteWithPage(page, std::move(done)));
 }
 
+void PositionStore::FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done) {
+  const auto page = std::make_shared<proto::StreamPage>();
+  const auto add_match = [page, request](const proto::StreamRecord& record) {
+    if ((!request.account().empty() && record.ticket().account() == request.account()) ||
+        (request.link_id() != 0 && record.ticket().link_id() == request.link_id())) {
+      *page->add_records() = record;
+    }
+  };
+  for (const auto& [id, entry] : log_.entries()) add_match(entry->record);
+  FileMap files;
+  constexpr uint32_t kFileCount = PositionArchive::kRecentFileCount + PositionArchive::kBucketCount;
+  for (uint32_t index = 0; request.includes_archive() && index < kFileCount; ++index) {
+    const PositionArchive::FileId file{index};
+    if (archive_.MayHaveMatch(file, request)) files.try_emplace(file);
+  }
+  auto add_matches = [add_match](const StreamRecordMap& records) {
+    std::ranges::for_each(records | std::views::values, add_match);
+  };
+  MergeFiles(std::move(files), std::move(add_matches), CompleteWithPage(page, std::move(done)));
+}
+
 void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> done) {
   FileMap files;
   for (const proto::StreamRecord& record : page.records()) {
     const StreamId id = GetStreamId(record);
     const uint32_t bucket = PositionArchive::GetBucket(id);
     const bool is_recent = GetAge(record) < kMinBucketAge;
-    if (log_.entries().contains(id) || (is_recent && (is_disk_full_ || !IsIdle(record)))) {
+    if (log_.entries().contains(id) || IsLinkRevocation(record) || (is_recent && (is_disk_full_ || !IsIdle(record)))) {
       log_.MergeRecord(record);
     } else {
       const auto file = is_recent ? PositionArchive::GetRecentFile(bucket) : PositionArchive::GetBucketFile(bucket);
@@ -132,6 +153,7 @@ bool PositionStore::IsReserved(const proto::StreamRecord& record) const {
 }
 
 bool PositionStore::IsIdle(const proto::StreamRecord& record) const {
+  if (IsLinkRevocation(record)) return GetAge(record) > kPositionRetention;
   if (IsReserved(record)) return GetAge(record) >= kReservationResidency;
   return GetAge(record) >= (record.is_revoked() ? kRevokedResidency : kEndedResidency);
 }

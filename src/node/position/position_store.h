@@ -32,6 +32,8 @@ class PositionStore {
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
   // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
   void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
+  // Returns the records that match `request`. A stream may have several, which the caller merges.
+  void FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done);
   // Merges a page of another node. It is durable after `done` and a sync of the log.
   void ImportRecords(const proto::StreamPage& page, Completion<> done);
 

@@ -1,0 +1,56 @@
+#include "cli/commands/commands.h"
+#include "cli/commands/text_format.h"
+
+namespace stripecast {
+namespace {
+
+// Prints the streams that the request returns.
+void PrintStreams(CommandContext& context, const std::string& method, const std::string& target) {
+  const Json streams = context.OpenSession(Role::kBackend).CallApi({.method = method, .target = target}).at("streams");
+  Table table = {{"STREAM", "STATE", "POSITION", "TITLE"}};
+  for (const Json& stream : streams) {
+    table.push_back(
+        {stream.at("stream_id"), stream.at("state"), FormatDuration(stream.at("position_s")), stream.at("title")});
+  }
+  context.PrintResult(streams, FormatTable(std::move(table)));
+}
+
+struct AccountCommand {
+  void AddOptions(CLI::App& app) { app.add_option("ACCOUNT", account, "The account reference")->required(); }
+  [[nodiscard]] std::string GetPath() const { return "/v1/accounts/" + EncodeUrlComponent(account); }
+
+  std::string account;
+};
+
+struct ListStreamsCommand : AccountCommand {
+  void Run(CommandContext& context) const { PrintStreams(context, "GET", GetPath() + "/streams"); }
+};
+
+struct ListPositionsCommand : AccountCommand {
+  void Run(CommandContext& context) const { PrintStreams(context, "GET", GetPath() + "/positions"); }
+};
+
+struct RevokeAccountCommand : AccountCommand {
+  void Run(CommandContext& context) const { PrintStreams(context, "DELETE", GetPath() + "/streams"); }
+};
+
+struct RevokeUrlCommand {
+  void AddOptions(CLI::App& app) { app.add_option("LINK_ID", link_id, "From `stripecast url --json`")->required(); }
+  void Run(CommandContext& context) const {
+    PrintStreams(context, "DELETE", "/v1/urls/" + EncodeUrlComponent(link_id));
+  }
+
+  std::string link_id;
+};
+
+}  // namespace
+
+void AddAccountCommands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = AddCommandGroup(app, "accounts", "List or revoke an account's streams and URLs");
+  AddCommand<ListStreamsCommand>(group, context, "streams", "List an account's active streams");
+  AddCommand<ListPositionsCommand>(group, context, "positions", "List an account's position in each title");
+  AddCommand<RevokeAccountCommand>(group, context, "revoke", "Revoke an account's streams and signed URLs");
+  AddCommand<RevokeUrlCommand>(group, context, "revoke-url", "Revoke a signed URL and the streams that it started");
+}
+
+}  // namespace stripecast
