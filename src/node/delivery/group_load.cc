@@ -12,6 +12,7 @@ GroupLoad SummarizeGroupLoad(std::span<const proto::NodeLoad> loads, bool is_slo
                   .is_short_of_capacity = affects_group(
                       [](const proto::NodeLoad& load) { return load.capacity_share() < kMinCapacityShare; })};
   for (const proto::NodeLoad& load : loads) {
+    if (load.capacity_share() >= kMinCapacityShare) group.serving_slots |= load.reachable_slot_mask();
     if (group.is_late && load.has_admission_cutoff()) {
       group.admission_cutoff = std::min(group.admission_cutoff, load.admission_cutoff());
     }

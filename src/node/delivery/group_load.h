@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/ids.h"
 #include "node/scheduling/priority.h"
 #include "protocol/node_status.pb.h"
 
@@ -16,6 +17,8 @@ struct GroupLoad {
   bool is_late = false;
   // In the same sense, the group is short of capacity.
   bool is_short_of_capacity = false;
+  // These slots reach viewers at full speed.
+  SlotMask serving_slots = 0;
   // The streams that were admitted later are shed.
   AdmissionTime admission_cutoff = kNoCutoff;
 };

@@ -11,12 +11,18 @@ constexpr double kMaxProbeRateShare = 0.7;
 constexpr int kMaxFailureSurplus = 8;
 // An excluded node has no reads that could fail. This exceeds the default spare_delay_s.
 constexpr Duration kDiskFaultDuration = 20s;
+constexpr int kMinStalledFlowCount = 8;
+// Only viewers that try the node again can show that a partition has ended.
+constexpr Duration kPartitionDuration = 3s;
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path)
+HealthMonitor::HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path,
+                             Callback<> on_partitioned)
     : loop_(store.loop()),
       membership_(membership),
+      egress_(data_path.egress()),
+      on_partitioned_(std::move(on_partitioned)),
       max_bytes_per_second_(data_path.disk_scheduler().max_bytes_per_second()),
       probe_(store, data_path) {}
 
@@ -30,16 +36,29 @@ void HealthMonitor::RecordRead(bool has_failed) {
 void HealthMonitor::Update(const proto::NodeLoad& load) {
   const TimePoint now = loop_.Now();
   UpdateDetector(load, now);
+  CheckViewerReachability(now);
   // A node that was replaced for its disk must not be reinstated merely because time has passed.
   if (membership_.GetSlot()) has_disk_fault_ = now < disk_fault_end_time_;
 
-  const bool is_lagging = has_disk_fault_ || detector_.is_lagging();
+  const bool is_lagging = has_disk_fault_ || now < partition_end_time_ || detector_.is_lagging();
   if (std::exchange(is_lagging_, is_lagging) == is_lagging) return;
   membership_.SetLagging(is_lagging);
   if (!is_lagging) return spdlog::info("this node no longer lags");
   if (has_disk_fault_) return spdlog::warn("this node lags: most of its reads fail");
+  if (now < partition_end_time_) return spdlog::warn("this node lags: it reaches no viewer");
   spdlog::warn("this node lags: it has a backlog of {:.1f} s at {:.0f}% of its configured rate", load.backlog_s(),
                100 * load.capacity_share());
+}
+
+void HealthMonitor::CheckViewerReachability(TimePoint now) {
+  const int stall_count = egress_.stalled_flow_count();
+  handled_stall_count_ = std::min(handled_stall_count_, stall_count);
+  if (stall_count - handled_stall_count_ < kMinStalledFlowCount) return;
+  const std::vector<proto::NodeLoad> peer_loads = membership_.ListPeerLoads();
+  if (2 * std::ranges::count(peer_loads, 0U, &proto::NodeLoad::reachable_slot_mask) >= std::ssize(peer_loads)) return;
+  handled_stall_count_ = stall_count;
+  partition_end_time_ = now + kPartitionDuration;
+  on_partitioned_();
 }
 
 void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {

@@ -8,11 +8,12 @@ namespace stripecast {
 // Tells a node's group when the node lags. Viewers then exclude it, and a spare replaces it if that lasts.
 //
 // Besides the verdict of LagDetector, a node lags if it cannot read most of its units: it reconstructs them without
-// prefix XOR, which costs its peers more than admission has reserved. Not thread-safe.
+// prefix XOR, which costs its peers more than admission has reserved. It also lags if it cannot reach any viewer
+// while most peers can. Not thread-safe.
 class HealthMonitor {
  public:
-  // The referents must outlive the monitor.
-  HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path);
+  // `on_partitioned` runs when the node finds that it reaches no viewer. The referents must outlive the monitor.
+  HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path, Callback<> on_partitioned);
 
   // Called for each read of a unit for a viewer.
   void RecordRead(bool has_failed);
@@ -21,15 +22,20 @@ class HealthMonitor {
 
  private:
   void UpdateDetector(const proto::NodeLoad& load, TimePoint now);
+  void CheckViewerReachability(TimePoint now);
 
   EventLoop& loop_;
   Membership& membership_;
+  const EgressScheduler& egress_;
+  Callback<> on_partitioned_;
   double max_bytes_per_second_;
   LagDetector detector_;
   ThroughputProbe probe_;
   TimePoint update_time_ = loop_.Now();
   int failure_surplus_ = 0;  // Failed reads minus successful ones, and at least 0.
   TimePoint disk_fault_end_time_;
+  int handled_stall_count_ = 0;
+  TimePoint partition_end_time_;
   bool has_disk_fault_ = false;
   bool is_lagging_ = false;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace stripecast {
 namespace {
@@ -21,6 +22,9 @@ constexpr Duration kMaxOvertakenBacklog = 700ms;
 // Makes a viewer fill its buffer before the first frame, so that its next units too wait for their nodes' slack.
 constexpr Duration kOverloadBacklog = 1s;
 constexpr Duration kMinStartupBacklogDuration = 2s;
+constexpr Duration kMaxDeliveryGap = 500ms;
+// Covers the viewers' hold-down, and the units that are released during it.
+constexpr Duration kFaultMemory = 20s;
 
 }  // namespace
 
@@ -36,6 +40,8 @@ LoadMonitor::LoadMonitor(EventLoop& loop, Membership& membership, DataPath& data
   membership.SetLoad(load);
   timer_->StartAfter(kHeartbeatInterval);
 }
+
+bool LoadMonitor::WasFaulty(SlotIndex slot) const { return update_time_ - fault_times_[slot] < kFaultMemory; }
 
 Duration LoadMonitor::EstimateStartupBacklog() const {
   return std::max(
@@ -60,6 +66,9 @@ void LoadMonitor::Update() {
   if (const auto slot = membership_.GetSlot(); slot && !HasSlot(suspected_slots, *slot)) loads.push_back(load);
   group_load_ = SummarizeGroupLoad(loads, suspected_slots != 0);
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
+  for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
+    if (!HasSlot(group_load_.serving_slots, slot)) fault_times_[slot] = now;
+  }
 
   if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s) empty_queue_time_ = now;
   if (group_load_.is_short_of_capacity && std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
@@ -73,10 +82,16 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
   const EgressScheduler& egress = data_path_.egress();
   disk.MeasureServiceRate();
   const double sent_bytes = egress.GetSentByteCount() - std::exchange(sent_byte_count_, egress.GetSentByteCount());
+  const double seconds = ToSeconds(now - std::exchange(update_time_, now));
+  // An average over about a second.
+  egress_bytes_per_second_ = std::lerp(egress_bytes_per_second_, sent_bytes / seconds, std::min(seconds, 1.0));
   proto::NodeLoad load;
-  load.set_egress_bytes_per_second(static_cast<float>(sent_bytes / ToSeconds(now - std::exchange(update_time_, now))));
+  load.set_egress_bytes_per_second(static_cast<float>(egress_bytes_per_second_));
   load.set_capacity_share(static_cast<float>(disk.GetCapacityShare()));
   load.set_backlog_s(static_cast<float>(ToSeconds(GetBacklog(WorkClass::kScheduled))));
+  if (now - egress.last_viewer_delivery_time() < kMaxDeliveryGap) {
+    load.set_reachable_slot_mask(membership_.GetSlot().transform(GetSlotBit).value_or(0));
+  }
   // At full speed, a burst is shed only if slack cannot absorb it.
   const AdmissionTime cutoff =
       disk.queue().FindAdmissionCutoff(load.capacity_share() < kMinCapacityShare ? kShortfallRateShare : 1, now);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "node/delivery/group_load.h"
 #include "node/reconstruction/data_path.h"
 
@@ -14,6 +16,8 @@ class LoadMonitor {
               Callback<const proto::NodeLoad&> on_measured);
 
   [[nodiscard]] const GroupLoad& group_load() const { return group_load_; }
+  // Returns whether `slot` has recently failed to serve viewers. Admission reserves reconstructions only for that.
+  [[nodiscard]] bool WasFaulty(SlotIndex slot) const;
   // See proto::UnitSlice::backlog_ms.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // See proto::DeliveryStatus::has_startup_backlog.
@@ -33,7 +37,9 @@ class LoadMonitor {
   TimePoint update_time_ = loop_.Now();
   double sent_byte_count_ = 0;                 // At update_time_.
   TimePoint empty_queue_time_ = update_time_;  // When no start, seek or stalled stream was last waiting.
+  double egress_bytes_per_second_ = 0;
   TimePoint shortfall_end_time_;
+  std::array<TimePoint, kMaxGroupSize> fault_times_{};
   std::unique_ptr<Timer> timer_;
 };
 

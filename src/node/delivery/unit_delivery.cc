@@ -25,6 +25,11 @@ void UnitDelivery::Update(Priority priority) {
       is_reserved_ || (priority.work_class != WorkClass::kExcess &&
                        stream_.context.reservations.TryCharge(MakeReservationRequest(priority.work_class), now));
   if (!is_reserved_) priority = {WorkClass::kExcess, now, priority.admission_time};
+  // The viewer's path, not a node, is the likely cause, so this work may use only the others' spare slack.
+  if (priority.work_class == WorkClass::kScheduled && push_.plan.is_reconstructed &&
+      !stream_.context.load_monitor.WasFaulty(stream_.schedule.planner().GetStoringSlot(push_.unit))) {
+    priority = {WorkClass::kStartup, start_time_, priority.admission_time};
+  }
   if (priority.work_class != push_.priority.work_class ||
       priority.deadline + kMinDeadlineChange < push_.priority.deadline) {
     SetPriority(priority);

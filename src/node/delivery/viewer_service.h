@@ -8,7 +8,8 @@
 namespace stripecast {
 
 // Holds a node's subscriptions: at most one for each session of a stream. It passes changes of the group on to the
-// viewers, and ends every subscription when the node loses its slot. Not thread-safe.
+// viewers, and ends every subscription when the node loses its slot or reaches no viewer. The latter
+// frees the units that the connections hold. Not thread-safe.
 class ViewerService final : private Subscription::Owner {
  public:
   // Connections beyond this count are closed at once.

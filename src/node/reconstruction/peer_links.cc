@@ -82,7 +82,7 @@ void PeerLinks::ProbePeers() {
     ++probe_count;
     Link& link = GetOutgoingLink(last_probed_slot_);
     if (!link.flow.is_idle()) continue;
-    link.flow.RecordWrite(padding.size());
+    link.flow.RecordProbe(padding.size());
     link.channel->Send(proto::ChainMessage(), padding);
   }
 }

@@ -14,7 +14,8 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
       egress_(egress),
       max_bytes_per_second_(std::min(disk_mib_s * (1 << 20), egress.max_bytes_per_second())),
       queue_(max_bytes_per_second_, slack_guard, loop_.Now()),
-      meter_(max_bytes_per_second_, loop_.Now()),
+      payload_meter_(max_bytes_per_second_, loop_.Now()),
+      capacity_meter_(payload_meter_),
       device_read_bytes_(
           GetCounter(runtime.metrics, "device_read_bytes_total", "Piece bytes that were in no cache when read.")) {
   egress.SetProgressHandler(lifetime_.Bind([this] { StartOperations(); }));
@@ -51,11 +52,15 @@ void DiskScheduler::Cancel(OperationId id) {
 }
 
 void DiskScheduler::MeasureServiceRate() {
-  if (operations_.empty()) meter_.RecordEmptyQueue();
+  const bool was_busy = !std::exchange(was_queue_empty_, false) && !operations_.empty();
   // The link also carries data from caches, and a hop may read several pieces for one transfer.
   const double sent_bytes = egress_.GetSentByteCount() - std::exchange(sent_byte_count_, egress_.GetSentByteCount());
-  meter_.EndInterval(std::max(sent_bytes, std::exchange(started_byte_count_, 0)), loop_.Now());
-  queue_.set_bytes_per_second(meter_.rate_share() * max_bytes_per_second_);
+  const double payload_bytes = std::max(sent_bytes, std::exchange(started_byte_count_, 0));
+  const double overhead_bytes =
+      egress_.overhead_byte_count() - std::exchange(overhead_byte_count_, egress_.overhead_byte_count());
+  payload_meter_.EndInterval(payload_bytes, was_busy, loop_.Now());
+  capacity_meter_.EndInterval(payload_bytes + overhead_bytes, was_busy, loop_.Now());
+  queue_.set_bytes_per_second(payload_meter_.rate_share() * max_bytes_per_second_);
 }
 
 void DiskScheduler::SetAdmissionCutoff(AdmissionTime cutoff) {
@@ -64,7 +69,7 @@ void DiskScheduler::SetAdmissionCutoff(AdmissionTime cutoff) {
 }
 
 DiskScheduler::OperationId DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
-  if (operations_.empty()) meter_.RecordEmptyQueue();
+  if (operations_.empty()) was_queue_empty_ = true;
   auto operation = std::make_unique<Operation>(WorkQueue::Job{priority, byte_count}, std::move(start));
   queue_.Insert(*operation);
   const OperationId id = operation->sequence;

@@ -43,8 +43,8 @@ class DiskScheduler {
   [[nodiscard]] const WorkQueue& queue() const { return queue_; }
   // Returns the configured rate of the link or the disk, whichever is less.
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
-  // Returns the share of that rate which the node achieves.
-  [[nodiscard]] double GetCapacityShare() const { return meter_.rate_share(); }
+  // Returns the share of that rate which the node achieves, including what it retransmits to congested viewers.
+  [[nodiscard]] double GetCapacityShare() const { return capacity_meter_.rate_share(); }
 
  private:
   struct Operation : WorkQueue::Job {
@@ -61,9 +61,12 @@ class DiskScheduler {
   WorkQueue queue_;
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
   int active_read_count_ = 0;
-  ServiceRateMeter meter_;
-  double started_byte_count_ = 0;  // Since the last measurement.
-  double sent_byte_count_ = 0;     // At the last measurement.
+  ServiceRateMeter payload_meter_;
+  ServiceRateMeter capacity_meter_;
+  bool was_queue_empty_ = true;     // Since the last measurement.
+  double started_byte_count_ = 0;   // Since the last measurement.
+  double sent_byte_count_ = 0;      // At the last measurement.
+  double overhead_byte_count_ = 0;  // At the last measurement.
   prometheus::Counter& device_read_bytes_;
   Lifetime lifetime_;
 };

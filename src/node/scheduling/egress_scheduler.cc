@@ -32,7 +32,10 @@ void EgressScheduler::Flow::SetExpectedRate(double bytes_per_second) {
   window_.SetExpectedRate(bytes_per_second > 0 ? std::min(bytes_per_second, link_rate) : link_rate);
 }
 
-void EgressScheduler::Flow::RecordWrite(size_t length) { scheduler_.RecordWrite(this, length, scheduler_.loop_.Now()); }
+void EgressScheduler::Flow::RecordProbe(size_t length) {
+  scheduler_.overhead_byte_count_ += static_cast<double>(length);
+  scheduler_.RecordWrite(this, length, scheduler_.loop_.Now());
+}
 
 bool EgressScheduler::Flow::IsStalled() const { return window_.GetStallDuration() >= kStallTimeout; }
 
@@ -49,16 +52,9 @@ void EgressScheduler::Flow::Poll(TimePoint now) {
   if (now >= next_poll_time_) {
     const bool was_stalled = IsStalled();
     const SendWindow::Progress progress = window_.Update(channel_.GetSendStatistics(), now);
-    // A lower estimate counts delivered bytes, so it already leaves room for retransmissions.
-    if (scheduler_.estimator_.bytes_per_second() == scheduler_.max_bytes_per_second_) {
-      scheduler_.ChargeLink(progress.retransmitted_bytes, now);
-    }
-    // An unreachable receiver says nothing about the link, and is not worth frequent polls.
-    if (IsStalled()) {
-      next_poll_time_ = now + (kStallTimeout / 4);
-    } else {
-      scheduler_.estimator_.RecordProgress(progress, is_peer_);
-    }
+    scheduler_.RecordProgress(progress, *this, now);
+    if (IsStalled()) next_poll_time_ = now + (kStallTimeout / 4);
+    if (IsStalled() && !was_stalled && !is_peer_) ++scheduler_.stalled_flow_count_;
     if (IsStalled() != was_stalled && on_stall_changed_) on_stall_changed_();
     if (!window_.IsFull() && !channel_.IsBlocked()) ResumeTransfers();
   }
@@ -122,6 +118,20 @@ bool EgressScheduler::IsSaturated(const Priority& priority) const {
 void EgressScheduler::ChargeLink(double byte_count, TimePoint now) {
   const double max_seconds = link_seconds_.GetBalance(now) + kMaxDeficitSeconds;
   link_seconds_.Consume(std::min(byte_count / estimator_.bytes_per_second(), max_seconds), now);
+}
+
+void EgressScheduler::RecordProgress(const SendWindow::Progress& progress, const Flow& flow, TimePoint now) {
+  // A lower estimate counts delivered bytes, so it already leaves room for retransmissions.
+  if (estimator_.bytes_per_second() == max_bytes_per_second_) {
+    ChargeLink(progress.retransmitted_bytes, now);
+    overhead_byte_count_ += progress.retransmitted_bytes;
+  }
+  // An unreachable receiver says nothing about the link's rate.
+  if (!flow.IsStalled()) estimator_.RecordProgress(progress, flow.is_peer_);
+  if (!flow.is_peer_ && progress.delivered_bytes > 0) {
+    last_viewer_delivery_time_ = now;
+    stalled_flow_count_ = 0;
+  }
 }
 
 void EgressScheduler::Enqueue(Transfer& transfer) {

@@ -30,8 +30,8 @@ class EgressScheduler {
 
     // `bytes_per_second` is the receiver's downlink, or 0 if that is unknown.
     void SetExpectedRate(double bytes_per_second);
-    // Charges `length` bytes that the caller sends at once.
-    void RecordWrite(size_t length);
+    // Charges a probe of `length` bytes, which the caller sends at once.
+    void RecordProbe(size_t length);
 
     [[nodiscard]] bool is_idle() const { return window_.is_idle(); }
     // Returns whether the network has delivered nothing for a while, although the receiver has room.
@@ -112,6 +112,11 @@ class EgressScheduler {
 
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
+  // Of retransmissions and probes at the link's full rate.
+  [[nodiscard]] double overhead_byte_count() const { return overhead_byte_count_; }
+  [[nodiscard]] TimePoint last_viewer_delivery_time() const { return last_viewer_delivery_time_; }
+  // Of the flows to viewers that have stalled since that time.
+  [[nodiscard]] int stalled_flow_count() const { return stalled_flow_count_; }
 
  private:
   struct PendingPoll {
@@ -121,6 +126,7 @@ class EgressScheduler {
   };
 
   void ChargeLink(double byte_count, TimePoint now);
+  void RecordProgress(const SendWindow::Progress& progress, const Flow& flow, TimePoint now);
   void Enqueue(Transfer& transfer);
   void SendBatch();
   void SendSlices();
@@ -140,6 +146,9 @@ class EgressScheduler {
   Callback<> on_progress_ = [] {};
   Callback<> probe_peers_ = [] {};
   bool is_send_pending_ = false;
+  double overhead_byte_count_ = 0;
+  TimePoint last_viewer_delivery_time_;
+  int stalled_flow_count_ = 0;
   prometheus::Counter& sent_bytes_;
   uint64_t last_transfer_id_ = 0;
   std::map<uint64_t, std::pair<std::unique_ptr<Transfer>, Callback<>>> owned_transfers_;

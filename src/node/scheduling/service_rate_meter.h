@@ -15,13 +15,11 @@ class ServiceRateMeter {
   ServiceRateMeter(double max_bytes_per_second, TimePoint now)
       : max_bytes_per_second_(max_bytes_per_second), start_time_(now) {}
 
-  void RecordEmptyQueue() { was_queue_empty_ = true; }
-
   // Ends an interval in which `byte_count` bytes were served.
-  void EndInterval(double byte_count, TimePoint now) {
+  void EndInterval(double byte_count, bool was_busy, TimePoint now) {
     const double seconds = ToSeconds(now - std::exchange(start_time_, now));
     if (seconds <= 0) return;
-    const double share = std::exchange(was_queue_empty_, false) ? 1 : byte_count / seconds / max_bytes_per_second_;
+    const double share = was_busy ? byte_count / seconds / max_bytes_per_second_ : 1;
     rate_share_ = std::clamp(std::lerp(rate_share_, share, kSampleWeight), kMinShare, 1.0);
   }
 
@@ -35,7 +33,6 @@ class ServiceRateMeter {
   double max_bytes_per_second_;
   double rate_share_ = 1;
   TimePoint start_time_;
-  bool was_queue_empty_ = true;
 };
 
 }  // namespace stripecast
