@@ -3,7 +3,8 @@
 namespace stripecast {
 namespace {
 
-constexpr int kMaxActiveReadCount = 6;
+// About 10 ms of reads of 1 MiB.
+int ComputeQueueDepth(double disk_mib_s) { return static_cast<int>(std::clamp(disk_mib_s / 100, 6.0, 32.0)); }
 
 }  // namespace
 
@@ -12,6 +13,7 @@ DiskScheduler::DiskScheduler(Runtime runtime, Disk& disk, double disk_mib_s, Dur
     : loop_(runtime.loop),
       disk_(disk),
       egress_(egress),
+      max_active_read_count_(ComputeQueueDepth(disk_mib_s)),
       max_bytes_per_second_(std::min(disk_mib_s * (1 << 20), egress.max_bytes_per_second())),
       queue_(max_bytes_per_second_, slack_guard, loop_.Now()),
       payload_meter_(max_bytes_per_second_, loop_.Now()),
@@ -79,7 +81,7 @@ DiskScheduler::OperationId DiskScheduler::Enqueue(Priority priority, size_t byte
 }
 
 void DiskScheduler::StartOperations() {
-  while (!operations_.empty() && active_read_count_ < kMaxActiveReadCount) {
+  while (!operations_.empty() && active_read_count_ < max_active_read_count_) {
     const TimePoint now = loop_.Now();
     WorkQueue::Job& job = *queue_.SelectJob(now);
     if (egress_.IsSaturated(job.priority)) return;

@@ -57,6 +57,7 @@ class DiskScheduler {
   EventLoop& loop_;
   Disk& disk_;
   EgressScheduler& egress_;
+  int max_active_read_count_;
   double max_bytes_per_second_;
   WorkQueue queue_;
   std::map<OperationId, std::unique_ptr<Operation>> operations_;
