@@ -82,7 +82,7 @@ Stalled viewers in one seed each, with silent drops, on `effe34e`. Differences o
 
 The last four are candidates for deletion, after a run with crowds and more seeds.
 
-`src/node/scheduling` and `src/node/delivery` had 91 named constants and have 74, so the aim of half is missed. Gone are the socket backlog and its
+`src/node/scheduling` and `src/node/delivery` had 91 named constants and have 75, so the aim of half is missed. Gone are the socket backlog and its
 deficit, the catch-up burst, the deferral on late timers, sampled confirmations and their vetoes, the exclusion counter, the retry and idle buckets, and announcements.
 
 ## What real runs found
@@ -91,6 +91,7 @@ deficit, the catch-up burst, the deferral on late timers, sampled confirmations 
 |---|---|---|
 | A healthy node lagged during congestion | Retransmissions lowered its measured rate to 70% | Its capacity includes them; predictions still use payload |
 | A node behind a partition from its viewers ran out of memory, and starts waited 12 s | The rule that made it lag had been deleted, and the simulator does not measure memory. A queued slice keeps its whole unit | It lags again, on the evidence of stalled connections |
+| Healthy nodes lagged at 63 and 71% while another was partitioned from the viewers | Probably the recovering paths overflowed their queues | The limit is 50% while a peer reaches no viewer |
 | A slow node got no spare | Its probes passed, probably against the peers' egress of one idle 200 ms | That is an average over 1 s |
 
 With TLS, `link_shortfall.json` stalled 130 viewers at an efficiency of 0.583, and `cpu_shortfall.json` passed, in one run each.

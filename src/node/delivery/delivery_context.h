@@ -5,7 +5,7 @@
 #include "node/delivery/health_monitor.h"
 #include "node/delivery/load_monitor.h"
 #include "node/delivery/reconstruction_cache.h"
-#include "node/delivery/reservation_table.h"
+#include "node/delivery/stream_budgets.h"
 #include "node/position/position_service.h"
 #include "node/reconstruction/data_path.h"
 
@@ -22,7 +22,7 @@ struct DeliveryContext {
   ExperienceInbox& experience_inbox;
   HealthMonitor& health_monitor;
   DeliveryStatistics& statistics;
-  ReservationTable& reservations;
+  StreamBudgets& reservations;
   ReconstructionCache& reconstructions;
 };
 

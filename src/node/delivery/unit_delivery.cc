@@ -37,7 +37,7 @@ void UnitDelivery::Update(Priority priority) {
   if (is_running_ == stream_.flow.IsStalled()) is_running_ ? Stop() : Start();
 }
 
-ReservationTable::Request UnitDelivery::MakeReservationRequest(WorkClass work_class) const {
+StreamBudgets::Request UnitDelivery::MakeReservationRequest(WorkClass work_class) const {
   const ReplicaLayout& replica = *stream_.replica;
   const double reserved_rate = stream_.ticket.reserved_bits_per_second() / 8.0;
   const double rate_share = reserved_rate > replica.bytes_per_second ? replica.bytes_per_second / reserved_rate : 1;

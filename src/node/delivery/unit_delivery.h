@@ -36,7 +36,7 @@ class UnitDelivery {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  [[nodiscard]] ReservationTable::Request MakeReservationRequest(WorkClass work_class) const;
+  [[nodiscard]] StreamBudgets::Request MakeReservationRequest(WorkClass work_class) const;
   void SetPriority(const Priority& priority);
   void Start();
   void Stop();

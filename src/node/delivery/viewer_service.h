@@ -33,7 +33,7 @@ class ViewerService final : private Subscription::Owner {
   ExperienceInbox experience_inbox_;
   HealthMonitor health_monitor_;
   DeliveryStatistics statistics_;
-  ReservationTable reservations_;
+  StreamBudgets reservations_;
   ReconstructionCache reconstructions_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;

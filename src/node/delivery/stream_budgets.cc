@@ -1,4 +1,4 @@
-#include "node/delivery/reservation_table.h"
+#include "node/delivery/stream_budgets.h"
 
 namespace stripecast {
 namespace {
@@ -10,11 +10,11 @@ constexpr double kBurstSeconds = 16;
 // A longer unit is a single frame.
 constexpr Duration kMaxCost = 3s;
 
-double GetCostSeconds(const ReservationTable::Request& request) { return ToSeconds(std::min(request.cost, kMaxCost)); }
+double GetCostSeconds(const StreamBudgets::Request& request) { return ToSeconds(std::min(request.cost, kMaxCost)); }
 
 }  // namespace
 
-bool ReservationTable::TryCharge(const Request& request, TimePoint now) {
+bool StreamBudgets::TryCharge(const Request& request, TimePoint now) {
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + FromSeconds(kBurstSeconds);
     std::erase_if(media_seconds_, [now](const auto& entry) { return entry.second.GetBalance(now) >= kBurstSeconds; });
@@ -27,7 +27,7 @@ bool ReservationTable::TryCharge(const Request& request, TimePoint now) {
   return true;
 }
 
-void ReservationTable::Refund(const Request& request, TimePoint now) {
+void StreamBudgets::Refund(const Request& request, TimePoint now) {
   if (const auto entry = media_seconds_.find(request.stream); entry != media_seconds_.end()) {
     entry->second.Consume(-GetCostSeconds(request), now);
   }

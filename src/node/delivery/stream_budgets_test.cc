@@ -1,4 +1,4 @@
-#include "node/delivery/reservation_table.h"
+#include "node/delivery/stream_budgets.h"
 
 #include <gtest/gtest.h>
 
@@ -6,17 +6,17 @@ namespace stripecast {
 namespace {
 
 constexpr TimePoint kStart(1h);
-constexpr ReservationTable::Request kSeek{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/false};
-constexpr ReservationTable::Request kPlayback{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/true};
+constexpr StreamBudgets::Request kSeek{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/false};
+constexpr StreamBudgets::Request kPlayback{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/true};
 
-int CountCharges(ReservationTable& table, const ReservationTable::Request& request, Duration duration) {
+int CountCharges(StreamBudgets& table, const StreamBudgets::Request& request, Duration duration) {
   int count = 0;
   for (TimePoint now = kStart - duration; now < kStart; now += 10ms) count += table.TryCharge(request, now) ? 1 : 0;
   return count;
 }
 
-TEST(ReservationTableTest, ASeekLoopExceedsItsReservationButNeitherItsPlaybackNorOtherStreams) {
-  ReservationTable table;
+TEST(StreamBudgetsTest, ASeekLoopExceedsItsReservationButNeitherItsPlaybackNorOtherStreams) {
+  StreamBudgets table;
   EXPECT_LT(CountCharges(table, kSeek, 1s), 12);
   EXPECT_TRUE(table.TryCharge({StreamId{2}, 8, 2s}, kStart));
   for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
@@ -24,13 +24,13 @@ TEST(ReservationTableTest, ASeekLoopExceedsItsReservationButNeitherItsPlaybackNo
   }
 }
 
-TEST(ReservationTableTest, AFalsePlayheadGetsTwoUnitsOfEachStripeAndOneBurst) {
-  ReservationTable table;
+TEST(StreamBudgetsTest, AFalsePlayheadGetsTwoUnitsOfEachStripeAndOneBurst) {
+  StreamBudgets table;
   EXPECT_NEAR(CountCharges(table, kPlayback, 100 * 14s), 216, 1);
 }
 
-TEST(ReservationTableTest, FailedReconstructionsCostNothing) {
-  ReservationTable table;
+TEST(StreamBudgetsTest, FailedReconstructionsCostNothing) {
+  StreamBudgets table;
   for (int attempt = 0; attempt < 100; ++attempt) {
     ASSERT_TRUE(table.TryCharge(kSeek, kStart));
     table.Refund(kSeek, kStart);

@@ -10,7 +10,7 @@ namespace stripecast {
 // Accounts the media time that one node sends to each stream as reserved work, across the stream's connections. A
 // viewer that seeks in a loop or reports a false playhead exceeds its reservation, and then gets only spare capacity.
 // Real-time playback never exceeds it, even straight after such a loop. Not thread-safe.
-class ReservationTable {
+class StreamBudgets {
  public:
   struct Request {
     StreamId stream{};
