@@ -98,6 +98,6 @@ With TLS, `link_shortfall.json` stalled 130 viewers at an efficiency of 0.583, a
 
 ## Open
 
-`intermittent_congestion_and_partition.json` passes four simulated seeds, but stalled one viewer in each of two real runs on a busy host.
+`intermittent_congestion_and_partition.json` passes four simulated seeds, but the final code stalled 0, 1, 1 and 3 viewers in four real runs on a busy host.
 `congested_viewers_and_partition.json` stalls three in one of four seeds. The likely cause is that the units which a congested path has delayed keep their
 early deadlines when it recovers. Giving them the class of seeks was not tried.
