@@ -32,3 +32,16 @@ threshold is now 0.5. Much lower, and every failover on a busy host would refuse
 The 32-core run also had over 20,000 exclusions of healthy nodes. A node that defers reads for lack of CPU time looked like one with a slow
 disk as soon as its timers were punctual for a second, and its throughput probe then failed for the same reason. Both verdicts
 now wait until the smoothed signal is below 0.2.
+
+## Reserving CPU time instead
+
+The limit above reacted only after an overload had begun, and had no floor. Extrapolation replaced it, with an answer to each
+objection in the first table.
+
+- **A shared host.** Nodes report an id of their cores or quota, and the head-end adds up those with the same id. The cores' total busy
+  time alone would let an idle-priority compiler close a group, so it counts only as far as the node waits for a core.
+- **Background work.** Bytes that a node stores or sends for any reason count as work, so they do not look like a higher cost.
+- **A fast ramp.** The calibration omits TCP and handshakes, so it is optimistic. A group admits only a quarter of its estimate beyond the measured load.
+
+`cpu_limited.json` with TLS, one run: 2,468 viewers on 2 cores, 71% of them used, no stall through a kill and a seek burst. Starts waited
+2.7 s at the 99th percentile. The simulator at first stalled 6,478 viewers: its nodes had calibrated before their costs were set, so that run had no CPU limit.

@@ -61,7 +61,8 @@ class LoadSimulation {
         scale_(conditions_.at("scale")),
         workload_(scenario_),
         world_(scenario_.at("seed").get<uint64_t>()),
-        cluster_(world_, MakeClusterPlan(scenario_.at("cluster"))) {}
+        cluster_(world_, MakeClusterPlan(scenario_.at("cluster")),
+                 {kNodeCpuCosts.seconds_per_call, kNodeCpuCosts.seconds_per_byte * scale_}) {}
 
   void Run() {
     ConfigureSimulationLog(world_, /*is_verbose=*/true);
@@ -89,7 +90,6 @@ class LoadSimulation {
       host.max_unsent_length = std::max<size_t>(static_cast<size_t>(host.link_mbit * kUnsentBytesPerMbit), 8192);
       host.reports_local_drops = !conditions_.at("silent_drops");
       host.disk_mib_s = scenario_.at("cluster").value("disk_mib_s", 10'000.0);
-      host.cpu_costs = {kNodeCpuCosts.seconds_per_call, kNodeCpuCosts.seconds_per_byte * scale_};
       host.cpu_quota = &node_quota_;
     }
   }

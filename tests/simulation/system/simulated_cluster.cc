@@ -81,10 +81,12 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
   FormGroups();
 }
 
-SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan)
+SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan, CpuCosts node_cpu_costs)
     : world_(world), random_(world.random()), group_count_(plan.group_count), token_(IssueToken(keys_, Role::kAdmin)) {
   StartHeadends(plan.headend_count, plan.headend);
   StartNodes((group_count_ * plan.headend.group_size) + plan.spare_count, plan.node);
+  // Nodes calibrate as soon as the simulation runs.
+  for (const SimulatedServer* node : ListServers("node")) node->host().cpu_costs = node_cpu_costs;
   FormGroups();
 }
 

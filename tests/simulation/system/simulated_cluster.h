@@ -51,7 +51,7 @@ class SimulatedCluster {
  public:
   // Both run the simulation until the groups are formed. The first draws the numbers and settings from the seed.
   explicit SimulatedCluster(SimulatedWorld& world);
-  SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan);
+  SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan, CpuCosts node_cpu_costs = {});
 
   [[nodiscard]] SimulatedWorld& world() const { return world_; }
   [[nodiscard]] uint32_t group_count() const { return group_count_; }
