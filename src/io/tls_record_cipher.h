@@ -6,7 +6,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 
-struct gcm_key_data;
+struct gcm_key_data;  // NOLINT(readability-identifier-naming): intel-ipsec-mb defines this type.
 
 namespace stripecast {
 
