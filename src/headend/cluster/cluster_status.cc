@@ -130,6 +130,8 @@ Json DescribeGroup(const GroupView& group) {
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
   }
   const bool has_capacity = !IsUnavailable(group) && !group.config.is_draining();
+  std::map<std::string, uint32_t> refusal_counts;
+  for (const auto& refusals : group.admission.recent_refusals()) refusal_counts[refusals.resource()] = refusals.count();
   return {{"group", group.config.group()},
           {"size", group.config.slots_size()},
           {"version", group.config.version()},
@@ -148,8 +150,7 @@ Json DescribeGroup(const GroupView& group) {
           {"admitted_mbit", group.admission.admitted_mbit()},
           {"limiting_resource", group.admission.limiting_resource()},
           {"cpu_mbit", group.admission.cpu_mbit()},
-          {"recent_refusals", std::map<std::string, uint32_t>(group.admission.recent_refusals().begin(),
-                                                              group.admission.recent_refusals().end())},
+          {"recent_refusals", refusal_counts},
           {"utilization", group.admission.utilization()}};
 }
 

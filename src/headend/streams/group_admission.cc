@@ -221,9 +221,9 @@ proto::AdmissionStatus GroupAdmission::GetStatus() const {
   status.set_utilization(share.value);
   status.set_limiting_resource(std::string(GetResourceName(share.resource)));
   status.set_cpu_mbit(resources.cpu_mbit);
-  for (const std::string_view name : kResourceNames) (*status.mutable_recent_refusals())[std::string(name)] = 0;
+  for (const std::string_view name : kResourceNames) status.add_recent_refusals()->set_resource(std::string(name));
   for (const auto& [resource, counter] : refusals_.counters()) {
-    (*status.mutable_recent_refusals())[std::string(GetResourceName(resource))] = counter.GetCount(context_.loop.Now());
+    status.mutable_recent_refusals(std::to_underlying(resource))->set_count(counter.GetCount(context_.loop.Now()));
   }
   status.set_admitted_mbit(table_.load().played_rate / 1e6);
   status.set_is_admitting(true);
