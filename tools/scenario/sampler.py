@@ -165,6 +165,5 @@ class Sampler:
             metrics["stripecast_subscriptions"]
         )
         if self._get_time() >= self._window_start:
-            cache_bytes = metrics["stripecast_unit_cache_bytes"] + metrics["stripecast_kept_reconstruction_bytes"]
-            rss_mib = read_process_usage(process_id)[1] - cache_bytes / 2**20
+            rss_mib = read_process_usage(process_id)[1] - metrics["stripecast_unit_cache_bytes"] / 2**20
             self._observations.max_node_rss_mib = max(self._observations.max_node_rss_mib or 0, rss_mib)
