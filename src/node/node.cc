@@ -46,7 +46,7 @@ class NodeImpl final : public Node {
         lifetime_.Bind([this](Result<std::unique_ptr<Membership>> membership) {
           if (!membership) return on_fatal_error_(membership.error());
           membership_ = std::move(*membership);
-          store_ = std::make_unique<ReplicaStore>(GetContext(), *membership_);
+          store_ = std::make_unique<ReplicaStore>(GetContext(), *membership_, directory_, marker_log_);
           store_->Recover(ContinueWith(&NodeImpl::OpenPositions));
         }));
   }
@@ -59,7 +59,8 @@ class NodeImpl final : public Node {
   void StartServices() {
     cpu_monitor_ = std::make_unique<CpuMonitor>(cpu_meter_, runtime_.loop.Now());
     data_path_ = std::make_unique<DataPath>(GetContext(), *membership_, *store_);
-    storage_service_ = StorageService::Start(GetContext(), *membership_, *store_, *data_path_);
+    storage_service_ = StorageService::Start(
+        {GetContext(), runtime_.loop, *membership_, directory_, marker_log_, *store_, *data_path_});
     viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
     membership_->Start([this] {
       proto::NodeStatus status;
@@ -95,6 +96,8 @@ class NodeImpl final : public Node {
   std::unique_ptr<Listener> viewer_listener_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Membership> membership_;
+  ReplicaDirectory directory_{disk_};
+  MarkerLog marker_log_{runtime_.loop, disk_};
   std::unique_ptr<ReplicaStore> store_;
   std::unique_ptr<PositionService> positions_;
   std::unique_ptr<DataPath> data_path_;

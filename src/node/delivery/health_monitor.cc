@@ -17,14 +17,14 @@ constexpr Duration kPartitionDuration = 3s;
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path,
-                             Callback<> on_partitioned)
-    : loop_(store.loop()),
+HealthMonitor::HealthMonitor(const NodeContext& context, Membership& membership, const ReplicaStore& store,
+                             DataPath& data_path, Callback<> on_partitioned)
+    : loop_(context.runtime.loop),
       membership_(membership),
       egress_(data_path.egress()),
       on_partitioned_(std::move(on_partitioned)),
       max_bytes_per_second_(data_path.disk_scheduler().max_bytes_per_second()),
-      probe_(store, data_path) {}
+      probe_(context, membership, store, data_path) {}
 
 void HealthMonitor::RecordRead(bool has_failed) {
   failure_surplus_ = std::max(0, failure_surplus_ + (has_failed ? 1 : -1));

@@ -13,7 +13,8 @@ namespace stripecast {
 class HealthMonitor {
  public:
   // `on_partitioned` runs when the node finds that it reaches no viewer. The referents must outlive the monitor.
-  HealthMonitor(Membership& membership, ReplicaStore& store, DataPath& data_path, Callback<> on_partitioned);
+  HealthMonitor(const NodeContext& context, Membership& membership, const ReplicaStore& store, DataPath& data_path,
+                Callback<> on_partitioned);
 
   // Called for each read of a unit for a viewer.
   void RecordRead(bool has_failed);

@@ -15,27 +15,30 @@ constexpr size_t kMinSliceLength = 4096;
 
 }  // namespace
 
-ThroughputProbe::ThroughputProbe(ReplicaStore& store, DataPath& data_path)
-    : store_(store), data_path_(data_path), timer_(store.loop().CreateTimer([this] { CheckRate(); })) {
-  store.context().rpc_server.AddMethod<proto::ProbeThroughput>(
+ThroughputProbe::ThroughputProbe(const NodeContext& context, const Membership& membership, const ReplicaStore& store,
+                                 DataPath& data_path)
+    : loop_(context.runtime.loop),
+      rpc_client_(context.rpc_client),
+      membership_(membership),
+      store_(store),
+      data_path_(data_path),
+      timer_(loop_.CreateTimer([this] { CheckRate(); })) {
+  context.rpc_server.AddMethod<proto::ProbeThroughput>(
       Role::kServer,
       [](const proto::ProbeThroughput&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
 }
 
 void ThroughputProbe::Start(double bytes_per_second, Callback<bool> on_result) {
   if (on_result_ || senders_.running_count() > 0) return;
-  files_.clear();
-  std::ranges::copy_if(store_.directory().file_sizes(), std::back_inserter(files_),
-                       [](const auto& entry) { return entry.first.kind == FileKind::kLayer && entry.second > 0; });
+  files_ = store_.ListLayerFiles();
   if (files_.empty()) return on_result(true);
   bytes_per_second_ = bytes_per_second;
   on_result_ = std::move(on_result);
-  start_time_ = store_.loop().Now();
+  start_time_ = loop_.Now();
   initial_sent_bytes_ = data_path_.egress().GetSentByteCount();
   timer_->StartAfter(kCheckInterval);
-  for (const auto& slot : store_.membership().GetGroupConfig().slots()) {
-    if (NodeId{slot.node_id()} != store_.membership().GetNodeId())
-      senders_.AddTask(SendToPeer(slot.internal_address()));
+  for (const auto& slot : membership_.GetGroupConfig().slots()) {
+    if (NodeId{slot.node_id()} != membership_.GetNodeId()) senders_.AddTask(SendToPeer(slot.internal_address()));
   }
 }
 
@@ -55,9 +58,9 @@ Task<> ThroughputProbe::SendToPeer(std::string address) {
     const Buffer slice = data.Slice(0, length);
     data = data.Slice(length, data.size() - length);
     co_await CallAsync(&EgressScheduler::Acquire, data_path_.egress(), length,
-                       Priority{WorkClass::kRebuild, store_.loop().Now()});
+                       Priority{WorkClass::kRebuild, loop_.Now()});
     unconfirmed_bytes_ += length;
-    const auto confirmed = co_await CallRpc(store_.context().rpc_client, address, request, kRpcTimeout, slice);
+    const auto confirmed = co_await CallRpc(rpc_client_, address, request, kRpcTimeout, slice);
     unconfirmed_bytes_ -= length;
     if (!confirmed) co_return {};
     sent_length += length;
@@ -66,12 +69,12 @@ Task<> ThroughputProbe::SendToPeer(std::string address) {
 }
 
 Task<DiskRead> ThroughputProbe::ReadRandomRange() {
-  const auto& [file, size] = files_[store_.loop().GenerateRandom() % files_.size()];
+  const auto& [file, size] = files_[loop_.GenerateRandom() % files_.size()];
   const uint64_t length = std::min(size, kReadLength);
   const DiskScheduler::ReadRequest request{.path = file.GetPath(),
-                                           .offset = store_.loop().GenerateRandom() % (size - length + 1),
+                                           .offset = loop_.GenerateRandom() % (size - length + 1),
                                            .length = length,
-                                           .priority = {WorkClass::kRebuild, store_.loop().Now()}};
+                                           .priority = {WorkClass::kRebuild, loop_.Now()}};
   return CallAsync<DiskRead>(&DiskScheduler::Read, data_path_.disk_scheduler(), request);
 }
 
@@ -79,7 +82,7 @@ void ThroughputProbe::CheckRate() {
   // Includes what the node sends to any viewers that it still has.
   const double sent_bytes =
       data_path_.egress().GetSentByteCount() - initial_sent_bytes_ - static_cast<double>(unconfirmed_bytes_);
-  const Duration elapsed = store_.loop().Now() - start_time_;
+  const Duration elapsed = loop_.Now() - start_time_;
   const bool has_passed = sent_bytes >= bytes_per_second_ * ToSeconds(elapsed);
   if (!has_passed && elapsed < kMaxDuration) return timer_->StartAfter(kCheckInterval);
   std::exchange(on_result_, nullptr)(has_passed);

@@ -9,7 +9,8 @@ namespace stripecast {
 class ThroughputProbe {
  public:
   // Also answers the peers' probes. The referents must outlive the probe.
-  ThroughputProbe(ReplicaStore& store, DataPath& data_path);
+  ThroughputProbe(const NodeContext& context, const Membership& membership, const ReplicaStore& store,
+                  DataPath& data_path);
 
   // Calls `on_result` with whether the node has reached `bytes_per_second`, within a second. Does nothing while the
   // reads or transfers of an earlier call are outstanding.
@@ -20,7 +21,10 @@ class ThroughputProbe {
   Task<DiskRead> ReadRandomRange();
   void CheckRate();
 
-  ReplicaStore& store_;
+  EventLoop& loop_;
+  RpcClient& rpc_client_;
+  const Membership& membership_;
+  const ReplicaStore& store_;
   DataPath& data_path_;
   std::vector<std::pair<ReplicaFile, uint64_t>> files_;  // With their sizes.
   double bytes_per_second_ = 0;

@@ -19,7 +19,7 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
                       statistics_.TakeSample();
                     }),
       experience_inbox_(context),
-      health_monitor_(membership, store, data_path, [this] { RejectAll("this node reaches no viewer"); }),
+      health_monitor_(context, membership, store, data_path, [this] { RejectAll("this node reaches no viewer"); }),
       statistics_(context.runtime, data_path),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
       context_{context,           membership,      store,       positions,     data_path,       load_monitor_,

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "node/storage/replica_store.h"
+#include "node/storage/storage_context.h"
 
 namespace stripecast {
 
@@ -13,7 +13,7 @@ namespace stripecast {
 //   - it is incomplete, so it was never acknowledged, and nothing will continue it.
 class GarbageCollector {
  public:
-  explicit GarbageCollector(ReplicaStore& store) : store_(store) {}
+  explicit GarbageCollector(const StorageContext& context) : context_(context) {}
 
   // Both return before the files are removed.
   void CollectReplica(ReplicaId id);
@@ -27,7 +27,7 @@ class GarbageCollector {
   void QueueIfGarbage(const ReplicaFile& file);
   Task<> RemoveQueuedFiles();
 
-  ReplicaStore& store_;
+  const StorageContext& context_;
   std::set<ReplicaFile> queued_files_;
   std::set<ReplicaId> unmarked_replicas_;
   TaskGroup removal_;

@@ -25,22 +25,20 @@ size_t ComputeWindowBytes(const NodeOptions& options) {
 
 }  // namespace
 
-LayerBuilder::LayerBuilder(ReplicaStore& store, BackgroundIo& background_io, BackgroundClass priority,
-                           Callback<size_t> on_written)
-    : store_(store),
-      background_io_(background_io),
+LayerBuilder::LayerBuilder(const StorageContext& context, BackgroundClass priority, Callback<size_t> on_written)
+    : context_(context),
       priority_(priority),
       on_written_(std::move(on_written)),
-      window_bytes_(ComputeWindowBytes(store.context().options)),
-      window_(store.loop(), window_bytes_) {}
+      window_bytes_(ComputeWindowBytes(context.node.options)),
+      window_(context.loop, window_bytes_) {}
 
 Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const PieceSource& source) {
-  if (store_.directory().HasFile(GetLayerFile(replica->key, layer))) co_return {};
+  if (context_.directory.HasFile(GetLayerFile(replica->key, layer))) co_return {};
   const std::vector<Batch> batches = SplitIntoBatches(*replica, layer);
-  LayerWriter writer(store_, background_io_, replica->key, layer, priority_);
+  LayerWriter writer(context_, replica->key, layer, priority_);
 
   auto batch = batches.begin();
-  for (; batch != batches.end() && store_.directory().HasFile(writer.partial_file()); ++batch) {
+  for (; batch != batches.end() && context_.directory.HasFile(writer.partial_file()); ++batch) {
     const auto verified = co_await VerifyWrittenBatch(*replica, *batch, writer.partial_file());
     if (!verified) break;
   }
@@ -58,14 +56,14 @@ Task<> LayerBuilder::BuildLayer(ReplicaHandle replica, uint32_t layer, const Pie
 }
 
 Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask faulty_slots) {
-  const auto lock = co_await store_.LockReplica(id);
-  const auto replica = co_await store_.LoadLayout(id);
+  const auto lock = co_await context_.store.LockReplica(id);
+  const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   if (const uint32_t max_level = GetMaxMirrorLevel((*replica)->map.group_size); level > max_level) {
     co_return MakeError(ErrorCode::kInvalidArgument, "mirror level {} exceeds the maximum of {}", level, max_level);
   }
   const PieceSource source = CreateChainSource(
-      background_io_, *replica, priority_,
+      context_.background_io, *replica, priority_,
       [faulty_slots](const StripeMap& map, PieceId piece) { return PlanMirrorParity(map, piece, faulty_slots); });
   Result<> built;
   for (uint32_t layer = 1; built && layer <= level; ++layer) built = co_await BuildLayer(*replica, layer, source);
@@ -87,9 +85,9 @@ std::vector<LayerBuilder::Batch> LayerBuilder::SplitIntoBatches(const ReplicaLay
 }
 
 Task<> LayerBuilder::VerifyWrittenBatch(const ReplicaLayout& replica, const Batch& batch, ReplicaFile file) {
-  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, batch.length, priority_);
+  co_await CallAsync(&BackgroundIo::AcquireDisk, context_.background_io, batch.length, priority_);
   const auto read =
-      co_await CallAsync<DiskRead>(&Disk::Read, store_.context().disk, file.GetPath(), batch.offset, batch.length);
+      co_await CallAsync<DiskRead>(&Disk::Read, context_.node.disk, file.GetPath(), batch.offset, batch.length);
   if (!read) co_return ForwardError(read);
   co_return VerifyPieces(replica.manifest, replica.map, batch.pieces, read->data.buffer.span());
 }

@@ -10,7 +10,7 @@ namespace stripecast {
 class LayerBuilder {
  public:
   // `on_written` receives the length of each range that has been fetched and written.
-  LayerBuilder(ReplicaStore& store, BackgroundIo& background_io, BackgroundClass priority, Callback<size_t> on_written);
+  LayerBuilder(const StorageContext& context, BackgroundClass priority, Callback<size_t> on_written);
 
   // Does nothing if the layer exists, and keeps the valid prefix that an earlier attempt left, also before a crash. The
   // caller holds the replica's lock.
@@ -30,8 +30,7 @@ class LayerBuilder {
   Task<> VerifyWrittenBatch(const ReplicaLayout& replica, const Batch& batch, ReplicaFile file);
   Task<> TransferBatch(const Batch& batch, const PieceSource& source, LayerWriter& writer, Permit permit);
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   BackgroundClass priority_;
   Callback<size_t> on_written_;
   size_t window_bytes_;

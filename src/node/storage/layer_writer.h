@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/storage/background_io.h"
+#include "node/storage/storage_context.h"
 
 namespace stripecast {
 
@@ -8,8 +8,7 @@ namespace stripecast {
 // data. The caller holds the replica's lock.
 class LayerWriter {
  public:
-  LayerWriter(ReplicaStore& store, BackgroundIo& background_io, ReplicaKey key, uint32_t layer,
-              BackgroundClass priority);
+  LayerWriter(const StorageContext& context, ReplicaKey key, uint32_t layer, BackgroundClass priority);
 
   [[nodiscard]] const ReplicaFile& partial_file() const { return partial_file_; }
 
@@ -21,8 +20,7 @@ class LayerWriter {
  private:
   Task<> SyncFile();
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   ReplicaFile partial_file_;
   BackgroundClass priority_;
   Result<> status_;

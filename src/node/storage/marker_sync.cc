@@ -28,11 +28,11 @@ proto::MarkerPage ListMarkers(const MarkerLog& log, const proto::ListMarkersRequ
   return page;
 }
 
-MarkerSync::MarkerSync(ReplicaStore& store, Callback<const Popularities&> on_merged)
-    : store_(store), on_merged_(std::move(on_merged)) {
+MarkerSync::MarkerSync(const StorageContext& context, Callback<const Popularities&> on_merged)
+    : context_(context), on_merged_(std::move(on_merged)) {
   tasks_.AddTask(SyncWithOwner());
-  for (SlotIndex slot = 0; std::cmp_less(slot, store.membership().GetGroupConfig().slots_size()); ++slot) {
-    if (slot == store.membership().GetSlot()) continue;
+  for (SlotIndex slot = 0; std::cmp_less(slot, context.membership.GetGroupConfig().slots_size()); ++slot) {
+    if (slot == context.membership.GetSlot()) continue;
     uncopied_slots_ |= GetSlotBit(slot);
     tasks_.AddTask(SyncWithPeer(slot));
   }
@@ -54,54 +54,54 @@ Task<> MarkerSync::SyncWithOwner() {
 
 Task<> MarkerSync::SyncWithPeer(SlotIndex slot) {
   while (true) {
-    const uint64_t previous_digest = store_.marker_log().digest();
+    const uint64_t previous_digest = context_.marker_log.digest();
     const auto fetched = co_await FetchPeerMarkers(slot);
     if (fetched) uncopied_slots_ &= ~GetSlotBit(slot);
     // The owner's popularities decide where a rebuild starts.
-    if (has_asked_owner_ && store_.marker_log().digest() != previous_digest) on_merged_({});
+    if (has_asked_owner_ && context_.marker_log.digest() != previous_digest) on_merged_({});
     // An acknowledged marker is on several peers. A node that waited for two dead ones would be a third faulty slot.
     has_peer_markers_ |=
-        std::popcount(uncopied_slots_) <= 1 || (uncopied_slots_ & ~store_.membership().GetSuspectedSlots()) == 0;
+        std::popcount(uncopied_slots_) <= 1 || (uncopied_slots_ & ~context_.membership.GetSuspectedSlots()) == 0;
     co_await WaitForNextSync(fetched.has_value());
   }
 }
 
 Task<> MarkerSync::WaitForNextSync(bool has_succeeded) {
-  if (!has_succeeded) return SleepFor(store_.loop(), kRetryDelay);
-  return SleepFor(store_.loop(), kSyncInterval + Duration(store_.loop().GenerateRandom() % kSyncInterval.count()));
+  if (!has_succeeded) return SleepFor(context_.loop, kRetryDelay);
+  return SleepFor(context_.loop, kSyncInterval + Duration(context_.loop.GenerateRandom() % kSyncInterval.count()));
 }
 
 Task<MarkerSync::Popularities> MarkerSync::FetchOwnerMarkers() {
-  const std::string owner_address = store_.membership().GetOwnerAddress();
+  const std::string owner_address = context_.membership.GetOwnerAddress();
   if (owner_address.empty()) co_return MakeError(ErrorCode::kUnavailable, "the group's owner is unknown");
   proto::ListGroupReplicasRequest request;
-  request.set_group(store_.membership().GetGroupConfig().group());
+  request.set_group(context_.membership.GetGroupConfig().group());
   Popularities popularities;
   do {
     const auto page =
-        co_await CallRpc<proto::MarkerPage>(store_.context().rpc_client, owner_address, request, kListTimeout);
+        co_await CallRpc<proto::MarkerPage>(context_.node.rpc_client, owner_address, request, kListTimeout);
     if (!page) co_return ForwardError(page);
     for (int index = 0; index < page->markers_size(); ++index) {
-      store_.marker_log().MergeMarker(page->markers(index));
+      context_.marker_log.MergeMarker(page->markers(index));
       if (index < page->popularities_size()) {
         popularities[GetReplicaId(page->markers(index))] = page->popularities(index);
       }
     }
     request.set_after_replica_id(page->next_after_replica_id());
   } while (request.after_replica_id() != 0);
-  const auto synced = co_await store_.marker_log().SyncMarkers();
+  const auto synced = co_await context_.marker_log.SyncMarkers();
   if (!synced) co_return ForwardError(synced);
   co_return popularities;
 }
 
 Task<> MarkerSync::FetchPeerMarkers(SlotIndex slot) {
-  MarkerLog& log = store_.marker_log();
-  const std::string address = GetSlotAddress(store_.membership().GetGroupConfig(), slot);
+  MarkerLog& log = context_.marker_log;
+  const std::string address = GetSlotAddress(context_.membership.GetGroupConfig(), slot);
   proto::ListMarkersRequest request;
-  *request.mutable_target() = GetSlotTarget(store_.membership().GetGroupConfig(), slot);
+  *request.mutable_target() = GetSlotTarget(context_.membership.GetGroupConfig(), slot);
   request.set_known_digest(log.digest());
   do {
-    const auto page = co_await CallRpc<proto::MarkerPage>(store_.context().rpc_client, address, request, kListTimeout);
+    const auto page = co_await CallRpc<proto::MarkerPage>(context_.node.rpc_client, address, request, kListTimeout);
     if (!page) co_return ForwardError(page);
     std::ignore = log.MergeStamp(page->stamp());  // Fails if the peer is stale.
     for (const proto::ReplicaMarker& marker : page->markers()) log.MergeMarker(marker);

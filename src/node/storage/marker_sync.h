@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "node/storage/replica_store.h"
+#include "node/storage/storage_context.h"
 #include "protocol/storage.pb.h"
 
 namespace stripecast {
@@ -19,7 +19,7 @@ class MarkerSync {
 
   // `on_merged` runs when the store's markers are worth acting on. Its argument is empty unless the owner has just sent
   // it. The node must hold the same slot throughout.
-  MarkerSync(ReplicaStore& store, Callback<const Popularities&> on_merged);
+  MarkerSync(const StorageContext& context, Callback<const Popularities&> on_merged);
 
   // Returns whether the markers of the owner and of enough peers are on disk.
   [[nodiscard]] bool IsComplete() const { return has_owner_markers_ && has_peer_markers_; }
@@ -31,7 +31,7 @@ class MarkerSync {
   Task<> FetchPeerMarkers(SlotIndex slot);
   Task<> WaitForNextSync(bool has_succeeded);
 
-  ReplicaStore& store_;
+  const StorageContext& context_;
   Callback<const Popularities&> on_merged_;
   SlotMask uncopied_slots_ = 0;
   bool has_asked_owner_ = false;

@@ -11,19 +11,16 @@ constexpr size_t kWindowBytes = size_t{16} << 20;
 
 }  // namespace
 
-PieceServer::PieceServer(ReplicaStore& store, BackgroundIo& background_io)
-    : store_(store),
-      background_io_(background_io),
-      rebuild_window_(store.loop(), kWindowBytes),
-      idle_window_(store.loop(), kWindowBytes) {}
+PieceServer::PieceServer(const StorageContext& context)
+    : context_(context), rebuild_window_(context.loop, kWindowBytes), idle_window_(context.loop, kWindowBytes) {}
 
 Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
-  const auto key = store_.GetKey(id);
+  const auto key = context_.store.GetKey(id);
   if (!key) co_return ForwardError(key);
-  const auto file = co_await store_.ReadManifest(*key);
+  const auto file = co_await context_.store.ReadManifest(*key);
   if (file) co_return file->manifest;
   // The client avoids this slot from now on, so no later read would find the damage.
-  if (IndicatesDamage(file.error())) store_.ReportDamage(id, std::nullopt);
+  if (IndicatesDamage(file.error())) context_.store.ReportDamage(id, std::nullopt);
   co_return ForwardError(file);
 }
 
@@ -34,7 +31,7 @@ Task<> PieceServer::ServePieces(proto::ReadPiecesRequest request, RpcResponder r
 }
 
 Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder responder) {
-  const auto replica = co_await store_.LoadLayout(static_cast<ReplicaId>(request.replica_id()));
+  const auto replica = co_await context_.store.LoadLayout(static_cast<ReplicaId>(request.replica_id()));
   if (!replica) co_return ForwardError(replica);
   size_t length = 0;
   for (const uint64_t code : request.pieces()) {
@@ -58,17 +55,18 @@ Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder re
   }
   const auto pieces = co_await CollectResults(std::move(reads));
   if (!pieces) co_return ForwardError(pieces);
-  co_await CallAsync(&BackgroundIo::SendReply, background_io_, responder, Buffer::Concatenate(*pieces), priority);
+  co_await CallAsync(&BackgroundIo::SendReply, context_.background_io, responder, Buffer::Concatenate(*pieces),
+                     priority);
   co_return {};
 }
 
 Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
-  if (store_.LocatePiece(*replica, piece)) {
-    auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, background_io_, replica, piece, priority);
+  if (context_.store.LocatePiece(*replica, piece)) {
+    auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
     if (bytes) co_return bytes;
   }
   const std::vector<PieceId> pieces{piece};
-  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, background_io_, replica, pieces,
+  co_return co_await CallAsync<Buffer>(&BackgroundIo::ReconstructPieces, context_.background_io, replica, pieces,
                                        PlanPieceReconstruction, priority);
 }
 

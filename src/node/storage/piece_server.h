@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/storage/background_io.h"
+#include "node/storage/storage_context.h"
 #include "protocol/storage.pb.h"
 
 namespace stripecast {
@@ -8,7 +8,7 @@ namespace stripecast {
 // The node's side of ReplicaReader.
 class PieceServer {
  public:
-  PieceServer(ReplicaStore& store, BackgroundIo& background_io);
+  explicit PieceServer(const StorageContext& context);
 
   Task<Buffer> GetManifest(ReplicaId id);
   Task<> ServePieces(proto::ReadPiecesRequest request, RpcResponder responder);
@@ -18,8 +18,7 @@ class PieceServer {
   Task<> SendPieces(proto::ReadPiecesRequest request, RpcResponder responder);
   Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   // Bound the bytes of the responses that are being assembled, for each class.
   Semaphore rebuild_window_;
   Semaphore idle_window_;

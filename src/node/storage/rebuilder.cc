@@ -15,29 +15,30 @@ constexpr uint32_t kLoggedFailureCount = 3;
 
 }  // namespace
 
-Rebuilder::Rebuilder(ReplicaStore& store, BackgroundIo& background_io, Scrubber& scrubber)
-    : store_(store),
-      rebuild_bytes_(
-          GetCounter(store.context().runtime.metrics, "rebuild_bytes_total", "Bytes rebuilt onto this node.")),
-      rebuild_seconds_(GetCounter(store.context().runtime.metrics, "rebuild_seconds_total",
+Rebuilder::Rebuilder(const StorageContext& context, Scrubber& scrubber)
+    : context_(context),
+      rebuild_bytes_(GetCounter(context.node.runtime.metrics, "rebuild_bytes_total", "Bytes rebuilt onto this node.")),
+      rebuild_seconds_(GetCounter(context.node.runtime.metrics, "rebuild_seconds_total",
                                   "Time from the start of each rebuild to its latest progress.")),
-      builder_(store, background_io, BackgroundClass::kRebuild, [this](size_t length) { RecordProgress(length); }),
-      restorer_(store, background_io, builder_, scrubber) {}
+      builder_(context, BackgroundClass::kRebuild, [this](size_t length) { RecordProgress(length); }),
+      restorer_(context, builder_, scrubber) {}
 
 void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
-  if (!store_.marker_log().IsCommitted(id)) return;
-  if (store_.HasReplica(id) && store_.GetStoredMirrorLevel(id) >= store_.GetMirrorLevel(id)) return;
-  const proto::ReplicaMarker& marker = *store_.marker_log().FindMarker(id);
+  if (!context_.marker_log.IsCommitted(id)) return;
+  if (context_.store.HasReplica(id) && context_.store.GetStoredMirrorLevel(id) >= context_.store.GetMirrorLevel(id))
+    return;
+  const proto::ReplicaMarker& marker = *context_.marker_log.FindMarker(id);
   const proto::RenditionInfo& rendition = GetMarkerRendition(marker);
-  const uint64_t slot_count = store_.membership().GetGroupConfig().slots_size();
-  const uint32_t missing_layer_count = store_.GetTargetMirrorLevel(id) - store_.GetStoredMirrorLevel(id);
+  const uint64_t slot_count = context_.membership.GetGroupConfig().slots_size();
+  const uint32_t missing_layer_count =
+      context_.store.GetTargetMirrorLevel(id) - context_.store.GetStoredMirrorLevel(id);
   QueueJob({id, false}, popularity, (rendition.data_bytes() + rendition.parity_bytes()) / slot_count);
   QueueJob({id, true}, popularity, missing_layer_count * rendition.parity_bytes() / slot_count);
 }
 
 bool Rebuilder::IsJobNeeded(RebuildJob job) const {
-  if (job.is_mirror) return store_.GetStoredMirrorLevel(job.id) < store_.GetTargetMirrorLevel(job.id);
-  return store_.marker_log().IsCommitted(job.id) && !store_.HasReplica(job.id);
+  if (job.is_mirror) return context_.store.GetStoredMirrorLevel(job.id) < context_.store.GetTargetMirrorLevel(job.id);
+  return context_.marker_log.IsCommitted(job.id) && !context_.store.HasReplica(job.id);
 }
 
 void Rebuilder::QueueJob(RebuildJob job, double popularity, uint64_t estimated_bytes) {
@@ -45,7 +46,7 @@ void Rebuilder::QueueJob(RebuildJob job, double popularity, uint64_t estimated_b
   if (!IsJobNeeded(job) || !queue_.AddJob(job, popularity)) return;
   if (was_complete) {
     total_bytes_ = done_bytes_ = 0;
-    progress_time_ = store_.loop().Now();
+    progress_time_ = context_.loop.Now();
   }
   total_bytes_ += estimated_bytes;
   if (workers_.running_count() < kWorkerCount) workers_.AddTask(RunWorker());
@@ -53,24 +54,24 @@ void Rebuilder::QueueJob(RebuildJob job, double popularity, uint64_t estimated_b
 
 Task<> Rebuilder::RunWorker() {
   // Lets the caller queue all its jobs before the first is chosen.
-  co_await SleepFor(store_.loop(), Duration::zero());
+  co_await SleepFor(context_.loop, Duration::zero());
   while (queue_.job_count() > 0) {
-    const auto job = queue_.StartNextJob(store_.loop().Now());
+    const auto job = queue_.StartNextJob(context_.loop.Now());
     Result<> result;
     if (job) result = co_await RunJob(*job);
     if (job) RecordResult(*job, result);
-    if (!job || !result) co_await SleepFor(store_.loop(), kWorkerDelay);
+    if (!job || !result) co_await SleepFor(context_.loop, kWorkerDelay);
   }
   co_return {};
 }
 
 Task<> Rebuilder::RunJob(RebuildJob job) {
-  const auto key = store_.GetKey(job.id);
+  const auto key = context_.store.GetKey(job.id);
   if (!key) co_return ForwardError(key);
   if (!job.is_mirror) co_return co_await restorer_.RestoreReplica(*key);
   if (lost_jobs_.contains({job.id, false})) co_return MakeError(ErrorCode::kDataLoss, "its layer 0 is lost");
-  co_return co_await builder_.BuildMirrorLayers(job.id, store_.GetTargetMirrorLevel(job.id),
-                                                store_.membership().GetSuspectedSlots());
+  co_return co_await builder_.BuildMirrorLayers(job.id, context_.store.GetTargetMirrorLevel(job.id),
+                                                context_.membership.GetSuspectedSlots());
 }
 
 void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
@@ -80,7 +81,7 @@ void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
     if (queue_.job_count() == 0) spdlog::info("the rebuild is complete after {} bytes", done_bytes_);
     return;
   }
-  const uint32_t failure_count = queue_.RetryJob(job, store_.loop().Now());
+  const uint32_t failure_count = queue_.RetryJob(job, context_.loop.Now());
   if (result) return;
   if (result.error().code == ErrorCode::kDataLoss) lost_jobs_.insert(job);
   if (failure_count == kLoggedFailureCount) {
@@ -89,7 +90,7 @@ void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
 }
 
 void Rebuilder::RecordProgress(size_t length) {
-  const TimePoint now = store_.loop().Now();
+  const TimePoint now = context_.loop.Now();
   done_bytes_ += length;
   rebuild_bytes_.Increment(static_cast<double>(length));
   rebuild_seconds_.Increment(ToSeconds(now - std::exchange(progress_time_, now)));

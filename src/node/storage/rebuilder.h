@@ -12,7 +12,7 @@ namespace stripecast {
 // a stale disk. Queued work needs no head-end.
 class Rebuilder {
  public:
-  Rebuilder(ReplicaStore& store, BackgroundIo& background_io, Scrubber& scrubber);
+  Rebuilder(const StorageContext& context, Scrubber& scrubber);
 
   // Queues whatever the replica's commit marker names and the store lacks.
   void QueueMissingLayers(ReplicaId id, double popularity);
@@ -30,7 +30,7 @@ class Rebuilder {
   void RecordResult(RebuildJob job, const Result<>& result);
   void RecordProgress(size_t length);
 
-  ReplicaStore& store_;
+  const StorageContext& context_;
   prometheus::Counter& rebuild_bytes_;
   prometheus::Counter& rebuild_seconds_;
   LayerBuilder builder_;

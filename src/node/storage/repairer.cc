@@ -20,12 +20,11 @@ constexpr size_t kMaxUrgentPieceCount = 8;
 
 }  // namespace
 
-Repairer::Repairer(ReplicaStore& store, BackgroundIo& background_io)
-    : store_(store),
-      background_io_(background_io),
-      repaired_piece_count_(GetCounter(store.context().runtime.metrics, "repaired_pieces_total",
+Repairer::Repairer(const StorageContext& context)
+    : context_(context),
+      repaired_piece_count_(GetCounter(context.node.runtime.metrics, "repaired_pieces_total",
                                        "Damaged units and parities that were rewritten.")),
-      repair_limit_(store.loop(), kMaxConcurrentRepairCount) {}
+      repair_limit_(context.loop, kMaxConcurrentRepairCount) {}
 
 void Repairer::RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempted) {
   const bool was_repairing = damaged_pieces_.contains(id);
@@ -35,7 +34,7 @@ void Repairer::RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempte
 }
 
 Task<> Repairer::RepairReplica(ReplicaId id) {
-  const auto key = store_.GetKey(id);
+  const auto key = context_.store.GetKey(id);
   const auto& pieces = damaged_pieces_[id];
   for (Duration delay = kMinRetryDelay; !pieces.empty();) {
     std::vector<PieceId> attempted_pieces;
@@ -49,9 +48,9 @@ Task<> Repairer::RepairReplica(ReplicaId id) {
 
     std::erase_if(attempted_pieces, [&](PieceId piece) { return !pieces.contains(piece); });
     const bool has_lost_data = std::ranges::count(attempted_pieces, 0, &PieceId::layer) > 0;
-    if (key && has_lost_data && delay >= kFlaggingRetryDelay) co_await store_.SetDamageFlag(*key, true);
+    if (key && has_lost_data && delay >= kFlaggingRetryDelay) co_await context_.store.SetDamageFlag(*key, true);
     if (attempted_pieces.empty()) continue;
-    co_await SleepFor(store_.loop(), delay);
+    co_await SleepFor(context_.loop, delay);
     delay = std::min(2 * delay, kMaxRetryDelay);
   }
   damaged_pieces_.erase(id);
@@ -61,8 +60,8 @@ Task<> Repairer::RepairReplica(ReplicaId id) {
 Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Permit permit) {
   const auto rewritten = co_await RewritePiece(id, piece);
   auto& pieces = damaged_pieces_[id];
-  for (auto& done : std::exchange(pieces[piece], {})) PostResult(store_.loop(), std::move(done), rewritten);
-  const bool is_stored = store_.HasReplica(id) && piece.layer <= store_.GetStoredMirrorLevel(id);
+  for (auto& done : std::exchange(pieces[piece], {})) PostResult(context_.loop, std::move(done), rewritten);
+  const bool is_stored = context_.store.HasReplica(id) && piece.layer <= context_.store.GetStoredMirrorLevel(id);
   if (rewritten || !is_stored) pieces.erase(piece);
   if (rewritten) repaired_piece_count_.Increment();
   spdlog::debug("repair of piece {:#x} of replica {}: {}", piece.Encode(), FormatId(id),
@@ -71,29 +70,29 @@ Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Per
 }
 
 Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
-  const auto replica = co_await store_.LoadLayout(id);
+  const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   size_t damaged_count = 0;
   for (const auto& [damaged_id, damaged] : damaged_pieces_) damaged_count += damaged.size();
   const auto priority = damaged_count <= kMaxUrgentPieceCount ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
   const std::vector<PieceId> pieces{piece};
-  const PieceSource chain = CreateChainSource(background_io_, *replica, priority);
+  const PieceSource chain = CreateChainSource(context_.background_io, *replica, priority);
   auto bytes = co_await chain(pieces);
   if (!bytes) {
-    const auto alternates = co_await store_.LocateAlternates(id);
+    const auto alternates = co_await context_.store.LocateAlternates(id);
     for (const proto::ReplicaLocation& location : *alternates) {
-      const PieceSource alternate = CreateRemoteSource(store_.context(), *replica, location, priority);
+      const PieceSource alternate = CreateRemoteSource(context_.node, *replica, location, priority);
       if (!bytes) bytes = co_await alternate(pieces);
     }
   }
   if (!bytes) co_return ForwardError(bytes);
 
-  co_await CallAsync(&BackgroundIo::AcquireDisk, background_io_, bytes->size(), priority);
-  const auto location = store_.LocatePiece(**replica, piece);
+  co_await CallAsync(&BackgroundIo::AcquireDisk, context_.background_io, bytes->size(), priority);
+  const auto location = context_.store.LocatePiece(**replica, piece);
   if (!location) co_return ForwardError(location);
   const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);
-  auto written = co_await store_.directory().WriteFile(file, location->offset, *bytes);
-  if (written) written = co_await CallAsync(&Disk::SyncFile, store_.context().disk, location->path);
+  auto written = co_await context_.directory.WriteFile(file, location->offset, *bytes);
+  if (written) written = co_await CallAsync(&Disk::SyncFile, context_.node.disk, location->path);
   co_return written;
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "node/storage/background_io.h"
+#include "node/storage/storage_context.h"
 
 namespace stripecast {
 
@@ -11,7 +11,7 @@ namespace stripecast {
 // is retried until it succeeds; meanwhile the replica has a damage flag, which survives a restart.
 class Repairer {
  public:
-  Repairer(ReplicaStore& store, BackgroundIo& background_io);
+  explicit Repairer(const StorageContext& context);
 
   // `on_attempted`, which may be empty, receives the result of the next attempt.
   void RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempted);
@@ -24,8 +24,7 @@ class Repairer {
   Task<> AttemptRepair(ReplicaId id, PieceId piece, Permit permit);
   Task<> RewritePiece(ReplicaId id, PieceId piece);
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   prometheus::Counter& repaired_piece_count_;
   // Each piece with the callers that wait for its next attempt. Each replica has one RepairReplica task.
   std::map<ReplicaId, std::map<PieceId, std::vector<Completion<>>>> damaged_pieces_;

@@ -11,8 +11,8 @@ namespace stripecast {
 // stores the rest with a damage flag and leaves those stripes to the scrubber.
 class ReplicaRestorer {
  public:
-  ReplicaRestorer(ReplicaStore& store, BackgroundIo& background_io, LayerBuilder& builder, Scrubber& scrubber)
-      : store_(store), background_io_(background_io), builder_(builder), scrubber_(scrubber) {}
+  ReplicaRestorer(const StorageContext& context, LayerBuilder& builder, Scrubber& scrubber)
+      : context_(context), builder_(builder), scrubber_(scrubber) {}
 
   // Fails with kDataLoss if a second slot lacks the replica and no other replica can be read.
   Task<> RestoreReplica(ReplicaKey key);
@@ -22,8 +22,7 @@ class ReplicaRestorer {
   Task<> ProbePeers(ReplicaKey key);
   Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   LayerBuilder& builder_;
   Scrubber& scrubber_;
 };

@@ -15,11 +15,13 @@ constexpr Duration kLocateTimeout = 3s;
 
 }  // namespace
 
-ReplicaStore::ReplicaStore(NodeContext context, Membership& membership)
+ReplicaStore::ReplicaStore(NodeContext context, Membership& membership, ReplicaDirectory& directory,
+                           MarkerLog& marker_log)
     : context_(context),
+      loop_(context.runtime.loop),
       membership_(membership),
-      directory_(context.disk),
-      marker_log_(context.runtime.loop, context.disk),
+      directory_(directory),
+      marker_log_(marker_log),
       cache_(kLayoutCacheBytes),
       manifest_repair_lock_(context.runtime.loop, 1) {}
 
@@ -28,7 +30,7 @@ void ReplicaStore::Recover(Completion<> done) { tasks_.AddTask(LoadState(std::mo
 Task<> ReplicaStore::LoadState(Completion<> done) {
   auto loaded = co_await directory_.LoadIndex();
   if (loaded) loaded = co_await marker_log_.LoadMarkers();
-  PostResult(loop(), Completion<>(lifetime_.Bind(std::move(done))), std::move(loaded));
+  PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), std::move(loaded));
   co_return {};
 }
 
@@ -58,13 +60,13 @@ bool ReplicaStore::HasReplica(ReplicaId id) const {
 void ReplicaStore::LoadReplica(ReplicaId id, Completion<ReplicaHandle> done) {
   done = lifetime_.Bind(std::move(done));
   const auto key = GetKey(id);
-  if (!key) return PostResult(loop(), std::move(done), ForwardError(key));
+  if (!key) return PostResult(loop_, std::move(done), ForwardError(key));
   if (!HasReplica(id)) {
-    return PostResult(loop(), std::move(done),
+    return PostResult(loop_, std::move(done),
                       MakeError(ErrorCode::kUnavailable, "slot {} of group {} does not hold replica {} yet", key->slot,
                                 key->group, FormatId(id)));
   }
-  if (auto layout = cache_.FindLayout(*key)) return PostResult(loop(), std::move(done), std::move(layout));
+  if (auto layout = cache_.FindLayout(*key)) return PostResult(loop_, std::move(done), std::move(layout));
   auto& completions = pending_loads_[*key];
   completions.push_back(std::move(done));
   if (completions.size() == 1) tasks_.AddTask(ReadLayout(*key));
@@ -89,12 +91,12 @@ Task<> ReplicaStore::ReadLayout(ReplicaKey key) {
                        file ? layout.error().message : file.error().message);
   }
   auto completions = pending_loads_.extract(key);
-  for (auto& done : completions.mapped()) PostResult(loop(), std::move(done), layout);
+  for (auto& done : completions.mapped()) PostResult(loop_, std::move(done), layout);
   co_return {};
 }
 
 Task<ReplicaHandle> ReplicaStore::ComputeLayout(ReplicaKey key, ManifestFile file) {
-  return ComputeOnWorker(loop(), [key, file = std::move(file)] { return file.ComputeLayout(key); });
+  return ComputeOnWorker(loop_, [key, file = std::move(file)] { return file.ComputeLayout(key); });
 }
 
 Task<ManifestFile> ReplicaStore::ReadManifest(ReplicaKey key) {
@@ -117,7 +119,7 @@ Task<ManifestFile> ReplicaStore::FetchManifest(ReplicaKey key) {
   proto::ReplicaLocation location;
   *location.mutable_replica() = marker->replica();
   *location.mutable_group() = membership_.GetGroupConfig();
-  ReplicaReader peers(loop(), context_.rpc_client, location);
+  ReplicaReader peers(loop_, context_.rpc_client, location);
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
     if (slot == key.slot || HasSlot(membership_.GetSuspectedSlots(), slot)) peers.AvoidSlot(slot);
   }
@@ -126,7 +128,7 @@ Task<ManifestFile> ReplicaStore::FetchManifest(ReplicaKey key) {
   if (!manifest) {
     const auto alternates = co_await LocateAlternates(key.id);
     for (const proto::ReplicaLocation& alternate : *alternates) {
-      ReplicaReader reader(loop(), context_.rpc_client, alternate);
+      ReplicaReader reader(loop_, context_.rpc_client, alternate);
       if (!manifest) manifest = co_await reader.FetchManifest(manifest_sha256);
     }
   }
@@ -196,13 +198,20 @@ uint32_t ReplicaStore::GetStoredMirrorLevel(ReplicaId id) const {
   return level;
 }
 
+std::vector<std::pair<ReplicaFile, uint64_t>> ReplicaStore::ListLayerFiles() const {
+  std::vector<std::pair<ReplicaFile, uint64_t>> files;
+  std::ranges::copy_if(directory_.file_sizes(), std::back_inserter(files),
+                       [](const auto& entry) { return entry.first.kind == FileKind::kLayer && entry.second > 0; });
+  return files;
+}
+
 void ReplicaStore::ReportDamage(ReplicaId id, std::optional<PieceId> piece) {
   if (damage_handler_) damage_handler_(id, piece);
 }
 
 Task<Permit> ReplicaStore::LockReplica(ReplicaId id) {
   std::erase_if(replica_locks_, [](const auto& entry) { return entry.second.IsIdle(); });
-  return replica_locks_.try_emplace(id, loop(), 1).first->second.Acquire();
+  return replica_locks_.try_emplace(id, loop_, 1).first->second.Acquire();
 }
 
 bool ReplicaStore::IsLocked(ReplicaId id) const {

@@ -28,9 +28,10 @@ inline bool IndicatesDamage(const Error& error) {
 // The replicas on this node's disk, as seen from the slot that the node holds now.
 class ReplicaStore {
  public:
-  ReplicaStore(NodeContext context, Membership& membership);
+  // The referents must outlive the store.
+  ReplicaStore(NodeContext context, Membership& membership, ReplicaDirectory& directory, MarkerLog& marker_log);
 
-  // Call once, and wait for the completion before any other call.
+  // Loads the directory and the marker log. Call once, and wait for the completion before any other call.
   void Recover(Completion<> done);
 
   // Loads a replica whose files for this node's current slot are complete. Concurrent callers share one copy, which
@@ -44,6 +45,9 @@ class ReplicaStore {
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
+
+  // Returns the layer files that are not empty, with their sizes.
+  [[nodiscard]] std::vector<std::pair<ReplicaFile, uint64_t>> ListLayerFiles() const;
 
   // Queues the repair of a piece that could not be read or failed its checksum; nullopt selects the manifest.
   void ReportDamage(ReplicaId id, std::optional<PieceId> piece);
@@ -81,20 +85,15 @@ class ReplicaStore {
   Task<Permit> LockReplica(ReplicaId id);
   [[nodiscard]] bool IsLocked(ReplicaId id) const;
 
-  [[nodiscard]] const NodeContext& context() const { return context_; }
-  [[nodiscard]] EventLoop& loop() const { return context_.runtime.loop; }
-  [[nodiscard]] const Membership& membership() const { return membership_; }
-  ReplicaDirectory& directory() { return directory_; }
-  MarkerLog& marker_log() { return marker_log_; }
-
  private:
   Task<> LoadState(Completion<> done);
   Task<> ReadLayout(ReplicaKey key);
 
   NodeContext context_;
+  EventLoop& loop_;
   Membership& membership_;
-  ReplicaDirectory directory_;
-  MarkerLog marker_log_;
+  ReplicaDirectory& directory_;
+  MarkerLog& marker_log_;
   LayoutCache cache_;
   std::map<ReplicaKey, std::vector<Completion<ReplicaHandle>>> pending_loads_;
   std::map<ReplicaId, Semaphore> replica_locks_;

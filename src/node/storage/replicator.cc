@@ -16,16 +16,16 @@ Callback<size_t> CreateByteCounter(prometheus::Registry& metrics) {
 
 }  // namespace
 
-Replicator::Replicator(ReplicaStore& store, BackgroundIo& background_io)
-    : store_(store),
-      builder_(store, background_io, BackgroundClass::kIdle, CreateByteCounter(store.context().runtime.metrics)),
-      mirror_limit_(store.loop(), kMaxConcurrentMirrorCount),
-      copy_limit_(store.loop(), kMaxConcurrentCopyCount) {}
+Replicator::Replicator(const StorageContext& context)
+    : context_(context),
+      builder_(context, BackgroundClass::kIdle, CreateByteCounter(context.node.runtime.metrics)),
+      mirror_limit_(context.loop, kMaxConcurrentMirrorCount),
+      copy_limit_(context.loop, kMaxConcurrentCopyCount) {}
 
 Task<> Replicator::BuildMirror(ReplicaId id, uint32_t level, SlotMask faulty_slots) {
   const auto permit = co_await mirror_limit_.Acquire();
   auto built = co_await builder_.BuildMirrorLayers(id, level, faulty_slots);
-  if (!built || store_.GetStoredMirrorLevel(id) >= level) co_return built;
+  if (!built || context_.store.GetStoredMirrorLevel(id) >= level) co_return built;
   co_return MakeError(ErrorCode::kFailedPrecondition, "a newer marker removed mirror layers of replica {}",
                       FormatId(id));
 }
@@ -35,20 +35,20 @@ Task<> Replicator::CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request
     co_return MakeError(ErrorCode::kInvalidArgument, "cannot copy from a group of {} slots to a group of {}",
                         request.source().group().slots_size(), request.replica().group_size());
   }
-  const auto lock = co_await store_.LockReplica(key.id);
-  if (store_.HasReplica(key.id)) co_return store_.CheckKey(key);
+  const auto lock = co_await context_.store.LockReplica(key.id);
+  if (context_.store.HasReplica(key.id)) co_return context_.store.CheckKey(key);
   const auto permit = co_await copy_limit_.Acquire();
 
-  ReplicaReader reader(store_.loop(), store_.context().rpc_client, request.source());
+  ReplicaReader reader(context_.loop, context_.node.rpc_client, request.source());
   const auto manifest = co_await reader.FetchManifest(request.manifest_sha256());
   if (!manifest) co_return ForwardError(manifest);
   const ManifestFile file{request.replica(), *manifest};
-  const auto replica = co_await store_.ComputeLayout(key, file);
+  const auto replica = co_await context_.store.ComputeLayout(key, file);
   if (!replica) co_return ForwardError(replica);
 
-  const PieceSource source = CreateRemoteSource(store_.context(), *replica, request.source(), BackgroundClass::kIdle);
+  const PieceSource source = CreateRemoteSource(context_.node, *replica, request.source(), BackgroundClass::kIdle);
   auto stored = co_await builder_.BuildLayer(*replica, 0, source);
-  if (stored) stored = co_await store_.StoreManifest(key, file);
+  if (stored) stored = co_await context_.store.StoreManifest(key, file);
   co_return stored;
 }
 

@@ -8,13 +8,13 @@ namespace stripecast {
 // Builds the mirror layers and the copies that the group's owner requests, in arrival order and with idle capacity.
 class Replicator {
  public:
-  Replicator(ReplicaStore& store, BackgroundIo& background_io);
+  explicit Replicator(const StorageContext& context);
 
   Task<> BuildMirror(ReplicaId id, uint32_t level, SlotMask faulty_slots);
   Task<> CopyReplica(ReplicaKey key, proto::CopyReplicaRequest request);
 
  private:
-  ReplicaStore& store_;
+  const StorageContext& context_;
   LayerBuilder builder_;
   Semaphore mirror_limit_;
   Semaphore copy_limit_;

@@ -14,8 +14,8 @@ namespace stripecast {
 // damage is seldom isolated. Only a whole scrub that leaves no damage removes a damage flag.
 class Scrubber {
  public:
-  Scrubber(ReplicaStore& store, BackgroundIo& background_io);
-  ~Scrubber() { store_.SetDamageHandler(nullptr); }
+  explicit Scrubber(const StorageContext& context);
+  ~Scrubber() { context_.store.SetDamageHandler(nullptr); }
 
   Task<proto::ScrubResult> ScrubReplica(ReplicaId id);
   // Scrubs the replica in the background, and again after any repair that needed a retry.
@@ -26,8 +26,7 @@ class Scrubber {
   Task<> RunQueuedScrub(ReplicaId id);
   Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, Permit permit, proto::ScrubResult& result);
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   prometheus::Counter& scrubbed_bytes_;
   Repairer repairer_;
   std::set<ReplicaId> queued_replicas_;

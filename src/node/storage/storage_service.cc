@@ -19,19 +19,16 @@ constexpr Duration kCollectionInterval = 15s;
 
 class StorageServiceImpl final : public StorageService {
  public:
-  StorageServiceImpl(NodeContext context, Membership& membership, ReplicaStore& store, BackgroundIo& background_io)
+  explicit StorageServiceImpl(const StorageContext& context)
       : context_(context),
-        membership_(membership),
-        store_(store),
-        background_io_(background_io),
-        collector_(store),
-        uploads_(store, background_io),
-        piece_server_(store, background_io),
-        replicator_(store, background_io),
-        scrubber_(store, background_io) {
+        collector_(context_),
+        uploads_(context_),
+        piece_server_(context_),
+        replicator_(context_),
+        scrubber_(context_) {
     AddClientMethods();
     AddServerMethods();
-    membership.AddObserver(lifetime_.Bind([this] { UpdateAssignment(); }));
+    context.membership.AddObserver(lifetime_.Bind([this] { UpdateAssignment(); }));
     UpdateAssignment();
     tasks_.AddTask(RefreshStatusPeriodically());
     tasks_.AddTask(CollectPeriodically());
@@ -39,7 +36,7 @@ class StorageServiceImpl final : public StorageService {
 
   [[nodiscard]] proto::StorageStatus GetStatus() const override {
     proto::StorageStatus status;
-    const ReplicaDirectory& directory = store_.directory();
+    const ReplicaDirectory& directory = context_.directory;
     status.set_total_bytes(directory.space().total_bytes);
     status.set_free_bytes(directory.space().free_bytes);
     status.set_stored_bytes(directory.stored_bytes());
@@ -49,10 +46,11 @@ class StorageServiceImpl final : public StorageService {
     }
     slot_state_->rebuilder.FillStatus(status);
     for (const ReplicaId id : collector_.unmarked_replicas()) {
-      if (store_.marker_log().FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
+      if (context_.marker_log.FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
     }
     for (const ReplicaKey& key : directory.flagged_keys()) {
-      if (store_.CheckKey(key) && store_.HasReplica(key.id)) status.add_damaged_replica_ids(std::to_underlying(key.id));
+      if (context_.store.CheckKey(key) && context_.store.HasReplica(key.id))
+        status.add_damaged_replica_ids(std::to_underlying(key.id));
     }
     std::sort(status.mutable_damaged_replica_ids()->begin(), status.mutable_damaged_replica_ids()->end());
     return status;
@@ -68,8 +66,8 @@ class StorageServiceImpl final : public StorageService {
 
   // The work that ends when the node loses its slot.
   struct SlotState {
-    SlotState(Assignment new_assignment, ReplicaStore& store, BackgroundIo& background_io, Scrubber& scrubber)
-        : assignment(new_assignment), rebuilder(store, background_io, scrubber) {}
+    SlotState(Assignment new_assignment, const StorageContext& context, Scrubber& scrubber)
+        : assignment(new_assignment), rebuilder(context, scrubber) {}
 
     Assignment assignment;
     Rebuilder rebuilder;
@@ -79,15 +77,16 @@ class StorageServiceImpl final : public StorageService {
   // Serves `Request` with `handler(request)`, which returns a Task.
   template <typename Request>
   void AddMethod(Role role, auto handler) {
-    context_.rpc_server.AddMethod<Request>(role, lifetime_.Bind([=, this](Request request, RpcResponder responder) {
-      tasks_.AddTask(RespondWithResult(std::move(responder), handler(std::move(request))));
-    }));
+    context_.node.rpc_server.AddMethod<Request>(
+        role, lifetime_.Bind([=, this](Request request, RpcResponder responder) {
+          tasks_.AddTask(RespondWithResult(std::move(responder), handler(std::move(request))));
+        }));
   }
 
   // Serves a `Request` whose target must be this node with `handler(request, payload)`, which returns a Task.
   template <typename Request>
   void AddSlotMethod(Role role, auto handler) {
-    context_.rpc_server.AddMethodWithPayload<Request>(
+    context_.node.rpc_server.AddMethodWithPayload<Request>(
         role, lifetime_.Bind([=, this](const Request& request, const Buffer& payload, RpcResponder responder) {
           if (const auto valid = CheckTarget(request.target()); !valid) return responder.Fail(ForwardError(valid));
           tasks_.AddTask(RespondWithResult(std::move(responder), handler(request, payload)));
@@ -108,7 +107,7 @@ class StorageServiceImpl final : public StorageService {
     AddMethod<proto::GetManifestRequest>(Role::kIngest, [this](const auto& request) {
       return piece_server_.GetManifest(ReplicaId{request.replica_id()});
     });
-    context_.rpc_server.AddMethod<proto::ReadPiecesRequest>(
+    context_.node.rpc_server.AddMethod<proto::ReadPiecesRequest>(
         Role::kIngest, lifetime_.Bind([this](proto::ReadPiecesRequest request, RpcResponder responder) {
           tasks_.AddTask(piece_server_.ServePieces(std::move(request), std::move(responder)));
         }));
@@ -135,46 +134,46 @@ class StorageServiceImpl final : public StorageService {
   }
 
   [[nodiscard]] Result<> CheckTarget(const proto::SlotTarget& target) const {
-    if (slot_state_ && NodeId{target.node_id()} == membership_.GetNodeId() &&
+    if (slot_state_ && NodeId{target.node_id()} == context_.membership.GetNodeId() &&
         target.group() == slot_state_->assignment.group && target.slot() == slot_state_->assignment.slot) {
       return {};
     }
     return MakeError(ErrorCode::kUnavailable, "node {} does not hold slot {} of group {} as {:016x}",
-                     context_.options.name, target.slot(), target.group(), target.node_id());
+                     context_.node.options.name, target.slot(), target.group(), target.node_id());
   }
 
   void UpdateAssignment() {
-    const auto slot = membership_.GetSlot();
+    const auto slot = context_.membership.GetSlot();
     if (!slot) return slot_state_.reset();
-    const proto::GroupConfig& group = membership_.GetGroupConfig();
+    const proto::GroupConfig& group = context_.membership.GetGroupConfig();
     const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
     if (slot_state_ && slot_state_->assignment == assignment) return;
-    slot_state_.emplace(assignment, store_, background_io_, scrubber_);
-    slot_state_->marker_sync.emplace(store_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
+    slot_state_.emplace(assignment, context_, scrubber_);
+    slot_state_->marker_sync.emplace(context_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
     collector_.CollectAllReplicas();
-    for (const ReplicaKey& key : store_.directory().flagged_keys()) scrubber_.QueueScrub(key.id);
+    for (const ReplicaKey& key : context_.directory.flagged_keys()) scrubber_.QueueScrub(key.id);
   }
 
   void ApplyMarker(const proto::ReplicaMarker& marker) {
-    store_.marker_log().MergeMarker(marker);
+    context_.marker_log.MergeMarker(marker);
     slot_state_->rebuilder.QueueMissingLayers(GetReplicaId(marker), 0);
     if (IsTombstone(marker)) uploads_.ExpireUploads();
     collector_.CollectReplica(GetReplicaId(marker));
   }
 
   Task<> PutMarkers(const proto::PutMarkersRequest& request) {
-    if (auto merged = store_.marker_log().MergeStamp(request.stamp()); !merged) co_return merged;
+    if (auto merged = context_.marker_log.MergeStamp(request.stamp()); !merged) co_return merged;
     for (const proto::ReplicaMarker& marker : request.markers()) ApplyMarker(marker);
-    co_return co_await store_.marker_log().SyncMarkers();
+    co_return co_await context_.marker_log.SyncMarkers();
   }
 
   Task<proto::StampReport> ExchangeStamp(const proto::ExchangeStampRequest& request) {
-    Result<> merged = store_.marker_log().MergeStamp(request.stamp());
+    Result<> merged = context_.marker_log.MergeStamp(request.stamp());
     proto::StampReport report;
-    *report.mutable_stamp() = store_.marker_log().stamp();
+    *report.mutable_stamp() = context_.marker_log.stamp();
     report.set_holds_slot(CheckTarget(request.target()).has_value());
     if (!merged) co_return report;
-    merged = co_await store_.marker_log().SyncMarkers();
+    merged = co_await context_.marker_log.SyncMarkers();
     // Tombstones wait for the stamp, and only they can free a full disk.
     if (!merged && merged.error().code != ErrorCode::kResourceExhausted) co_return ForwardError(merged);
     co_return report;
@@ -182,9 +181,9 @@ class StorageServiceImpl final : public StorageService {
 
   Task<> BuildMirror(proto::BuildMirrorRequest request) {
     const proto::ReplicaMarker& marker = request.marker();
-    if (auto merged = store_.marker_log().MergeStamp(request.stamp()); !merged) co_return merged;
+    if (auto merged = context_.marker_log.MergeStamp(request.stamp()); !merged) co_return merged;
     ApplyMarker(marker);
-    auto built = co_await store_.marker_log().SyncMarkers();
+    auto built = co_await context_.marker_log.SyncMarkers();
     if (built)
       built =
           co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level(), request.faulty_slots());
@@ -193,34 +192,34 @@ class StorageServiceImpl final : public StorageService {
 
   Task<proto::ReplicaPresence> ProbeReplica(ReplicaId id) {
     proto::ReplicaPresence presence;
-    presence.set_is_stored(store_.HasReplica(id));
+    presence.set_is_stored(context_.store.HasReplica(id));
     co_return presence;
   }
 
   Task<proto::MarkerPage> ServeMarkers(const proto::ListMarkersRequest& request) {
     const Result<> valid = request.has_target() ? CheckTarget(request.target()) : Result<>();
     if (!valid) co_return ForwardError(valid);
-    co_return ListMarkers(store_.marker_log(), request);
+    co_return ListMarkers(context_.marker_log, request);
   }
 
   Task<proto::MarkerPage> GetMarkers(const proto::GetMarkersRequest& request) {
     proto::MarkerPage page;
     for (const uint64_t id : request.replica_ids()) {
-      if (const auto* marker = store_.marker_log().FindMarker(ReplicaId{id})) *page.add_markers() = *marker;
+      if (const auto* marker = context_.marker_log.FindMarker(ReplicaId{id})) *page.add_markers() = *marker;
     }
     co_return page;
   }
 
   void ApplyAllMarkers(const MarkerSync::Popularities& popularities) {
     collector_.CollectAllReplicas();
-    for (const auto& [id, marker] : store_.marker_log().markers()) {
+    for (const auto& [id, marker] : context_.marker_log.markers()) {
       const auto popularity = popularities.find(id);
       slot_state_->rebuilder.QueueMissingLayers(id, popularity == popularities.end() ? 0 : popularity->second);
     }
   }
 
   Task<> RefreshStatusPeriodically() {
-    auto& metrics = context_.runtime.metrics;
+    auto& metrics = context_.node.runtime.metrics;
     auto& stored_bytes = GetGauge(metrics, "stored_bytes", "Bytes of replicas on this node.");
     auto& free_bytes = GetGauge(metrics, "free_bytes", "Bytes that this node can still store.");
     auto& damaged_replica_count = GetGauge(metrics, "damaged_replicas", "Replicas with a lost piece on this node.");
@@ -229,23 +228,20 @@ class StorageServiceImpl final : public StorageService {
       stored_bytes.Set(static_cast<double>(status.stored_bytes()));
       free_bytes.Set(static_cast<double>(status.free_bytes()));
       damaged_replica_count.Set(status.damaged_replica_ids_size());
-      co_await SleepFor(store_.loop(), kStatusRefreshInterval);
-      co_await store_.directory().RefreshSpace();
+      co_await SleepFor(context_.loop, kStatusRefreshInterval);
+      co_await context_.directory.RefreshSpace();
     }
   }
 
   Task<> CollectPeriodically() {
     while (true) {
-      co_await SleepFor(store_.loop(), kCollectionInterval);
+      co_await SleepFor(context_.loop, kCollectionInterval);
       uploads_.ExpireUploads();
       collector_.CollectAllReplicas();
     }
   }
 
-  NodeContext context_;
-  Membership& membership_;
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  StorageContext context_;
   GarbageCollector collector_;
   UploadReceiver uploads_;
   PieceServer piece_server_;
@@ -258,9 +254,8 @@ class StorageServiceImpl final : public StorageService {
 
 }  // namespace
 
-std::unique_ptr<StorageService> StorageService::Start(NodeContext context, Membership& membership, ReplicaStore& store,
-                                                      BackgroundIo& background_io) {
-  return std::make_unique<StorageServiceImpl>(context, membership, store, background_io);
+std::unique_ptr<StorageService> StorageService::Start(const StorageContext& context) {
+  return std::make_unique<StorageServiceImpl>(context);
 }
 
 }  // namespace stripecast

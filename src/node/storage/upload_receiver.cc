@@ -43,8 +43,8 @@ std::unexpected<Error> MakeUnknownUploadError(ReplicaKey key) {
 }  // namespace
 
 struct UploadReceiver::Upload {
-  Upload(ReplicaStore& store, BackgroundIo& background_io, ReplicaKey key)
-      : replica_lock(store.LockReplica(key.id)), writer(store, background_io, key, 0, BackgroundClass::kIdle) {}
+  Upload(const StorageContext& context, ReplicaKey key)
+      : replica_lock(context.store.LockReplica(key.id)), writer(context, key, 0, BackgroundClass::kIdle) {}
 
   Task<Permit> replica_lock;
   LayerWriter writer;
@@ -56,10 +56,11 @@ struct UploadReceiver::Upload {
 Task<> UploadReceiver::WritePieces(ReplicaKey key, proto::WritePiecesRequest request, Buffer pieces) {
   if (!uploads_.contains(key)) {
     if (request.offset() != 0) co_return MakeUnknownUploadError(key);
-    if (store_.HasReplica(key.id) || store_.IsLocked(key.id) || store_.marker_log().IsCommitted(key.id)) {
+    if (context_.store.HasReplica(key.id) || context_.store.IsLocked(key.id) ||
+        context_.marker_log.IsCommitted(key.id)) {
       co_return MakeError(ErrorCode::kAlreadyExists, "replica {} exists and is immutable", FormatId(key.id));
     }
-    uploads_[key] = std::make_shared<Upload>(store_, background_io_, key);
+    uploads_[key] = std::make_shared<Upload>(context_, key);
   }
   const std::shared_ptr<Upload> upload = uploads_[key];
   const auto& lengths = request.piece_lengths();
@@ -70,12 +71,12 @@ Task<> UploadReceiver::WritePieces(ReplicaKey key, proto::WritePiecesRequest req
     co_return MakeError(ErrorCode::kInvalidArgument, "{} piece lengths after piece {} do not describe {} bytes",
                         lengths.size(), first_index, pieces.size());
   }
-  upload->last_request_time = store_.loop().Now();
+  upload->last_request_time = context_.loop.Now();
   if (pieces.empty()) co_return {};
   upload->length += pieces.size();
   upload->written_checksums.resize(first_index + lengths.size());
 
-  const auto computation = ComputePieceChecksums(store_.loop(), request, pieces);
+  const auto computation = ComputePieceChecksums(context_.loop, request, pieces);
   auto written = co_await upload->writer.WriteRange(request.offset(), pieces);
   const auto checksums = co_await computation;
   std::ranges::copy(*checksums, &upload->written_checksums[first_index]);
@@ -90,21 +91,22 @@ Task<> UploadReceiver::PrepareReplica(ReplicaKey key, proto::PrepareReplicaReque
     co_return MakeError(ErrorCode::kDataLoss, "the manifest of replica {} arrived corrupt", FormatId(key.id));
   }
   const ManifestFile file{request.replica(), manifest};
-  const auto layout = co_await store_.ComputeLayout(key, file);
+  const auto layout = co_await context_.store.ComputeLayout(key, file);
   if (!layout) co_return ForwardError(layout);
-  const auto expected_checksums = co_await ComputeExpectedChecksums(store_.loop(), *layout);
+  const auto expected_checksums = co_await ComputeExpectedChecksums(context_.loop, *layout);
   if (*expected_checksums != upload.written_checksums) {
     co_return MakeError(ErrorCode::kDataLoss, "the {} pieces that slot {} received differ from the manifest's {}",
                         upload.written_checksums.size(), key.slot, expected_checksums->size());
   }
   auto stored = co_await upload.writer.FinishLayer();
-  if (stored) stored = co_await store_.StoreManifest(key, file);
+  if (stored) stored = co_await context_.store.StoreManifest(key, file);
   co_return stored;
 }
 
 void UploadReceiver::ExpireUploads() {
   std::erase_if(uploads_, [this](const auto& entry) {
-    return !store_.CheckKey(entry.first) || store_.loop().Now() - entry.second->last_request_time > kUploadIdleTimeout;
+    return !context_.store.CheckKey(entry.first) ||
+           context_.loop.Now() - entry.second->last_request_time > kUploadIdleTimeout;
   });
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "node/storage/background_io.h"
+#include "node/storage/storage_context.h"
 #include "protocol/storage.pb.h"
 
 namespace stripecast {
@@ -11,7 +11,7 @@ namespace stripecast {
 // The node's side of an ingest. An upload exists only in memory until it is prepared, so a restart fails it.
 class UploadReceiver {
  public:
-  UploadReceiver(ReplicaStore& store, BackgroundIo& background_io) : store_(store), background_io_(background_io) {}
+  explicit UploadReceiver(const StorageContext& context) : context_(context) {}
 
   Task<> WritePieces(ReplicaKey key, proto::WritePiecesRequest request, Buffer pieces);
   Task<> PrepareReplica(ReplicaKey key, proto::PrepareReplicaRequest request, Buffer manifest);
@@ -21,8 +21,7 @@ class UploadReceiver {
  private:
   struct Upload;
 
-  ReplicaStore& store_;
-  BackgroundIo& background_io_;
+  const StorageContext& context_;
   std::map<ReplicaKey, std::shared_ptr<Upload>> uploads_;
 };
 
