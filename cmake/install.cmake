@@ -49,6 +49,7 @@ file(GLOB CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA packaging/debian/*)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libstripecast-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The static viewer library, its headers, its CMake package and an example.")
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
-string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost-url1.81-dev libev-dev libipsec-mb-dev libisal-dev libprotobuf-dev
-       libspdlog-dev libssl-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev)
+string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost-url1.81-dev libev-dev libicu-dev
+       libipsec-mb-dev libisal-dev libprotobuf-dev libspdlog-dev libssl-dev nlohmann-json3-dev pkg-config
+       prometheus-cpp-dev)
 include(CPack)

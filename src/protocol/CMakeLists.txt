@@ -1,4 +1,2 @@
-find_package(ICU REQUIRED COMPONENTS uc)
-
 stripecast_add_library(protocol DEPENDS stripecast_io stripecast_layout nlohmann_json::nlohmann_json ICU::uc
                        TEST_DEPENDS stripecast_simulation)
