@@ -9,6 +9,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from tests.cluster.local_cluster import LocalCluster, kill_process
 from tests.cluster.programs import REPOSITORY, make_command
@@ -17,6 +18,15 @@ from tools.scenario.sampler import read_process_usage
 
 TITLE_COUNT = 4
 CLIENT_PROCESS_COUNT = 2
+NGINX_TLS_SETTINGS = """
+    ssl_certificate {secrets_directory}/localhost.crt;
+    ssl_certificate_key {secrets_directory}/localhost.key;
+    ssl_protocols TLSv1.3;
+    ssl_ecdh_curve X25519:P-256;
+    ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
+    proxy_ssl_protocols TLSv1.3;
+    proxy_ssl_conf_command Groups X25519:P-256;
+"""
 
 
 def read_cpu_seconds(pids: list[int]) -> float:
@@ -32,10 +42,16 @@ def measure_cores(processes: dict[str, list[int]], duration_s: float) -> dict[st
     }
 
 
-def make_nginx_config(cluster: LocalCluster) -> str:
+def make_nginx_config(cluster: LocalCluster, scheme: str) -> str:
+    """With "https", nginx decrypts and encrypts each byte once, as a gateway does, and with the same cipher."""
+    values = {"scheme": scheme, "ssl": "", "tls_settings": ""}
+    if scheme == "https":
+        values["ssl"] = "ssl"
+        values["tls_settings"] = NGINX_TLS_SETTINGS.format(secrets_directory=cluster.ca_file.parent)
+    values |= {f"gateway_{index}": urlsplit(url).netloc for index, url in enumerate(cluster.gateway_urls)}
     config = Path(__file__).with_name("nginx.conf").read_text()
-    for index, url in enumerate(cluster.gateway_urls):
-        config = config.replace(f"@gateway_{index}@", url.removeprefix("http://"))
+    for name, value in values.items():
+        config = config.replace(f"@{name}@", value)
     return config
 
 
@@ -66,14 +82,16 @@ def run_load(options: argparse.Namespace, directory: Path, cleanup: ExitStack) -
     cluster = LocalCluster(directory / "cluster")
     cleanup.callback(cluster.down)
     settings = {"gateway.worker_threads": options.worker_threads}
-    cluster.up(settings, groups=options.groups, spares=0, gateways=2, link_mbit=options.link_mbit)
+    cluster.up(settings, groups=options.groups, spares=0, gateways=2, link_mbit=options.link_mbit, with_tls=options.tls)
     for index in range(TITLE_COUNT):
         cluster.run("ingest", film, "--title", f"film-{index}")
     gateway_pids = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
-    address, nginx_pid = start_nginx(make_nginx_config(cluster), directory, cleanup)
+    scheme = "https" if options.tls else "http"
+    address, nginx_pid = start_nginx(make_nginx_config(cluster, scheme), directory, cleanup)
     viewers = issue_viewer_urls(cluster, options.viewers)
 
-    plan = {"server": address, "ramp_s": options.phase_s, "duration_s": duration_s}
+    ca_file = str(cluster.ca_file) if options.tls else ""
+    plan = {"server": f"{scheme}://{address}", "ca_file": ca_file, "ramp_s": options.phase_s, "duration_s": duration_s}
     greedy_count = round(options.viewers * options.greedy_fraction)
     clients = [
         start_client(plan | {"is_greedy": is_greedy, "viewers": members[index::CLIENT_PROCESS_COUNT]}, cleanup)
@@ -108,6 +126,7 @@ def main() -> int:
     parser.add_argument("--viewers", type=int, default=2000)
     parser.add_argument("--greedy-fraction", type=float, default=0, help="viewers that download as fast as they can")
     parser.add_argument("--bitrate-mbit", type=float, default=4)
+    parser.add_argument("--tls", action="store_true", help="encrypt every connection, also those of nginx")
     parser.add_argument("--groups", type=int, default=2)
     parser.add_argument("--link-mbit", type=int, default=2500, help="the link of each node")
     parser.add_argument("--worker-threads", type=int, default=4)

@@ -1,5 +1,5 @@
 // Reads a plan as JSON from standard input, plays its HLS URLs on one thread, and prints what the viewers observed.
-// The plan has "server", "ramp_s", "duration_s", "is_greedy" and "viewers", each of which has "title" and "path".
+// The plan has "server", "ca_file", "ramp_s", "duration_s", "is_greedy" and "viewers", each with "title" and "path".
 
 #include <deque>
 #include <iostream>
@@ -12,7 +12,7 @@ namespace stripecast {
 namespace {
 
 Json RunPlan(const Json& plan) {
-  const auto system = SystemRuntime::Create({}).value();
+  const auto system = SystemRuntime::Create({.ca_file = plan.at("ca_file")}).value();
   const Duration duration = FromSeconds(plan.at("duration_s"));
   const TimePoint start_time = system->GetRuntime().loop.Now();
   LoadTally tally;
