@@ -90,7 +90,7 @@ Each row ran alternately with `8a2979c`, which was first, on a separate host:
 `capacity.json` is 6% lower in CPU efficiency, of which the order may explain about 4. Two runs of `56be068` failed without a stall: `full_catalog.json` (0.27 s, with 3 cores withheld
 during the burst), and `pause_and_rebuild.json` (a start wait of 2.4 s and 6 sender switches, on 6 cores of a busy host, which browser tests shared for part of the run).
 
-On `ffdfbad`, all seven scenarios passed [their one run](../docs/performance.md#scenarios). The soak with seed 12 passed with 0.97 s of slack; a node and a head-end each grew by 0.6 MiB, a head-end by 24
+On `ffdfbad`, all seven scenarios passed [their one run](figures-0.1.md#scenarios). The soak with seed 12 passed with 0.97 s of slack; a node and a head-end each grew by 0.6 MiB, a head-end by 24
 descriptors, and the disks by 0.2 MiB. Four earlier soaks were stopped when the code changed. The demo passed in a minimal Debian 12 root on `0ba4b55`.
 
 ## The other full-size runs

@@ -56,7 +56,7 @@ With three head-ends, a viewer was admitted 2.3 s after the owner was killed and
 ## Cost up to 1,000 nodes
 
 `python3 -m tools.scenario.scaling`, one run each on one 32-core host: five head-ends, and 20 viewers and 5 titles for each
-node. The smaller sizes had 8 of its cores, beside other work. [The plot](../docs/images/scaling.svg) has the same figures.
+node. The smaller sizes had 8 of its cores, beside other work. [The plot](images/scaling.svg) has the same figures.
 
 | Nodes | Node: CPU, memory, control traffic | Head-end: CPU, memory, traffic |
 |---|---|---|

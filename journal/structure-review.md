@@ -31,3 +31,14 @@ looked healthy. The status now has `has_stale_address`, for which the command wa
 waited for their jobs but not for their thread-local destructors, so OpenSSL's could run during its cleanup at exit. Deriving the gateway
 key once, when the key file is parsed, had put an HMAC on a worker in every daemon. A plain reproduction passed 6,000 times. With a random
 delay before that destructor, 2 of 20,000 runs gave the same message, and none did once the pool joined its threads.
+
+## The review for 0.2
+
+`ReplicaStore` had accessors for the node's context, loop, membership, directory and marker log, and 14 classes reached those
+through it, two of them on the delivery path. The node now owns the directory and the marker log. The storage components share a
+`StorageContext`, like the subscriptions' `DeliveryContext`, and the throughput probe names its four dependencies. Passing each
+dependency separately was rejected for the storage components, because a rebuilder would forward six references through two levels.
+
+The gateway includes nothing from `src/headend`. A search for repeated runs of six lines found two literal ones, an HTML head
+and a list of imports, and otherwise only declarations of the same shape. The longest sources, `membership.cc`, `title_edits.cc` and
+`chain_executor.cc`, each hold one state machine and were not split.
