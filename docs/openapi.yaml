@@ -495,6 +495,8 @@ components:
         parity_bytes: {type: integer}
         max_unit_length: {type: integer}
         allows_look_ahead: {type: boolean}
+        mirror_layer_bytes: {type: array, items: {type: integer}}
+        partial_saving: {type: number}
         peak_stripe_bits_per_second: {type: number}
         stripe_bits_per_second_deviation: {type: number}
     Title:
@@ -518,6 +520,7 @@ components:
         group_size: {type: integer}
         seed: {type: string}
         mirror_level: {type: integer}
+        has_compact_layers: {type: boolean}
     SlotAssignment:
       type: object
       properties:

@@ -3,14 +3,33 @@
 #include <algorithm>
 
 namespace stripecast {
+namespace {
+
+uint32_t GetMaxLength(const Manifest& manifest, UnitRange units) {
+  return *std::max_element(manifest.unit_lengths.begin() + units.begin, manifest.unit_lengths.begin() + units.end);
+}
+
+}  // namespace
 
 StripeIndex GetPieceStripe(const StripeMap& map, PieceId piece) {
   return piece.is_parity ? piece.index : map.GetStripe(piece.index);
 }
 
 uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId piece) {
-  const UnitRange units = map.GetCoveredUnits(piece);
-  return *std::max_element(manifest.unit_lengths.begin() + units.begin, manifest.unit_lengths.begin() + units.end);
+  return GetMaxLength(manifest, map.GetCoveredUnits(piece));
+}
+
+std::vector<uint16_t> ChooseCompactLayers(const Manifest& manifest, const StripeMap& map) {
+  std::vector<uint16_t> tail_layer_masks(map.GetStripeCount());
+  for (StripeIndex stripe = 0; stripe < map.GetStripeCount(); ++stripe) {
+    for (uint32_t layer = 1; layer <= GetMaxMirrorLevel(map.group_size); ++layer) {
+      const auto [head, tail] = map.GetSplitParts(PieceId::ForParity(stripe, layer));
+      if (tail.begin < tail.end && GetMaxLength(manifest, tail) < GetMaxLength(manifest, head)) {
+        tail_layer_masks[stripe] |= 1U << layer;
+      }
+    }
+  }
+  return tail_layer_masks;
 }
 
 Checksum GetPieceChecksum(const Manifest& manifest, const StripeMap& map, PieceId piece) {

@@ -1,32 +1,45 @@
 #include "layout/reconstruction_plan.h"
 
 #include <algorithm>
-#include <optional>
+#include <bit>
 
 namespace stripecast {
 namespace {
 
-// The XOR of a segment's units is the parity of end_layer XOR the parity of begin_layer.
+// A set of a stripe's parities, with one bit for each layer.
+using LayerMask = uint32_t;
+
 struct Segment {
   UnitRange units;
-  std::optional<uint32_t> begin_layer;  // Absent for the first segment of a stripe.
-  uint32_t end_layer = 0;
+  LayerMask layers = 1;         // Their XOR is that of `units`.
+  LayerMask prefix_layers = 0;  // Their XOR is that of the stripe's units before `units`.
 };
+
+// Returns the parities that cancel the units of `covered` before `segment`. Only layers that are not compact have any.
+LayerMask GetCancellingLayers(const Segment& segment, UnitRange covered) {
+  return covered.begin < segment.units.begin ? segment.prefix_layers : 0;
+}
 
 Segment FindSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit) {
   const StripeIndex stripe = map.GetStripe(unit);
   Segment segment{.units = map.GetCoveredUnits(PieceId::ForParity(stripe))};
   for (uint32_t layer = 1; layer <= mirror_level; ++layer) {
-    const UnitIndex cut = map.GetCoveredUnits(PieceId::ForParity(stripe, layer)).end;
-    if (cut <= unit && cut > segment.units.begin) {
-      segment.units.begin = cut;
-      segment.begin_layer = layer;
-    } else if (cut > unit && cut < segment.units.end) {
-      segment.units.end = cut;
-      segment.end_layer = layer;
+    const UnitIndex cut = (stripe * (map.group_size - 1)) + GetMirrorCut(map.group_size, layer);
+    if (cut <= segment.units.begin || cut >= segment.units.end) continue;
+    const UnitRange covered = map.GetCoveredUnits(PieceId::ForParity(stripe, layer));
+    const LayerMask head_layers =
+        (1U << layer) ^ (covered.begin == cut ? segment.layers : GetCancellingLayers(segment, covered));
+    if (unit < cut) {
+      segment = {{segment.units.begin, cut}, head_layers, segment.prefix_layers};
+    } else {
+      segment = {{cut, segment.units.end}, segment.layers ^ head_layers, segment.prefix_layers ^ head_layers};
     }
   }
   return segment;
+}
+
+void AppendParities(StripeIndex stripe, LayerMask layers, std::vector<PieceId>& pieces) {
+  for (; layers != 0; layers &= layers - 1) pieces.push_back(PieceId::ForParity(stripe, std::countr_zero(layers)));
 }
 
 void AppendUnits(UnitRange units, std::vector<PieceId>& pieces) {
@@ -42,8 +55,8 @@ UnitRange GetSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit
 std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
                                             UnitIndex prefix_begin) {
   const Segment segment = FindSegment(map, mirror_level, unit);
-  std::vector<PieceId> pieces{PieceId::ForParity(map.GetStripe(unit), segment.end_layer)};
-  if (segment.begin_layer) pieces.push_back(PieceId::ForParity(map.GetStripe(unit), *segment.begin_layer));
+  std::vector<PieceId> pieces;
+  AppendParities(map.GetStripe(unit), segment.layers, pieces);
   AppendUnits({segment.units.begin, prefix_begin}, pieces);
   AppendUnits({unit + 1, segment.units.end}, pieces);
   return pieces;
@@ -66,17 +79,22 @@ std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece
 
 std::vector<PieceId> PlanMirrorParity(const StripeMap& map, PieceId piece, SlotMask faulty_slots) {
   // The layer cuts one segment of the lower layers in two, and either part determines the parity.
-  const UnitIndex cut = map.GetCoveredUnits(piece).end;
-  const Segment segment = FindSegment(map, piece.layer - 1, cut - 1);
-  std::vector<PieceId> pieces;
-  AppendUnits({cut, segment.units.end}, pieces);
-  if (std::ranges::none_of(pieces, [&](PieceId unit) { return HasSlot(faulty_slots, map.GetSlot(unit)); })) {
-    pieces.push_back(PieceId::ForParity(piece.index, segment.end_layer));
-    return pieces;
-  }
-  pieces.clear();
-  AppendUnits({segment.units.begin, cut}, pieces);
-  if (segment.begin_layer) pieces.push_back(PieceId::ForParity(piece.index, *segment.begin_layer));
+  const UnitRange covered = map.GetCoveredUnits(piece);
+  const Segment segment = FindSegment(map, piece.layer - 1, covered.end - 1);
+  const UnitIndex covered_begin = std::max(covered.begin, segment.units.begin);
+  std::vector<PieceId> covered_part;
+  AppendUnits({covered_begin, covered.end}, covered_part);
+  std::vector<PieceId> other_part;
+  AppendUnits({segment.units.begin, covered_begin}, other_part);
+  AppendUnits({covered.end, segment.units.end}, other_part);
+
+  const auto get_cost = [&](const std::vector<PieceId>& units) {
+    const auto is_faulty = [&](PieceId unit) { return HasSlot(faulty_slots, map.GetSlot(unit)); };
+    return std::pair(std::ranges::any_of(units, is_faulty), units.size());
+  };
+  const bool uses_other_part = get_cost(other_part) < get_cost(covered_part);
+  std::vector<PieceId> pieces = std::move(uses_other_part ? other_part : covered_part);
+  AppendParities(piece.index, GetCancellingLayers(segment, covered) ^ (uses_other_part ? segment.layers : 0), pieces);
   return pieces;
 }
 

@@ -25,6 +25,7 @@ struct RandomReplica {
       manifest.AddUnit(data.size(), ComputeChecksum(data.span()), 2s, true);
       units.push_back(data);
     }
+    if (*rc::gen::arbitrary<bool>()) map.tail_layer_masks = ChooseCompactLayers(manifest, map);
   }
 
   void AddUnits(UnitRange range, Buffer& sum) const {
@@ -91,6 +92,23 @@ TEST(ReconstructionPlanTest, AMirrorParityFollowsFromLowerLayersWithoutAnyOneOth
       RC_ASSERT(GetPieceChecksum(replica.manifest, map, parity) == ComputeChecksum(sum.span()));
     }
   }));
+}
+
+TEST(ReconstructionPlanTest, ACompactLayerCoversTheShorterPartAndOtherLayersAPrefix) {
+  Manifest manifest;
+  for (const uint32_t length : {5, 5, 9, 5, 3, 4, 2, 7, 8}) manifest.AddUnit(length, 0, 2s, true);
+  StripeMap map{.group_size = 8, .unit_count = manifest.unit_count()};
+  const auto list_covered_units = [&](StripeIndex stripe) {
+    std::vector<UnitRange> ranges;
+    for (uint32_t layer = 0; layer <= 4; ++layer)
+      ranges.push_back(map.GetCoveredUnits(PieceId::ForParity(stripe, layer)));
+    return ranges;
+  };
+  EXPECT_EQ(list_covered_units(0), (std::vector<UnitRange>{{0, 7}, {0, 4}, {0, 2}, {0, 6}, {0, 1}}));
+  EXPECT_EQ(list_covered_units(1), (std::vector<UnitRange>{{7, 9}, {7, 9}, {7, 9}, {7, 9}, {7, 8}}));
+  map.tail_layer_masks = ChooseCompactLayers(manifest, map);
+  EXPECT_EQ(list_covered_units(0), (std::vector<UnitRange>{{0, 7}, {4, 7}, {0, 2}, {6, 7}, {0, 1}}));
+  EXPECT_EQ(list_covered_units(1), (std::vector<UnitRange>{{7, 9}, {8, 9}, {8, 9}, {8, 9}, {7, 8}}));
 }
 
 TEST(ReconstructionPlanTest, DegradedCostFallsWithPrefixXorAndMirrorLevel) {

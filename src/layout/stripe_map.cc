@@ -11,18 +11,26 @@ namespace {
 
 using SlotOrder = std::array<SlotIndex, kMaxGroupSize>;
 
-// kMirrorCuts[group_size][layer]: each layer halves the first of the longest segments that earlier layers leave.
-constexpr auto kMirrorCuts = [] {
-  std::array<std::array<uint32_t, kMaxGroupSize>, kMaxGroupSize + 1> table{};
+// Offsets in a stripe.
+struct Split {
+  uint32_t begin = 0;
+  uint32_t cut = 0;
+  uint32_t end = 0;
+};
+
+// kSplits[group_size][layer]: each layer halves the first of the longest segments that earlier layers leave.
+constexpr auto kSplits = [] {
+  std::array<std::array<Split, kMaxGroupSize>, kMaxGroupSize + 1> table{};
   for (uint32_t group_size = kMinGroupSize; group_size <= kMaxGroupSize; ++group_size) {
     std::array<uint32_t, kMaxGroupSize> segment_lengths{group_size - 1};  // Indexed by the segment's first offset.
-    table[group_size][0] = group_size - 1;
+    table[group_size][0] = {0, group_size - 1, group_size - 1};
     for (uint32_t layer = 1; layer <= GetMaxMirrorLevel(group_size); ++layer) {
       const auto begin = static_cast<uint32_t>(std::ranges::max_element(segment_lengths) - segment_lengths.begin());
-      const uint32_t tail_length = segment_lengths[begin] / 2;
-      segment_lengths[begin] -= tail_length;
-      table[group_size][layer] = begin + segment_lengths[begin];
-      segment_lengths[table[group_size][layer]] = tail_length;
+      const uint32_t end = begin + segment_lengths[begin];
+      const uint32_t cut = end - (segment_lengths[begin] / 2);
+      table[group_size][layer] = {begin, cut, end};
+      segment_lengths[begin] = cut - begin;
+      segment_lengths[cut] = end - cut;
     }
   }
   return table;
@@ -41,17 +49,27 @@ SlotOrder GetSlotOrder(const StripeMap& map, StripeIndex stripe) {
 
 }  // namespace
 
-uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer) { return kMirrorCuts[group_size][layer]; }
+uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer) { return kSplits[group_size][layer].cut; }
 
 bool StripeMap::IsValidPiece(PieceId piece) const {
   if (!piece.is_parity) return piece.layer == 0 && piece.index < unit_count;
   return piece.layer <= GetMaxMirrorLevel(group_size) && piece.index < GetStripeCount();
 }
 
+std::pair<UnitRange, UnitRange> StripeMap::GetSplitParts(PieceId piece) const {
+  const auto get_unit = [&](uint32_t offset) {
+    return std::min(unit_count, (piece.index * (group_size - 1)) + offset);
+  };
+  const Split split = kSplits[group_size][piece.layer];
+  return {{get_unit(split.begin), get_unit(split.cut)}, {get_unit(split.cut), get_unit(split.end)}};
+}
+
 UnitRange StripeMap::GetCoveredUnits(PieceId piece) const {
   if (!piece.is_parity) return {piece.index, piece.index + 1};
-  const UnitIndex begin = piece.index * (group_size - 1);
-  return {begin, std::min(unit_count, begin + GetMirrorCut(group_size, piece.layer))};
+  const auto [head, tail] = GetSplitParts(piece);
+  if (piece.layer == 0 || tail_layer_masks.empty()) return {piece.index * (group_size - 1), head.end};
+  if (tail.begin == tail.end) return {unit_count - 1, unit_count};  // It splits nothing, but no piece is empty.
+  return (tail_layer_masks[piece.index] >> piece.layer & 1) != 0 ? tail : head;
 }
 
 SlotIndex StripeMap::GetSlot(PieceId piece) const {

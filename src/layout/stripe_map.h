@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,9 +21,9 @@ struct UnitRange {
 
 // Names one stored piece of a replica: a data unit, or a parity of one stripe.
 //
-// Parity 0 is the XOR of the whole stripe. Parity `n` > 0 belongs to mirror layer `n` and is the XOR of the stripe's
-// first GetMirrorCut(group_size, n) units. Each layer splits stripes into shorter segments that can be reconstructed
-// independently; with every layer, the parity slot alone can produce any unit, like a full mirror.
+// Parity 0 is the XOR of the whole stripe. Parity `n` > 0 belongs to mirror layer `n`, which splits one segment of each
+// stripe at GetMirrorCut(group_size, n), so that the two parts can be reconstructed independently. With every layer,
+// the parity slot alone can produce any unit, like a full mirror.
 struct PieceId {
   static constexpr PieceId ForUnit(UnitIndex unit) { return {.index = unit}; }
   static constexpr PieceId ForParity(StripeIndex stripe, uint32_t layer = 0) { return {true, layer, stripe}; }
@@ -39,7 +40,7 @@ struct PieceId {
 
 constexpr uint32_t GetMaxMirrorLevel(uint32_t group_size) { return group_size - 2; }
 
-// Returns how many leading units of a stripe the parity of `layer` covers.
+// Returns the offset in a stripe at which `layer` splits a segment.
 uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer);
 
 // Maps the pieces of one replica to slots. Parity rotates from stripe to stripe, and a stripe's data units are shuffled
@@ -48,6 +49,9 @@ struct StripeMap {
   [[nodiscard]] StripeIndex GetStripeCount() const { return (unit_count + group_size - 2) / (group_size - 1); }
   [[nodiscard]] StripeIndex GetStripe(UnitIndex unit) const { return unit / (group_size - 1); }
   [[nodiscard]] bool IsValidPiece(PieceId piece) const;
+  // Returns the head and the tail of the segment that the mirror parity `piece` splits. Either may be empty in a
+  // title's last stripe.
+  [[nodiscard]] std::pair<UnitRange, UnitRange> GetSplitParts(PieceId piece) const;
   // Returns the units whose XOR is `piece`.
   [[nodiscard]] UnitRange GetCoveredUnits(PieceId piece) const;
   [[nodiscard]] SlotIndex GetSlot(PieceId piece) const;
@@ -57,6 +61,9 @@ struct StripeMap {
   uint32_t group_size = 0;
   uint64_t seed = 0;
   UnitIndex unit_count = 0;
+  // If empty, a mirror parity covers its stripe up to the cut. In compact layers it covers one part of the segment that
+  // it splits: the tail if the stripe's mask has the layer's bit, and otherwise the head. See ChooseCompactLayers.
+  std::vector<uint16_t> tail_layer_masks;
 };
 
 }  // namespace stripecast

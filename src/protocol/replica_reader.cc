@@ -20,6 +20,12 @@ constexpr size_t kMaxReadAttemptCount = 3;
 
 }  // namespace
 
+StripeMap CreateStripeMap(const proto::ReplicaInfo& replica, const Manifest& manifest) {
+  StripeMap map{.group_size = replica.group_size(), .seed = replica.seed(), .unit_count = manifest.unit_count()};
+  if (replica.has_compact_layers()) map.tail_layer_masks = ChooseCompactLayers(manifest, map);
+  return map;
+}
+
 Result<> VerifyPieces(const Manifest& manifest, const StripeMap& map, const std::vector<PieceId>& pieces,
                       ByteSpan bytes) {
   for (const PieceId piece : pieces) {
@@ -63,9 +69,9 @@ Task<Buffer> ReplicaReader::FetchManifest(std::string manifest_sha256) {
 }
 
 Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces) {
-  const StripeMap map = GetStripeMap(location_.replica(), manifest.unit_count());
+  if (map_.unit_count == 0) map_ = CreateStripeMap(location_.replica(), manifest);
   std::map<SlotIndex, std::vector<size_t>> indexes_by_slot;
-  for (size_t index = 0; index < pieces.size(); ++index) indexes_by_slot[map.GetSlot(pieces[index])].push_back(index);
+  for (size_t index = 0; index < pieces.size(); ++index) indexes_by_slot[map_.GetSlot(pieces[index])].push_back(index);
 
   std::map<SlotIndex, Task<Buffer>> reads;
   for (const auto& [slot, indexes] : indexes_by_slot) {
@@ -80,7 +86,7 @@ Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, st
     if (!bytes) co_return ForwardError(bytes);
     size_t offset = 0;
     for (const size_t index : indexes_by_slot[slot]) {
-      buffers[index] = bytes->Slice(offset, GetPieceLength(manifest, map, pieces[index]));
+      buffers[index] = bytes->Slice(offset, GetPieceLength(manifest, map_, pieces[index]));
       offset += buffers[index].size();
     }
   }
@@ -88,7 +94,6 @@ Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, st
 }
 
 Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex slot, std::vector<PieceId> pieces) {
-  const StripeMap map = GetStripeMap(location_.replica(), manifest.unit_count());
   proto::ReadPiecesRequest request;
   request.set_replica_id(location_.replica().replica_id());
   request.set_is_for_rebuild(is_for_rebuild_);
@@ -98,13 +103,13 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
   Error error;
   for (const SlotIndex sender : std::span(senders).first(kMaxReadAttemptCount)) {
     auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, kReadTimeout);
-    const Result<> verified = bytes ? VerifyPieces(manifest, map, pieces, bytes->span()) : ForwardError(bytes);
+    const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
     if (verified) co_return bytes;
     error = verified.error();
     AvoidSlot(sender);
   }
   co_return MakeError(error.code, "cannot read or reconstruct slot {} of group {} at unit {}: {}", slot,
-                      location_.group().group(), map.GetCoveredUnits(pieces.front()).begin, error.message);
+                      location_.group().group(), map_.GetCoveredUnits(pieces.front()).begin, error.message);
 }
 
 }  // namespace stripecast

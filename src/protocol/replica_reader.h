@@ -15,9 +15,8 @@ namespace stripecast {
 // The most pieces in one ReadPiecesRequest.
 constexpr size_t kMaxReadPieceCount = 1024;
 
-inline StripeMap GetStripeMap(const proto::ReplicaInfo& replica, UnitIndex unit_count) {
-  return {.group_size = replica.group_size(), .seed = replica.seed(), .unit_count = unit_count};
-}
+// Takes time in proportion to the unit count.
+StripeMap CreateStripeMap(const proto::ReplicaInfo& replica, const Manifest& manifest);
 
 inline bool IsValidLocation(const proto::ReplicaLocation& location) {
   const uint32_t group_size = location.replica().group_size();
@@ -53,6 +52,7 @@ class ReplicaReader {
   RpcClient& client_;
   proto::ReplicaLocation location_;
   bool is_for_rebuild_;
+  StripeMap map_;  // Set by the first ReadPieces.
   std::array<TimePoint, kMaxGroupSize> avoidance_end_times_{};
 };
 

@@ -20,6 +20,16 @@ TEST(RenditionInfoTest, BitratesCoverOnlyWholeStripes) {
   EXPECT_DOUBLE_EQ(info.stripe_bits_per_second_deviation(), 800);
 }
 
+TEST(RenditionInfoTest, CountsCompactLayersAndPartialsWithoutPadding) {
+  const proto::RenditionInfo info = SummarizeRendition(CreateManifest({400, 200, 100, 100, 300, 500}), 4);
+  ASSERT_EQ(info.mirror_layer_bytes_size(), 2);
+  EXPECT_EQ(info.mirror_layer_bytes(0), 100 + 300);
+  EXPECT_EQ(info.mirror_layer_bytes(1), 200 + 100);
+  EXPECT_DOUBLE_EQ(info.partial_saving(), 1 - (800.0 / 1100));
+  EXPECT_EQ(SummarizeRendition(CreateManifest({100, 100, 100}), 8).partial_saving(), 0);
+  EXPECT_EQ(SummarizeRendition(CreateManifest({100}), 8).partial_saving(), 0);
+}
+
 TEST(RenditionInfoTest, OneLongUnitPreventsLookAhead) {
   Manifest manifest = CreateManifest({100, 100, 100, 100});
   EXPECT_TRUE(SummarizeRendition(manifest, 8).allows_look_ahead());

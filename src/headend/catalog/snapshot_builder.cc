@@ -79,8 +79,10 @@ RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title
   for (const auto& replica : title.replicas()) {
     if (replica.info().rendition() != rendition || !IsReplicaIntact(groups_, replica)) continue;
     if (IsServing(replica)) {
-      added.data_bytes = FindRendition(title, replica)->data_bytes();
-      added.parity_bytes = FindRendition(title, replica)->parity_bytes();
+      const proto::RenditionInfo& info = *FindRendition(title, replica);
+      added.data_bytes = info.data_bytes();
+      added.parity_bytes = info.parity_bytes();
+      added.mirror_layer_bytes.assign(info.mirror_layer_bytes().begin(), info.mirror_layer_bytes().end());
     } else if (!IsCopying(replica) || IsMove(replica)) {
       continue;
     }

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "layout/manifest.h"
+#include "layout/stripe_map.h"
 
 namespace stripecast {
 namespace {
@@ -35,6 +36,12 @@ Result<> ValidateRendition(const proto::RenditionInfo& info) {
            {"unit_count", info.unit_count() > 0},
            {"data_bytes", info.data_bytes() > 0 && info.data_bytes() <= kMaxTitleBytes},
            {"parity_bytes", info.parity_bytes() > 0 && info.parity_bytes() <= info.data_bytes()},
+           {"mirror_layer_bytes",
+            std::cmp_less_equal(info.mirror_layer_bytes_size(), GetMaxMirrorLevel(kMaxGroupSize)) &&
+                std::ranges::all_of(
+                    info.mirror_layer_bytes(),
+                    [&](uint64_t byte_count) { return byte_count > 0 && byte_count <= info.parity_bytes(); })},
+           {"partial_saving", info.partial_saving() >= 0 && info.partial_saving() <= 1},
            {"max_unit_length", info.max_unit_length() <= kMaxUnitLength},
            {"peak_stripe_bits_per_second", info.peak_stripe_bits_per_second() >= 0},
            {"stripe_bits_per_second_deviation", info.stripe_bits_per_second_deviation() >= 0}}) {
@@ -165,6 +172,7 @@ proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32
   info.set_group(group.group());
   info.set_group_size(group.slots_size());
   info.set_seed(MixHash(info.replica_id(), 0));
+  info.set_has_compact_layers(true);
   return replica;
 }
 

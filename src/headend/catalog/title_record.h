@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "headend/catalog/records.pb.h"
+#include "protocol/rendition_info.h"
 
 namespace stripecast {
 
@@ -27,11 +28,6 @@ inline bool IsMove(const proto::ReplicaRecord& replica) { return replica.write()
 // Returns the mirror level that `replica` will have when its layers are built and reclaimed.
 inline uint32_t GetPlannedMirrorLevel(const proto::ReplicaRecord& replica) {
   return std::max(replica.info().mirror_level(), replica.target_mirror_level());
-}
-
-// Returns an upper bound on the bytes of a replica's pieces, over all slots.
-inline uint64_t GetStoredBytes(const proto::RenditionInfo& rendition, uint32_t mirror_level) {
-  return rendition.data_bytes() + ((1 + mirror_level) * rendition.parity_bytes());
 }
 
 // Returns the home group of the title's idempotent stream ids. It is the same after any move, replacement or restore,

@@ -51,14 +51,15 @@ void AdmissionForecast::VisitCohorts(const GroupResources& resources, const auto
 }
 
 StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const {
-  std::map<std::pair<uint32_t, ViewerXor>, double> follower_rates;
+  std::map<std::tuple<uint32_t, ViewerXor, double>, double> follower_rates;
   VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
-    follower_rates[{key.mirror_level, key.viewer_xor}] +=
+    follower_rates[{key.mirror_level, key.viewer_xor, usage.shape.partial_saving}] +=
         (cohort.stream_count - leader_count) * usage.shape.bits_per_second;
   });
   StreamLoad load = table_.load();
   for (const auto& [plan, rate] : follower_rates) {
-    load.Add(PriceChains(resources.group_size, {rate, 0, plan.first, plan.second}), -1);
+    const auto [mirror_level, viewer_xor, partial_saving] = plan;
+    load.Add(PriceChains(resources.group_size, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
   }
   return load;
 }

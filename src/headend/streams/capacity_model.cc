@@ -24,6 +24,12 @@ constexpr double kStreamOverheadBitsPerSecond = 10'000;
 constexpr double kCoveredOverheadShare = 0.01;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
+DegradedCost GetProfileCost(uint32_t group_size, const StreamProfile& profile) {
+  DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.viewer_xor);
+  cost.transfer_count -= (cost.transfer_count - 1) * profile.partial_saving;
+  return cost;
+}
+
 double GetSurvivorCount(const GroupResources& resources) { return resources.group_size - 1; }
 
 double GetStreamShare(const GroupResources& resources, Resource resource) {
@@ -68,7 +74,7 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
 }
 
 StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
-  const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.viewer_xor);
+  const DegradedCost cost = GetProfileCost(group_size, profile);
   const double rate = profile.bits_per_second;
   const double stripe_variance = std::pow(profile.stripe_bits_per_second_deviation, 2);
   const double overhead = std::max(0.0, kStreamOverheadBitsPerSecond - (kCoveredOverheadShare * rate));
@@ -81,7 +87,7 @@ StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
 }
 
 StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile) {
-  const DegradedCost cost = GetDegradedCost(group_size, profile.mirror_level, profile.viewer_xor);
+  const DegradedCost cost = GetProfileCost(group_size, profile);
   return {.link_rate = profile.bits_per_second * (cost.transfer_count - 1),
           .disk_rate = profile.bits_per_second * (cost.read_count - 1)};
 }

@@ -24,6 +24,7 @@ struct StreamProfile {
   double stripe_bits_per_second_deviation = 0;
   uint32_t mirror_level = 0;
   ViewerXor viewer_xor = ViewerXor::kNone;
+  double partial_saving = 0;  // See proto::RenditionInfo.
 };
 
 // The work that a set of streams gives a whole group while one slot is excluded, in bits per second. Loads add up.

@@ -19,6 +19,7 @@ struct ReplicaShape {
   Duration duration{};
   double bits_per_second = 0;
   uint32_t max_unit_length = 0;
+  double partial_saving = 0;  // See proto::RenditionInfo.
 };
 
 struct Reservation {

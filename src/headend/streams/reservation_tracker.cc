@@ -46,11 +46,13 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
                       .map = {group_size, ticket.seed(), rendition.unit_count()},
                       .duration = Duration(rendition.duration_us()),
                       .bits_per_second = GetMeanBitrate(rendition),
-                      .max_unit_length = rendition.max_unit_length()},
+                      .max_unit_length = rendition.max_unit_length(),
+                      .partial_saving = rendition.partial_saving()},
           .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
-                      .viewer_xor = GetViewerXor(ticket, rendition)},
+                      .viewer_xor = GetViewerXor(ticket, rendition),
+                      .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas)};
 }

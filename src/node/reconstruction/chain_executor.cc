@@ -81,8 +81,8 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
   *common_task.mutable_priority() = EncodePriority(request.priority);
   common_task.set_first_unplayed_unit(request.first_unplayed_unit);
   common_task.mutable_batch_parts()->Add(request.batch_parts.begin(), request.batch_parts.end());
-  const auto tasks =
-      PlanChain(request.replica->map, request.pieces, {*own_slot, hop.id, request.is_collector}, common_task);
+  const auto tasks = PlanChain(request.replica->manifest, request.replica->map, request.pieces,
+                               {*own_slot, hop.id, request.is_collector}, common_task);
 
   proto::ChainMessage message;
   message.set_chain_id(hop.id);
@@ -190,9 +190,12 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
 void ChainExecutor::StartHop(Hop& hop, const proto::HopTask& task) {
   hop.task = task;
   SetHopPriority(hop, task.priority());
-  hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(),
-                                             std::span(task.upstream_slots().data(), task.upstream_slots_size()));
-  for (const SlotIndex slot : task.upstream_slots()) hop.required_peers |= GetSlotBit(slot % kMaxGroupSize);
+  std::map<SlotIndex, size_t> upstream_lengths;
+  for (const proto::UpstreamPartial& upstream : task.upstreams()) {
+    upstream_lengths[upstream.slot()] = upstream.length();
+    hop.required_peers |= GetSlotBit(upstream.slot() % kMaxGroupSize);
+  }
+  hop.partial = std::make_unique<PartialXor>(task.length(), task.pieces_size(), upstream_lengths);
   if (task.pieces().empty()) return;
   store_.LoadReplica(ReplicaId{task.replica_id()}, hop.lifetime.Bind([this, &hop](Result<ReplicaHandle> replica) {
     if (!replica) return FailHop(hop, replica.error());

@@ -2,9 +2,25 @@
 
 #include <algorithm>
 
-namespace stripecast {
+#include "layout/piece_info.h"
 
-std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<const PieceId> pieces, ChainShape shape,
+namespace stripecast {
+namespace {
+
+// Returns the length of the prefix of the result that the pieces of `task` affect, at least 1.
+uint32_t GetPartialLength(const Manifest& manifest, const StripeMap& map, const proto::HopTask& task) {
+  if (!task.batch_parts().empty()) return task.length();
+  uint32_t end_offset = task.offset() + 1;
+  for (const uint64_t code : task.pieces()) {
+    end_offset = std::max(end_offset, GetPieceLength(manifest, map, PieceId::Decode(code)));
+  }
+  return std::min(task.length(), end_offset - task.offset());
+}
+
+}  // namespace
+
+std::map<SlotIndex, proto::HopTask> PlanChain(const Manifest& manifest, const StripeMap& map,
+                                              std::span<const PieceId> pieces, ChainShape shape,
                                               const proto::HopTask& common_task) {
   std::map<SlotIndex, proto::HopTask> tasks{{shape.last_slot, common_task}};
   std::vector<SlotIndex> order;
@@ -14,12 +30,16 @@ std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<co
     if (is_new) order.push_back(entry->first);
   }
   if (!order.empty()) std::ranges::rotate(order, order.begin() + static_cast<ptrdiff_t>(shape.rotation % order.size()));
+  for (const SlotIndex slot : order) tasks[slot].set_length(GetPartialLength(manifest, map, tasks[slot]));
+  std::ranges::stable_sort(order, {}, [&](SlotIndex slot) { return tasks[slot].length(); });
   order.push_back(shape.last_slot);
 
   for (size_t i = 0; i + 1 < order.size(); ++i) {
     const SlotIndex downstream_slot = shape.is_collector ? shape.last_slot : order[i + 1];
     tasks[order[i]].set_downstream_slot(downstream_slot);
-    tasks[downstream_slot].add_upstream_slots(order[i]);
+    proto::UpstreamPartial& upstream = *tasks[downstream_slot].add_upstreams();
+    upstream.set_slot(order[i]);
+    upstream.set_length(tasks[order[i]].length());
   }
   return tasks;
 }

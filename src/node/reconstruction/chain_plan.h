@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "layout/manifest.h"
 #include "layout/stripe_map.h"
 #include "protocol/chain.pb.h"
 
@@ -11,12 +12,14 @@ namespace stripecast {
 
 struct ChainShape {
   SlotIndex last_slot = 0;  // It gets a task even if it holds no piece.
-  uint64_t rotation = 0;    // Selects the first hop.
+  uint64_t rotation = 0;    // Orders the hops whose partials are equally long.
   bool is_collector = false;
 };
 
-// Returns each slot's task: `common_task` with the slot's pieces and neighbors.
-std::map<SlotIndex, proto::HopTask> PlanChain(const StripeMap& map, std::span<const PieceId> pieces, ChainShape shape,
+// Returns each slot's task: `common_task` with the slot's pieces, neighbors and output length. Hops run in ascending
+// order of their pieces' lengths, so no partial needs zero padding.
+std::map<SlotIndex, proto::HopTask> PlanChain(const Manifest& manifest, const StripeMap& map,
+                                              std::span<const PieceId> pieces, ChainShape shape,
                                               const proto::HopTask& common_task);
 
 struct ByteRange {

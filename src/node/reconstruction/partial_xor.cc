@@ -4,9 +4,10 @@
 
 namespace stripecast {
 
-PartialXor::PartialXor(size_t length, size_t local_piece_count, std::span<const SlotIndex> upstream_slots)
+PartialXor::PartialXor(size_t length, size_t local_piece_count, const std::map<SlotIndex, size_t>& upstream_lengths)
     : length_(length), missing_piece_count_(local_piece_count), local_checksum_(PadChecksum(0, length)) {
-  for (const SlotIndex slot : upstream_slots) upstreams_.try_emplace(slot);
+  for (const auto& [slot, upstream_length] : upstream_lengths)
+    upstreams_[slot].length = std::min(upstream_length, length);
 }
 
 void PartialXor::AddLocalPiece(const ChecksummedBuffer& piece) {
@@ -34,7 +35,7 @@ void PartialXor::AddLocalPieceAt(size_t offset, ByteSpan piece) {
 Result<> PartialXor::AddUpstreamSlice(PartialSlice slice) {
   const auto upstream = upstreams_.find(slice.sender);
   if (upstream == upstreams_.end() || slice.offset != upstream->second.received_length || slice.data.empty() ||
-      slice.data.size() > length_ - slice.offset) {
+      slice.data.size() > upstream->second.length - slice.offset) {
     return MakeError(ErrorCode::kUnavailable, "unexpected slice of {} bytes at offset {} from slot {}",
                      slice.data.size(), slice.offset, slice.sender);
   }
@@ -54,6 +55,7 @@ ByteSpan PartialXor::Advance() {
   while (!IsComplete()) {
     size_t step_length = length_ - output_length_;
     for (const auto& [slot, upstream] : upstreams_) {
+      if (upstream.length <= output_length_) continue;
       step_length = std::min(step_length, upstream.slices.empty() ? 0 : upstream.slices.front().size());
     }
     if (step_length == 0) break;
@@ -63,14 +65,15 @@ ByteSpan PartialXor::Advance() {
     }
     const MutableByteSpan step_output = output_.mutable_span().subspan(output_length_, step_length);
     ByteSpan sum = local_sum_.span().subspan(std::min(output_length_, local_sum_.size()));
-    if (upstreams_.empty()) XorBytes(sum, {}, step_output);
     for (auto& [slot, upstream] : upstreams_) {
+      if (upstream.length <= output_length_) continue;
       Buffer& slice = upstream.slices.front();
       XorBytes(sum, slice.span(), step_output);
       sum = step_output;
       slice = slice.Slice(step_length, slice.size() - step_length);
       if (slice.empty()) upstream.slices.pop_front();
     }
+    if (sum.data() != step_output.data()) XorBytes(sum, {}, step_output);
     output_length_ += step_length;
   }
   return output_.span().subspan(start, output_length_ - start);
@@ -78,7 +81,9 @@ ByteSpan PartialXor::Advance() {
 
 Checksum PartialXor::GetExpectedChecksum() const {
   Checksum checksum = local_checksum_;
-  for (const auto& [slot, upstream] : upstreams_) checksum = XorChecksums(checksum, upstream.checksum, length_);
+  for (const auto& [slot, upstream] : upstreams_) {
+    checksum = XorChecksums(checksum, PadChecksum(upstream.checksum, length_ - upstream.length), length_);
+  }
   return checksum;
 }
 

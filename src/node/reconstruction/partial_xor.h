@@ -20,7 +20,8 @@ struct PartialSlice {
 // A chain hop has at most one upstream slot, and a collector has several. It does no I/O. Not thread-safe.
 class PartialXor {
  public:
-  PartialXor(size_t length, size_t local_piece_count, std::span<const SlotIndex> upstream_slots);
+  // An upstream partial that is shorter than `length` counts as padded with zeros.
+  PartialXor(size_t length, size_t local_piece_count, const std::map<SlotIndex, size_t>& upstream_lengths);
 
   // Adds a verified piece of any length.
   void AddLocalPiece(const ChecksummedBuffer& piece);
@@ -40,6 +41,7 @@ class PartialXor {
 
  private:
   struct Upstream {
+    size_t length = 0;
     std::deque<Buffer> slices;  // From output_length_ on.
     size_t received_length = 0;
     Checksum checksum = 0;

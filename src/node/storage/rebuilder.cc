@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/loop_tasks.h"
+#include "protocol/rendition_info.h"
 
 namespace stripecast {
 namespace {
@@ -30,10 +31,11 @@ void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
   const proto::ReplicaMarker& marker = *context_.marker_log.FindMarker(id);
   const proto::RenditionInfo& rendition = GetMarkerRendition(marker);
   const uint64_t slot_count = context_.membership.GetGroupConfig().slots_size();
-  const uint32_t missing_layer_count =
-      context_.store.GetTargetMirrorLevel(id) - context_.store.GetStoredMirrorLevel(id);
-  QueueJob({id, false}, popularity, (rendition.data_bytes() + rendition.parity_bytes()) / slot_count);
-  QueueJob({id, true}, popularity, missing_layer_count * rendition.parity_bytes() / slot_count);
+  const uint64_t target_bytes = GetStoredBytes(rendition, context_.store.GetTargetMirrorLevel(id));
+  const uint64_t stored_bytes =
+      std::min(target_bytes, GetStoredBytes(rendition, context_.store.GetStoredMirrorLevel(id)));
+  QueueJob({id, false}, popularity, GetStoredBytes(rendition, 0) / slot_count);
+  QueueJob({id, true}, popularity, (target_bytes - stored_bytes) / slot_count);
 }
 
 bool Rebuilder::IsJobNeeded(RebuildJob job) const {

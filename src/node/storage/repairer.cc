@@ -81,6 +81,9 @@ Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
   if (!bytes) {
     const auto alternates = co_await context_.store.LocateAlternates(id);
     for (const proto::ReplicaLocation& location : *alternates) {
+      if (piece.layer > 0 && location.replica().has_compact_layers() == (*replica)->map.tail_layer_masks.empty()) {
+        continue;  // Its mirror parities cover other units.
+      }
       const PieceSource alternate = CreateRemoteSource(context_.node, *replica, location, priority);
       if (!bytes) bytes = co_await alternate(pieces);
     }

@@ -54,7 +54,7 @@ Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
   }
   auto parsed_manifest = Manifest::Parse(manifest.span());
   if (!parsed_manifest) return ForwardError(parsed_manifest);
-  const StripeMap map = GetStripeMap(replica, parsed_manifest->unit_count());
+  StripeMap map = CreateStripeMap(replica, *parsed_manifest);
 
   const uint32_t layer_count = GetMaxMirrorLevel(group_size) + 1;
   std::vector<std::vector<uint64_t>> piece_offsets(layer_count);
@@ -68,8 +68,8 @@ Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
   const double bytes_per_second =
       std::accumulate(parsed_manifest->unit_lengths.begin(), parsed_manifest->unit_lengths.end(), 0.0) /
       ToSeconds(parsed_manifest->timeline.duration());
-  return std::make_shared<const ReplicaLayout>(
-      ReplicaLayout{key.id, std::move(*parsed_manifest), bytes_per_second, map, key, std::move(piece_offsets)});
+  return std::make_shared<const ReplicaLayout>(ReplicaLayout{key.id, std::move(*parsed_manifest), bytes_per_second,
+                                                             std::move(map), key, std::move(piece_offsets)});
 }
 
 }  // namespace stripecast

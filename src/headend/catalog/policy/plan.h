@@ -5,6 +5,7 @@
 
 #include "headend/catalog/policy/demand_policy.h"
 #include "headend/catalog/policy/load_forecast.h"
+#include "layout/replica_size.h"
 
 namespace stripecast {
 
@@ -20,7 +21,13 @@ struct BlockedAddition {
 };
 
 inline uint64_t GetReplicaBytes(const RenditionSnapshot& rendition, uint32_t mirror_level) {
-  return rendition.data_bytes + ((1 + mirror_level) * rendition.parity_bytes);
+  return rendition.data_bytes + rendition.parity_bytes +
+         SumMirrorBytes(rendition.mirror_layer_bytes, rendition.parity_bytes, mirror_level);
+}
+
+// Returns the bytes of the layers above `low_level`, up to `high_level`.
+inline uint64_t GetLayerBytes(const RenditionSnapshot& rendition, uint32_t low_level, uint32_t high_level) {
+  return GetReplicaBytes(rendition, std::max(low_level, high_level)) - GetReplicaBytes(rendition, low_level);
 }
 
 struct Plan {

@@ -66,7 +66,7 @@ class MirrorPlanner {
     const auto max_level = static_cast<uint32_t>(costs.size() - 1);
     if (replica.mirror_level >= max_level || rendition.demand <= 0) return;
     const uint32_t level = plan_.settings.has_full_mirrors_only ? max_level : replica.mirror_level + 1;
-    const uint64_t byte_count = (level - replica.mirror_level) * rendition.parity_bytes;
+    const uint64_t byte_count = GetLayerBytes(rendition, replica.mirror_level, level);
     const double bitrate = rendition.demand / static_cast<double>(rendition.replicas.size());
     const double value = bitrate * (costs[replica.mirror_level] - costs[level]) / static_cast<double>(byte_count);
     upgrades_.push({value, rendition_index, replica_index, level, byte_count});

@@ -76,7 +76,7 @@ class PreparationPlanner {
     uint64_t byte_count = 0;
     for (RenditionSnapshot* rendition : renditions_) {
       if (const ReplicaSnapshot* replica = FindReplica(*rendition, index)) {
-        byte_count += (std::max(*level, replica->mirror_level) - replica->mirror_level) * rendition->parity_bytes;
+        byte_count += GetLayerBytes(*rendition, replica->mirror_level, *level);
       } else if (snapshot_.groups[rendition->replicas.front().group].group_size == group.group_size) {
         byte_count += GetReplicaBytes(*rendition, *level);
       } else {
@@ -117,7 +117,7 @@ class PreparationPlanner {
       return false;
     }
     if (!replica->is_busy && replica->mirror_level < level) {
-      plan_.SpendBytes(group, (level - replica->mirror_level) * rendition.parity_bytes);
+      plan_.SpendBytes(group, GetLayerBytes(rendition, replica->mirror_level, level));
       replica->mirror_level = level;
       replica->is_busy = true;
       plan_.AddAction(PolicyAction::Kind::kAddLayers, rendition, *replica);

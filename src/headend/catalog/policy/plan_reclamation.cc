@@ -49,7 +49,7 @@ void AppendRemovals(const Plan& plan, const RenditionSnapshot& rendition, std::v
     } else if (replica.mirror_level > 0) {
       action.kind = PolicyAction::Kind::kDropLayers;
       action.mirror_level = plan.settings.has_full_mirrors_only || bitrate == 0 ? 0 : replica.mirror_level - 1;
-      const uint64_t byte_count = (replica.mirror_level - action.mirror_level) * rendition.parity_bytes;
+      const uint64_t byte_count = GetLayerBytes(rendition, action.mirror_level, replica.mirror_level);
       const double added_cost =
           GetReplicaCost(plan.snapshot, {replica.group, action.mirror_level}) - GetReplicaCost(plan.snapshot, replica);
       removals.push_back({bitrate * added_cost / static_cast<double>(byte_count), byte_count, action});

@@ -39,6 +39,7 @@ struct RenditionSnapshot {
   uint32_t rendition = 0;
   uint64_t data_bytes = 0;
   uint64_t parity_bytes = 0;
+  std::vector<uint64_t> mirror_layer_bytes;  // See SumMirrorBytes.
   // Not empty; excludes the replicas that are retiring.
   std::vector<ReplicaSnapshot> replicas;
   // Of admitted and refused viewers.
