@@ -16,6 +16,7 @@ from tests.cluster.programs import REPOSITORY
 from tests.cluster.title_replicas import count_replica_files, list_replicas
 
 MIRROR_LEVEL = 2
+ACCOUNT = "customer-17"
 # The nodes dial their stored addresses until they learn the new ones. No test listens on this host.
 STORED_HOST = "127.83.67.1"
 
@@ -29,6 +30,8 @@ class ExpectedState:
     playing_unit: int
     unit_count: int
     revoked_stream_id: str | None = None  # The earliest archives do not name one.
+    account: str | None = None  # Of `stream_id`. The archives of 0.1.0 have neither this nor a revoked link.
+    revoked_link_id: str | None = None
 
 
 def ingest_film(cluster: LocalCluster, file_name: str, duration_s: int) -> str:
@@ -76,12 +79,14 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
     ingest_film(cluster, "deleted.mp4", 2)
     build_mirror_layers(cluster, "mirrored")
 
-    playback = cluster.play("mirrored")
+    playback = cluster.play("mirrored", "--account", ACCOUNT)
     playback.wait_for_unit(3)
     time.sleep(1)  # Half of the unit.
     playback.kill()
     revoked_stream_id = Backend(cluster).admit(title="plain").json["stream_id"]
     Backend(cluster).call("DELETE", revoked_stream_id)
+    revoked_link_id = cluster.request("POST", "/v1/urls", {"title": "plain"}).json["link_id"]
+    cluster.run("accounts", "revoke-url", revoked_link_id)
     archive_position(cluster, playback.stream_id)
 
     (deleted_replica,) = list_replicas(cluster, "deleted")
@@ -97,12 +102,14 @@ def populate_cluster(cluster: LocalCluster) -> ExpectedState:
         playback.unit_indexes[-1],
         unit_count,
         revoked_stream_id,
+        ACCOUNT,
+        revoked_link_id,
     )
 
 
 def store_cluster(cluster: LocalCluster, archive_path: Path) -> None:
     try:
-        cluster.up({"headend.catalog.max_storage_overhead": 1.6}, spares=0, gateways=0, link_mbit=1)
+        cluster.up({"headend.catalog.max_storage_overhead": 1.8}, spares=0, gateways=0, link_mbit=1)
         cluster.down()
         for path in (cluster.directory / "config").iterdir():
             path.write_text(path.read_text().replace("127.0.0.1", STORED_HOST))

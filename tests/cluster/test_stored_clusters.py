@@ -64,6 +64,12 @@ def test_stored_cluster_opens(
 
     if expected.revoked_stream_id:
         assert Backend(cluster).call("POST", expected.revoked_stream_id, "resume").status == 403
+    if expected.account:
+        positions = cluster.run_json("accounts", "positions", expected.account)
+        assert [stream["stream_id"] for stream in positions] == [expected.stream_id]
+    if expected.revoked_link_id:
+        assert cluster.request("POST", "/v1/url-checks", {"link_id": expected.revoked_link_id}).status == 403
+        assert cluster.request("POST", "/v1/url-checks", {"link_id": "0123456789abcdef"}).status == 200
     playback = cluster.play("--resume", expected.stream_id)
     playback.assert_ends_without_stall()
     assert playback.unit_indexes[0] in (expected.playing_unit - 1, expected.playing_unit)
