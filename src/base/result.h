@@ -4,8 +4,11 @@
 
 #include <cstdint>
 #include <expected>
+#include <optional>
 #include <string>
 #include <utility>
+
+#include "base/refusal.h"
 
 namespace stripecast {
 
@@ -27,6 +30,7 @@ enum class ErrorCode : uint8_t {
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
   std::string message;  // Names the operation, the values and the remedy.
+  std::optional<Refusal> refusal;  // Set only by admission, with kResourceExhausted.
 };
 
 template <typename T = void>

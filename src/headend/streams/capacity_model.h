@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "headend/streams/refusal.h"
+#include "base/refusal.h"
 #include "layout/reconstruction_plan.h"
 
 namespace stripecast {

@@ -31,6 +31,11 @@ bool HasStartupBacklog(const GroupView& group) {
   return false;
 }
 
+std::unexpected<Error> MakeRefusalError(const Refusal& refusal, std::string_view reason) {
+  return std::unexpected(Error{ErrorCode::kResourceExhausted,
+                               fmt::format("{} (resource={})", reason, GetResourceName(refusal.resource)), refusal});
+}
+
 }  // namespace
 
 GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)

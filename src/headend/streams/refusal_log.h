@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 #include "base/recent_counter.h"
-#include "headend/streams/refusal.h"
+#include "base/refusal.h"
 
 namespace stripecast {
 

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "headend/streams/group_admission.h"
-#include "headend/streams/refusal.h"
+#include "base/refusal.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/experience.h"
@@ -198,7 +198,7 @@ RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
 
 RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
   return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
-    if (const auto refusal = record ? std::nullopt : ParseRefusalError(record.error())) {
+    if (const auto refusal = record ? std::nullopt : record.error().refusal) {
       GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
       return call.Fail(ForwardError(record), refusal->retry_delay);
     }
