@@ -16,6 +16,8 @@ constexpr double kTypicalBitsPerSecond = 4e6;
 // The bounds of the mean delay after which a refused viewer retries.
 constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 10s;
+// Refused viewers' retries take about 4% of a head-end's core at this rate, and still refill a group within seconds.
+constexpr double kMaxRetriesPerSecond = 500;
 // A paced crowd sends this many requests for each one that can be granted, so that no start goes unused.
 constexpr double kRequestsPerPacedStart = 4;
 constexpr Duration kCopyReserveDuration = 2 * kMinRetryDelay;
@@ -142,13 +144,14 @@ std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservat
 }
 
 Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources) {
-  Duration mean_delay = kMinRetryDelay;
   const auto& waiting_rates = refusals_.GetWaitingRates(context_.loop.Now());
+  double mean_delay_s = static_cast<double>(refusals_.CountWaitingViewers(context_.loop.Now())) / kMaxRetriesPerSecond;
   if (resource == Resource::kStartRate && waiting_rates.contains(replica)) {
     const double queue_s =
         ToSeconds(Audience::kFillTime) * static_cast<double>(waiting_rates.at(replica)) / GetGroupRate(resources);
-    mean_delay = std::clamp(FromSeconds(queue_s / kRequestsPerPacedStart), kMinRetryDelay, kMaxRetryDelay);
+    mean_delay_s = std::max(mean_delay_s, queue_s / kRequestsPerPacedStart);
   }
+  const Duration mean_delay = std::clamp(FromSeconds(mean_delay_s), kMinRetryDelay, kMaxRetryDelay);
   return {resource, mean_delay / 2 + Duration(context_.loop.GenerateRandom() % mean_delay.count())};
 }
 

@@ -14,6 +14,11 @@ const std::map<ReplicaId, int64_t>& RefusalLog::GetWaitingRates(TimePoint now) {
   return waiting_rates_;
 }
 
+size_t RefusalLog::CountWaitingViewers(TimePoint now) {
+  RemoveDueRetries(now);
+  return retries_.size();
+}
+
 void RefusalLog::RemoveDueRetries(TimePoint now) {
   for (; !retries_.empty() && retries_.begin()->first < now; retries_.erase(retries_.begin())) {
     const auto [replica, bits_per_second] = retries_.begin()->second;

@@ -15,6 +15,7 @@ class RefusalLog {
 
   // Returns the sum of the bitrates of each replica's waiting viewers.
   const std::map<ReplicaId, int64_t>& GetWaitingRates(TimePoint now);
+  size_t CountWaitingViewers(TimePoint now);
   [[nodiscard]] const std::map<Resource, RecentCounter>& counters() const { return counters_; }
 
  private:

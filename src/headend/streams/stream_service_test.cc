@@ -339,6 +339,22 @@ TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kResourceExhausted);
 }
 
+TEST_F(StreamServiceTest, RetryDelayGrowsWithTheNumberOfRefusedViewers) {
+  FillGroup();
+  const auto refuse_viewers = [&](size_t count) {
+    std::vector<Duration> delays;
+    for (size_t index = 0; index < count; ++index) {
+      api.AdmitStream({.title = "film"}, [&](const auto& refusal) { delays.push_back(refusal.error().retry_after); });
+    }
+    while (delays.size() < count) world.RunFor(10ms);
+    return delays.back();
+  };
+  EXPECT_LE(refuse_viewers(100), 1500ms);
+  EXPECT_GT(refuse_viewers(3000), 2s);
+  world.RunFor(15s);
+  EXPECT_LE(refuse_viewers(1), 1500ms);
+}
+
 TEST_F(StreamServiceTest, ACrowdCountsWithItsPlayheadAfterASeek) {
   const auto admit_at = [&](Duration start_time) {
     return world.Await<Admission>(
