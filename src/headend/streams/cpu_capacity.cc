@@ -1,6 +1,7 @@
 #include "headend/streams/cpu_capacity.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace stripecast {
 namespace {
@@ -9,7 +10,6 @@ namespace {
 constexpr double kMinMeasuredUtilization = 0.15;
 // Background work and other processes never reduce a capacity below this share of the calibrated one.
 constexpr double kMinCalibratedShare = 0.05;
-constexpr double kStepShare = 0.25;
 // A report and its acknowledgement, on each node.
 constexpr double kMessagesPerStreamSecond = 2;
 // Other processes' use of a node's cores counts in full if it makes the node wait for this share of the time.
@@ -87,7 +87,6 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
                                    ExtrapolateWork(GetWorkMbit(cpu), cpu.thread_share(), core_mbit)});
     capacity.stream_mbit += GetStreamMbit(cpu) * (group_size - 1) / live_count;
   });
-  capacity.step_limit_mbit = group_work_mbit + (kStepShare * (group_size - 1) * capacity.node_mbit);
   return capacity;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <limits>
-
 #include "headend/cluster/cluster_view.h"
 
 namespace stripecast {
@@ -10,8 +8,6 @@ namespace stripecast {
 struct CpuCapacity {
   double node_mbit = 0;    // See GroupResources::cpu_mbit.
   double stream_mbit = 0;  // See GroupResources::cpu_stream_mbit.
-  // The most that the group may have admitted now, which is one step above its measured load.
-  double step_limit_mbit = std::numeric_limits<double>::infinity();
 };
 
 // Extrapolates the capacity of `group` from its nodes' calibration and measured cost. Nodes of any of `groups` may

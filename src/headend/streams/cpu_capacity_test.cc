@@ -30,10 +30,8 @@ TEST(CpuCapacityTest, DividesCalibratedCoresAmongTheNodesThatShareThem) {
   EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(0, 0), true, 2).node_mbit, 8000, 1);
 }
 
-TEST(CpuCapacityTest, MeasuredCostReplacesTheCalibrationAndAdvancesTheStep) {
-  const CpuCapacity capacity = EstimateCapacity(MakeStatus(250, 0.125), true);
-  EXPECT_NEAR(7 * capacity.node_mbit, 4000, 1);
-  EXPECT_NEAR(capacity.step_limit_mbit, 3000, 1);
+TEST(CpuCapacityTest, MeasuredCostReplacesTheCalibration) {
+  EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(250, 0.125), true).node_mbit, 4000, 1);
 }
 
 TEST(CpuCapacityTest, OneBusyThreadLimitsANodeWithIdleCores) {

@@ -53,7 +53,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
 
 void GroupAdmission::UpdateCpuCapacity() {
   cpu_timer_->StartAfter(kCpuUpdateInterval);
-  cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
+  cpu_budget_.UpdateCapacity(EstimateCpuCapacity(context_.cluster.GetGroups(), group_), context_.loop.Now());
 }
 
 GroupResources GroupAdmission::GetResources() const {
@@ -64,8 +64,8 @@ GroupResources GroupAdmission::GetResources() const {
                            .reserves_rebuild = view.may_rebuild,
                            .utilization = context_.options.utilization,
                            .cache_bytes = context_.options.IsBaseline() ? 0 : std::numeric_limits<double>::max(),
-                           .cpu_mbit = cpu_capacity_.node_mbit,
-                           .cpu_stream_mbit = cpu_capacity_.stream_mbit};
+                           .cpu_mbit = cpu_budget_.capacity().node_mbit,
+                           .cpu_stream_mbit = cpu_budget_.capacity().stream_mbit};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
@@ -136,11 +136,11 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
 std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservation, const GroupResources& resources) {
   if (HasStartupBacklog(*context_.cluster.FindGroup(group_)))
     return ComputeLoadShare(resources, table_.load()).resource;
-  const StreamLoad& load = table_.load();
-  if ((load.played_rate / 1e6) + (load.stream_count * cpu_capacity_.stream_mbit) > cpu_capacity_.step_limit_mbit) {
-    return Resource::kCpu;
-  }
-  return forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime());
+  const TimePoint now = context_.loop.Now();
+  if (!cpu_budget_.AllowsStart(now)) return Resource::kCpu;
+  if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime())) return resource;
+  cpu_budget_.RecordStart(reservation.profile.bits_per_second, table_.load(), resources.group_size, now);
+  return std::nullopt;
 }
 
 Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources) {
