@@ -42,6 +42,7 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
 void SnapshotBuilder::AddDemand(const proto::GroupDemand& demand) {
   if (!groups_.contains(demand.group())) return;
   snapshot_.groups[demand.group()].capacity = demand.capacity_bits_per_second();
+  snapshot_.groups[demand.group()].is_limited_by_backlog = demand.is_limited_by_backlog();
   for (const proto::ReplicaDemand& entry : demand.replicas()) {
     const ReplicaId id{entry.replica_id()};
     const proto::TitleRecord* title = index_.FindByReplica(id);

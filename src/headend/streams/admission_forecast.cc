@@ -117,10 +117,15 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   if (refused_cohorts_.contains({replica.id, key}) || !TryAddBacklog(candidate, is_follower, resources, now)) {
     refused_cohorts_.emplace(replica.id, key);
     is_refusal_provisional_ = schedules_.IsFetching();
+    if (!is_refusal_provisional_) backlog_refusal_time_ = now;
     return GetSlowestResource(resources);
   }
   saved_load_ = saved_load;
   return std::nullopt;
+}
+
+bool AdmissionForecast::IsLimitedByBacklog(WallTime now) const {
+  return std::chrono::abs(now - backlog_refusal_time_) < kMinRebuildInterval;
 }
 
 bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_follower, const GroupResources& resources,

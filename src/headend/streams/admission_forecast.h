@@ -27,6 +27,8 @@ class AdmissionForecast {
   // Returns whether the forecast has just refused a stream by estimated unit lengths, which a manifest is about to
   // replace.
   [[nodiscard]] bool IsAwaitingManifest() const { return is_refusal_provisional_ && schedules_.IsFetching(); }
+  // Returns whether a stream has just been refused for its backlog, although its mean load fitted.
+  [[nodiscard]] bool IsLimitedByBacklog(WallTime now) const;
 
  private:
   // Calls `visit(replica, key, cohort, leader_count)` for each cohort of each popular replica. Of its streams,
@@ -38,6 +40,7 @@ class AdmissionForecast {
   const ReservationTable& table_;
   ScheduleCache schedules_;
   bool is_refusal_provisional_ = false;
+  WallTime backlog_refusal_time_;
 
   // The state of the last Rebuild, plus later admissions.
   WallTime build_time_;

@@ -246,6 +246,7 @@ proto::GroupDemand GroupAdmission::GetDemand() {
   }
   proto::GroupDemand demand;
   demand.set_group(group_);
+  demand.set_is_limited_by_backlog(forecast_.IsLimitedByBacklog(context_.loop.GetWallTime()));
   const auto [stream_count, mean_load] = EstimateCapacity(GetResources(), table_.load());
   demand.set_capacity_bits_per_second(table_.size() == 0 ? ComputeBudget(GetResources())
                                                          : std::max(stream_count, 1U) * mean_load.link_rate);

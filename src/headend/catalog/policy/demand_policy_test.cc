@@ -71,6 +71,26 @@ TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefuse
   EXPECT_TRUE(plan_actions(700, 900).empty());
 }
 
+TEST(DemandPolicyTest, CopiesFromAGroupThatTheForecastLimitsBelowItsCapacity) {
+  const auto plan_actions = [](bool is_limited_by_backlog) {
+    const GroupSnapshot idle_group{.capacity = 1000, .is_healthy = true, .writable_bytes = 1000};
+    GroupSnapshot busy_group = idle_group;
+    busy_group.is_limited_by_backlog = is_limited_by_backlog;
+    const RenditionSnapshot rendition{
+        .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = 500}}, .demand = 550};
+    return PlanForDemand({kModelStorageBudget}, {.groups = {busy_group, idle_group},
+                                                 .renditions = {rendition},
+                                                 .title_bytes = 70,
+                                                 .base_bytes = 80,
+                                                 .stored_bytes = 80});
+  };
+  EXPECT_TRUE(plan_actions(false).empty());
+  const auto actions = plan_actions(true);
+  ASSERT_EQ(actions.size(), 1);
+  EXPECT_EQ(actions.front().kind, Kind::kCopy);
+  EXPECT_EQ(actions.front().group, 1);
+}
+
 TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   ClusterModel model = RunModel({.link_bitrate = 350e6, .title_count = 200, .viewer_count = 3500}, 700);
   const double initial_efficiency = model.GetLinkEfficiency();

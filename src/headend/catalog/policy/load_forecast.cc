@@ -47,7 +47,16 @@ std::vector<double> GetCurrentUtilizations(const DemandSnapshot& snapshot, std::
 LoadForecast ForecastLoad(const DemandSnapshot& snapshot) {
   LoadForecast forecast{.utilizations = GetCurrentUtilizations(snapshot)};
   std::vector<double>& utilizations = forecast.utilizations;
-  for (double& utilization : utilizations) utilization *= kRemainingShare;
+  std::vector<double> usable_shares(utilizations.size(), 1);
+  for (size_t group = 0; group < utilizations.size(); ++group) {
+    if (snapshot.groups[group].is_limited_by_backlog && utilizations[group] > 0) {
+      usable_shares[group] = std::min(1.0, utilizations[group]);
+    }
+    utilizations[group] *= kRemainingShare / usable_shares[group];
+  }
+  const auto get_added_utilization = [&](const ReplicaSnapshot& replica, double bitrate) {
+    return GetUtilization(snapshot, replica, bitrate) / usable_shares[replica.group];
+  };
 
   std::vector<double> unreplicated_steps(utilizations.size());
   std::vector<std::pair<size_t, double>> replicated_steps;  // A rendition's index and its bitrate for each step.
@@ -57,7 +66,7 @@ LoadForecast ForecastLoad(const DemandSnapshot& snapshot) {
     for (const ReplicaSnapshot& replica : rendition.replicas) bitrate -= replica.admitted_bitrate * kRemainingShare;
     if (rendition.replicas.size() == 1) {
       const ReplicaSnapshot& replica = rendition.replicas.front();
-      unreplicated_steps[replica.group] += GetUtilization(snapshot, replica, bitrate / kStepCount);
+      unreplicated_steps[replica.group] += get_added_utilization(replica, bitrate / kStepCount);
       forecast.arriving_bitrates.push_back({bitrate});
     } else {
       if (bitrate > 0) replicated_steps.emplace_back(index, bitrate / kStepCount);
@@ -74,7 +83,7 @@ LoadForecast ForecastLoad(const DemandSnapshot& snapshot) {
     for (const auto& [index, bitrate] : replicated_steps) {
       const auto& replicas = snapshot.renditions[index].replicas;
       const auto replica = std::ranges::min_element(replicas, {}, get_admission_rank);
-      utilizations[replica->group] += GetUtilization(snapshot, *replica, bitrate);
+      utilizations[replica->group] += get_added_utilization(*replica, bitrate);
       forecast.arriving_bitrates[index][replica - replicas.begin()] += bitrate;
     }
   }

@@ -21,6 +21,8 @@ struct GroupSnapshot {
   uint32_t group_size = 0;
   uint32_t active_copy_count = 0;
   uint32_t active_mirror_count = 0;
+  // Admission's forecast refuses viewers, so the group is full at its present load, whatever its `capacity`.
+  bool is_limited_by_backlog = false;
 };
 
 struct ReplicaSnapshot {
