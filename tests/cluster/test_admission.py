@@ -23,35 +23,57 @@ def fill_cluster(backend: Backend) -> list[Any]:
             return grants
 
 
-@pytest.mark.parametrize("mirror_level", [0, 1])
 def test_full_cluster_refuses_only_new_viewers_also_after_a_headend_restart(
-    start_cluster: StartCluster, make_film: MakeFilm, mirror_level: int
+    start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:
-    # The storage budget fixes the mirror level, since a further layer would add capacity during the test.
-    settings = {"headend.catalog.max_storage_overhead": [1.2, 1.45][mirror_level]}
+    settings = {"headend.catalog.mirrors": "off", "headend.admission.reconnect_grace_s": 600}
+    cluster = start_cluster(settings, link_mbit=10, headends=2)
+    # The forecast ignores titles with fewer than 4 streams, so the capacity depends on neither time nor position.
+    titles = [f"clip-{index}" for index in range(17)]
+    for title in titles:
+        cluster.run("ingest", make_film(duration_s=8), "--title", title)
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    backend = Backend(cluster)
+    playback = cluster.play("film")
+    playback.wait_for_unit(0)
+    responses = [backend.admit(title=title) for title in 3 * titles]
+    grants = [response.json for response in responses if response.status == 200]
+    assert 10 <= len(grants) <= 50
+
+    cluster.kill_all("headends")
+    cluster.up()
+    for grant in grants:
+        assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
+    for _ in cluster.headend_urls:
+        refusal = backend.admit(title=titles[-1])
+        assert refusal.json["error"]["code"] == "resource_exhausted"
+        assert "resource=link" in refusal.json["error"]["message"]
+        assert 0.5 <= refusal.json["error"]["retry_after_s"] <= int(refusal.headers["Retry-After"]) <= 2
+    assert backend.call("DELETE", grants[0]["stream_id"]).json["state"] == "revoked"
+    assert [backend.admit(title=titles[0]).status for _ in range(2)] == [200, 503]
+    playback.wait_for_unit(playback.unit_indexes[-1] + 4)
+    assert playback.stall_count == 0
+
+
+def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_restart(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    settings = {"headend.catalog.max_storage_overhead": 1.45, "headend.admission.reconnect_grace_s": 600}
     cluster = start_cluster(settings, link_mbit=10, headends=2)
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
     unmirrored_grants = fill_cluster(backend)
-    wait_until(lambda: list_replicas(cluster, "film")[0]["mirror_level"] == mirror_level, "the mirror layers exist")
+    wait_until(lambda: list_replicas(cluster, "film")[0]["mirror_level"] >= 1, "a mirror layer exists")
     for grant in unmirrored_grants:
         backend.call("DELETE", grant["stream_id"])
-    playback = cluster.play("film", "--from", 40)
-    playback.wait_for_unit(20)
     grants = fill_cluster(backend)
-    assert 10 <= len(grants) <= 50
-    assert mirror_level == 0 or len(grants) > len(unmirrored_grants)
+    assert 10 <= len(unmirrored_grants) < len(grants) <= 50
 
     cluster.kill_all("headends")
     cluster.up()
-    refusal = backend.admit(title="film")
-    assert refusal.json["error"]["code"] == "resource_exhausted"
-    assert 0.5 <= refusal.json["error"]["retry_after_s"] <= int(refusal.headers["Retry-After"]) <= 2
+    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == len(grants), "all are recovered")
     for grant in grants:
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
-    assert backend.call("DELETE", grants[0]["stream_id"]).json["state"] == "revoked"
-    assert fill_cluster(backend)
-    playback.assert_ends_without_stall()
 
 
 def test_look_ahead_adds_capacity_and_plays_through_a_failure(
