@@ -29,7 +29,7 @@ enum class ErrorCode : uint8_t {
 
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
-  std::string message;  // Names the operation, the values and the remedy.
+  std::string message;             // Names the operation, the values and the remedy.
   std::optional<Refusal> refusal;  // Set only by admission, with kResourceExhausted.
 };
 

@@ -26,6 +26,10 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBlockLength = 64 << 10;
 constexpr size_t kMessageLength = 64;
+// A node's costs over those of the operations that are timed here, which omit TCP, wakeups, cache misses and most of a
+// handshake. See journal/cpu-overload.md.
+constexpr double kTransferFactor = 2;
+constexpr double kConnectionFactor = 20;
 
 double GetThreadSeconds() {
   timespec time{};
@@ -33,9 +37,24 @@ double GetThreadSeconds() {
   return static_cast<double>(time.tv_sec) + (1e-9 * static_cast<double>(time.tv_nsec));
 }
 
+// Returns the mean CPU time of `operation` in the fastest of several rounds.
+double MeasureOperation(size_t operation_count, const auto& operation) {
+  constexpr int kRoundCount = 5;
+  double min_seconds = std::numeric_limits<double>::max();
+  for (int round = 0; round < kRoundCount; ++round) {
+    const double start_seconds = GetThreadSeconds();
+    for (size_t index = 0; index < operation_count; ++index) operation(index);
+    min_seconds = std::min(min_seconds, GetThreadSeconds() - start_seconds);
+  }
+  return min_seconds / static_cast<double>(operation_count);
+}
+
+double MeasureKeyGeneration() {
+  return MeasureOperation(4, [](size_t /*index*/) { EVP_PKEY_free(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519")); });
+}
+
 // Returns the CPU time in which `length` bytes are copied, verified, encrypted and passed through a socket.
 double MeasureTransfer(size_t length) {
-  constexpr int kRoundCount = 5;
   constexpr size_t kTransferCount = 32;
   std::array<int, 2> sockets{-1, -1};
   socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets.data());
@@ -45,21 +64,16 @@ double MeasureTransfer(size_t length) {
   EVP_EncryptInit_ex(cipher.get(), EVP_aes_128_gcm(), nullptr, source.data(), source.data());
 
   std::vector<uint8_t> block(length);
-  double min_seconds = std::numeric_limits<double>::max();
-  for (int round = 0; round < kRoundCount; ++round) {
-    const double start_seconds = GetThreadSeconds();
-    for (size_t index = 0; index < kTransferCount; ++index) {
-      std::ranges::copy(ByteSpan(source).subspan(index * length, length), block.begin());
-      block[0] = static_cast<uint8_t>(ComputeChecksum(block));
-      int output_length = 0;
-      EVP_EncryptUpdate(cipher.get(), block.data(), &output_length, block.data(), static_cast<int>(length));
-      send(sockets[0], block.data(), length, 0);
-      recv(sockets[1], block.data(), length, 0);
-    }
-    min_seconds = std::min(min_seconds, GetThreadSeconds() - start_seconds);
-  }
+  const double seconds = MeasureOperation(kTransferCount, [&](size_t index) {
+    std::ranges::copy(ByteSpan(source).subspan(index * length, length), block.begin());
+    block[0] = static_cast<uint8_t>(ComputeChecksum(block));
+    int output_length = 0;
+    EVP_EncryptUpdate(cipher.get(), block.data(), &output_length, block.data(), static_cast<int>(length));
+    send(sockets[0], block.data(), length, 0);
+    recv(sockets[1], block.data(), length, 0);
+  });
   for (const int socket : sockets) close(socket);
-  return min_seconds / kTransferCount;
+  return seconds;
 }
 
 double ReadCoreBusySeconds(const cpu_set_t& cores) {
@@ -112,7 +126,8 @@ class SystemCpuMeter final : public CpuMeter {
   SystemCpuMeter() { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
 
   [[nodiscard]] CpuCalibration Calibrate() const override {
-    return {MeasureTransfer(kBlockLength) / kBlockLength, MeasureTransfer(kMessageLength)};
+    return {kTransferFactor * MeasureTransfer(kBlockLength) / kBlockLength,
+            kTransferFactor * MeasureTransfer(kMessageLength), kConnectionFactor * MeasureKeyGeneration()};
   }
 
   [[nodiscard]] CpuSample TakeSample() const override {

@@ -6,10 +6,11 @@
 
 namespace stripecast {
 
-// The CPU time of the least work that delivery needs.
+// The CPU time that delivery is expected to need.
 struct CpuCalibration {
-  double seconds_per_byte = 0;     // To copy, verify, encrypt and send.
-  double seconds_per_message = 0;  // The same for a short message.
+  double seconds_per_byte = 0;        // To copy, verify, encrypt and send.
+  double seconds_per_message = 0;     // The same for a short message.
+  double seconds_per_connection = 0;  // To accept a viewer, with its TLS handshake.
 };
 
 // Times are totals since an arbitrary origin.

@@ -16,6 +16,7 @@ CpuMonitor::CpuMonitor(const CpuMeter& meter, TimePoint now) : meter_(meter), sa
   sample_ = meter.TakeSample();
   status_.set_seconds_per_byte(calibration.seconds_per_byte);
   status_.set_seconds_per_message(calibration.seconds_per_message);
+  status_.set_seconds_per_connection(calibration.seconds_per_connection);
   status_.set_pool_id(sample_.pool_id);
   status_.set_pool_core_count(sample_.pool_core_count);
 }

@@ -7,9 +7,6 @@
 
 namespace stripecast {
 
-// Leaves CPU time for starts and seeks, for the failover itself, and for the error of the measurement.
-constexpr double kCpuUtilization = 0.8;
-
 // What a group offers. The rates are those of its weakest node, which survives the worst single failure.
 struct GroupResources {
   uint32_t group_size = 8;

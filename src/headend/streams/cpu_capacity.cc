@@ -6,10 +6,14 @@
 namespace stripecast {
 namespace {
 
-// Below this utilization, idle overhead distorts the measured cost, so the calibration stands in for the difference.
-constexpr double kMinMeasuredUtilization = 0.15;
+// Below this utilization, timers and wakeups inflate the measured cost, so the calibration stands in for the
+// difference.
+constexpr double kMinMeasuredUtilization = 0.5;
 // Background work and other processes never reduce a capacity below this share of the calibrated one.
-constexpr double kMinCalibratedShare = 0.05;
+constexpr double kMinCalibratedShare = 0.1;
+// The share of the idle CPU time that starts may take, and the media that each sends at once.
+constexpr double kStartShare = 0.7;
+constexpr double kStartSeconds = 6;
 // A report and its acknowledgement, on each node.
 constexpr double kMessagesPerStreamSecond = 2;
 // Other processes' use of a node's cores counts in full if it makes the node wait for this share of the time.
@@ -45,6 +49,11 @@ void VisitNodes(const GroupView& group, const auto& visit) {
 }
 
 }  // namespace
+
+Duration CpuCapacity::GetStartInterval(double bits_per_second) const {
+  const double byte_count = kStartSeconds * bits_per_second / 8;
+  return FromSeconds((idle_seconds_per_connection + (byte_count * idle_seconds_per_byte)) / kStartShare);
+}
 
 CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, GroupIndex group) {
   std::map<uint64_t, Pool> pools;
@@ -86,6 +95,13 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     capacity.node_mbit = std::min({capacity.node_mbit, pool_mbit * std::max(equal_share, busy_share) * survivor_factor,
                                    ExtrapolateWork(GetWorkMbit(cpu), cpu.thread_share(), core_mbit)});
     capacity.stream_mbit += GetStreamMbit(cpu) * (group_size - 1) / live_count;
+
+    const double idle_share = std::max(1 - std::max(pool_utilization, cpu.thread_share()), kMinCalibratedShare);
+    const double idle_core_count = idle_share * cpu.pool_core_count() * std::max(equal_share, busy_share);
+    capacity.idle_seconds_per_connection =
+        std::max(capacity.idle_seconds_per_connection, cpu.seconds_per_connection() / idle_core_count);
+    capacity.idle_seconds_per_byte =
+        std::max(capacity.idle_seconds_per_byte, cpu.seconds_per_byte() / (live_count * idle_core_count));
   });
   return capacity;
 }

@@ -9,6 +9,7 @@ namespace {
 proto::CpuStatus MakeStatus(double work_mbit, double used_core_count) {
   proto::CpuStatus cpu;
   cpu.set_seconds_per_byte(1e-9);
+  cpu.set_seconds_per_connection(1e-3);
   cpu.set_pool_core_count(2);
   cpu.set_work_mbit(work_mbit);
   cpu.set_used_core_count(used_core_count);
@@ -31,7 +32,18 @@ TEST(CpuCapacityTest, DividesCalibratedCoresAmongTheNodesThatShareThem) {
 }
 
 TEST(CpuCapacityTest, MeasuredCostReplacesTheCalibration) {
+  EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(125, 0.0625), true).node_mbit, 10'000, 1);
   EXPECT_NEAR(7 * EstimateCapacity(MakeStatus(250, 0.125), true).node_mbit, 4000, 1);
+}
+
+TEST(CpuCapacityTest, StartsTakeAShareOfTheIdleCpuTime) {
+  // A start at 4 Mbit/s costs 8 ms for its connections and 3 ms for its bytes.
+  const auto get_used_core_count = [](const proto::CpuStatus& cpu) {
+    return 11e-3 / ToSeconds(EstimateCapacity(cpu, true).GetStartInterval(4e6));
+  };
+  EXPECT_NEAR(get_used_core_count(MakeStatus(0, 0)), 0.7 * 2, 0.01);
+  EXPECT_NEAR(get_used_core_count(MakeStatus(250, 0.1875)), 0.7 * 0.5, 0.01);
+  EXPECT_EQ(CpuCapacity().GetStartInterval(4e6), 0s);
 }
 
 TEST(CpuCapacityTest, OneBusyThreadLimitsANodeWithIdleCores) {
@@ -41,11 +53,11 @@ TEST(CpuCapacityTest, OneBusyThreadLimitsANodeWithIdleCores) {
 }
 
 TEST(CpuCapacityTest, OtherProcessesCountOnlyIfTheNodeWaitsForThem) {
-  proto::CpuStatus cpu = MakeStatus(1000, 0.5);
+  proto::CpuStatus cpu = MakeStatus(2000, 1);
   cpu.set_core_busy_share(1);
   EXPECT_NEAR(EstimateCapacity(cpu, false).node_mbit, 4000, 1);
   cpu.set_waiting_core_count(0.3);
-  EXPECT_NEAR(EstimateCapacity(cpu, false).node_mbit, 1000, 1);
+  EXPECT_NEAR(EstimateCapacity(cpu, false).node_mbit, 2000, 1);
 }
 
 }  // namespace

@@ -13,14 +13,8 @@ namespace {
 
 // The stream by which the capacity of an idle group is stated.
 constexpr double kTypicalBitsPerSecond = 4e6;
-// The bounds of the mean delay after which a refused viewer retries.
-constexpr Duration kMinRetryDelay = 1s;
-constexpr Duration kMaxRetryDelay = 10s;
-// Refused viewers' retries take about 4% of a head-end's core at this rate, and still refill a group within seconds.
-constexpr double kMaxRetriesPerSecond = 500;
-// A paced crowd sends this many requests for each one that can be granted, so that no start goes unused.
-constexpr double kRequestsPerPacedStart = 4;
-constexpr Duration kCopyReserveDuration = 2 * kMinRetryDelay;
+constexpr Duration kCopyReserveDuration = 2s;
+constexpr Duration kMaxStartBacklog = 500ms;
 constexpr Duration kCpuUpdateInterval = 250ms;
 
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
@@ -53,7 +47,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
 
 void GroupAdmission::UpdateCpuCapacity() {
   cpu_timer_->StartAfter(kCpuUpdateInterval);
-  cpu_budget_.UpdateCapacity(EstimateCpuCapacity(context_.cluster.GetGroups(), group_), context_.loop.Now());
+  cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
 }
 
 GroupResources GroupAdmission::GetResources() const {
@@ -64,8 +58,8 @@ GroupResources GroupAdmission::GetResources() const {
                            .reserves_rebuild = view.may_rebuild,
                            .utilization = context_.options.utilization,
                            .cache_bytes = context_.options.IsBaseline() ? 0 : std::numeric_limits<double>::max(),
-                           .cpu_mbit = cpu_budget_.capacity().node_mbit,
-                           .cpu_stream_mbit = cpu_budget_.capacity().stream_mbit};
+                           .cpu_mbit = cpu_capacity_.node_mbit,
+                           .cpu_stream_mbit = cpu_capacity_.stream_mbit};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
@@ -106,7 +100,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   }
   if (!CanSendUnit(resources, rendition->max_unit_length())) {
     return done(MakeRefusalError(
-        {GetSlowestResource(resources), kMaxRetryDelay},
+        {GetSlowestResource(resources), RefusalLog::kMaxRetryDelay},
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
@@ -137,21 +131,19 @@ std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservat
   if (HasStartupBacklog(*context_.cluster.FindGroup(group_)))
     return ComputeLoadShare(resources, table_.load()).resource;
   const TimePoint now = context_.loop.Now();
-  if (!cpu_budget_.AllowsStart(now)) return Resource::kCpu;
-  if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime())) return resource;
-  cpu_budget_.RecordStart(reservation.profile.bits_per_second, table_.load(), resources.group_size, now);
+  if (start_backlog_end_time_ > now + kMaxStartBacklog) return Resource::kCpu;
+  if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime()))
+    return resource;
+  start_backlog_end_time_ =
+      std::max(start_backlog_end_time_, now) + cpu_capacity_.GetStartInterval(reservation.profile.bits_per_second);
+  refusals_.RecordAdmission(now);
   return std::nullopt;
 }
 
 Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources) {
-  const auto& waiting_rates = refusals_.GetWaitingRates(context_.loop.Now());
-  double mean_delay_s = static_cast<double>(refusals_.CountWaitingViewers(context_.loop.Now())) / kMaxRetriesPerSecond;
-  if (resource == Resource::kStartRate && waiting_rates.contains(replica)) {
-    const double queue_s =
-        ToSeconds(Audience::kFillTime) * static_cast<double>(waiting_rates.at(replica)) / GetGroupRate(resources);
-    mean_delay_s = std::max(mean_delay_s, queue_s / kRequestsPerPacedStart);
-  }
-  const Duration mean_delay = std::clamp(FromSeconds(mean_delay_s), kMinRetryDelay, kMaxRetryDelay);
+  const double paced_rate =
+      resource == Resource::kStartRate ? GetGroupRate(resources) / ToSeconds(Audience::kFillTime) : 0;
+  const Duration mean_delay = refusals_.ComputeRetryDelay(replica, paced_rate, context_.loop.Now());
   return {resource, mean_delay / 2 + Duration(context_.loop.GenerateRandom() % mean_delay.count())};
 }
 

@@ -2,7 +2,7 @@
 
 #include "headend/catalog/demand_source.h"
 #include "headend/streams/admission_forecast.h"
-#include "headend/streams/cpu_budget.h"
+#include "headend/streams/cpu_capacity.h"
 #include "headend/streams/refusal_log.h"
 #include "headend/streams/reservation_tracker.h"
 #include "headend/streams/stream_router.h"
@@ -55,7 +55,8 @@ class GroupAdmission {
   ReservationTable table_;
   ReservationTracker tracker_;
   AdmissionForecast forecast_;
-  CpuBudget cpu_budget_;
+  CpuCapacity cpu_capacity_;
+  TimePoint start_backlog_end_time_;  // When the admitted starts will have had their CPU time.
   std::unique_ptr<Timer> cpu_timer_;
   TimePoint copy_reserve_end_time_;
   RefusalLog refusals_;

@@ -1,6 +1,27 @@
 #include "headend/streams/refusal_log.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace stripecast {
+namespace {
+
+constexpr Duration kMinRetryDelay = 1s;
+// A refusal costs CPU time on a head-end and on a read quorum of nodes. These rates leave no free capacity unused.
+constexpr double kMinRetriesPerSecond = 100;
+constexpr double kRetriesPerAdmission = 4;
+constexpr double kAveragingSeconds = 1;
+
+}  // namespace
+
+void RefusalLog::RecordAdmission(TimePoint now) {
+  admissions_per_second_ = GetAdmissionsPerSecond(now) + (1 / kAveragingSeconds);
+  admission_time_ = now;
+}
+
+double RefusalLog::GetAdmissionsPerSecond(TimePoint now) const {
+  return admissions_per_second_ * std::exp(-ToSeconds(now - admission_time_) / kAveragingSeconds);
+}
 
 void RefusalLog::AddRefusal(const Refusal& refusal, ReplicaId replica, int64_t bits_per_second, TimePoint now) {
   RemoveDueRetries(now);
@@ -14,9 +35,14 @@ const std::map<ReplicaId, int64_t>& RefusalLog::GetWaitingRates(TimePoint now) {
   return waiting_rates_;
 }
 
-size_t RefusalLog::CountWaitingViewers(TimePoint now) {
+Duration RefusalLog::ComputeRetryDelay(ReplicaId replica, double paced_rate, TimePoint now) {
   RemoveDueRetries(now);
-  return retries_.size();
+  double delay_s = static_cast<double>(retries_.size()) /
+                   std::max(kMinRetriesPerSecond, kRetriesPerAdmission * GetAdmissionsPerSecond(now));
+  if (paced_rate > 0 && waiting_rates_.contains(replica)) {
+    delay_s = std::max(delay_s, static_cast<double>(waiting_rates_.at(replica)) / (kRetriesPerAdmission * paced_rate));
+  }
+  return std::clamp(FromSeconds(delay_s), kMinRetryDelay, kMaxRetryDelay);
 }
 
 void RefusalLog::RemoveDueRetries(TimePoint now) {

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "headend/streams/group_admission.h"
 #include "base/refusal.h"
+#include "headend/streams/group_admission.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/experience.h"

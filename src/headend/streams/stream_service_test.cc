@@ -349,9 +349,9 @@ TEST_F(StreamServiceTest, RetryDelayGrowsWithTheNumberOfRefusedViewers) {
     while (delays.size() < count) world.RunFor(10ms);
     return delays.back();
   };
-  EXPECT_LE(refuse_viewers(100), 1500ms);
-  EXPECT_GT(refuse_viewers(3000), 2s);
-  world.RunFor(15s);
+  EXPECT_LE(refuse_viewers(50), 1500ms);
+  EXPECT_GT(refuse_viewers(1500), 2s);
+  world.RunFor(30s);
   EXPECT_LE(refuse_viewers(1), 1500ms);
 }
 
