@@ -111,8 +111,10 @@ class ClusterModel {
     const TitleId id{bitrates_.size()};
     const double size = bitrates_.emplace_back(DrawUniform(3e6, 5e6)) * DrawUniform(60, 240) / 8;
     const auto group = static_cast<GroupIndex>(std::ranges::min_element(group_bytes) - group_bytes.begin());
-    const RenditionSnapshot rendition{
-        id, 0, static_cast<uint64_t>(size), static_cast<uint64_t>(size * settings_.parity_ratio), {{group}}};
+    const RenditionSnapshot rendition{.title_id = id,
+                                      .data_bytes = static_cast<uint64_t>(size),
+                                      .parity_bytes = static_cast<uint64_t>(size * settings_.parity_ratio),
+                                      .replicas = {{group}}};
     built_.renditions.push_back(rendition);
     group_bytes[group] += rendition.data_bytes;
     built_.title_bytes += rendition.data_bytes;
