@@ -2,10 +2,11 @@
 
 #include <sched.h>
 
+#include <algorithm>
+
 namespace stripecast {
 namespace {
 
-constexpr double kInlineShare = 0.35;
 constexpr size_t kMaxTransferThreadCount = 6;
 constexpr size_t kMaxHandshakeThreadCount = 2;
 
@@ -20,16 +21,21 @@ size_t CountCores() {
 IoThreads::IoThreads(EventLoop& loop, Duration inline_burst)
     : loop_(loop),
       inline_burst_(inline_burst),
-      inline_seconds_(kInlineShare, ToSeconds(inline_burst), loop.Now()),
+      idle_surplus_(inline_burst),
+      idle_end_time_(loop.Now()),
       transfer_workers_(std::min(CountCores(), kMaxTransferThreadCount)),
       handshake_workers_(std::min(CountCores(), kMaxHandshakeThreadCount)) {}
 
+void IoThreads::RecordIdleTime(TimePoint start_time, TimePoint end_time) {
+  // The lower bound forgives a pause of the process.
+  idle_surplus_ = std::max(idle_surplus_ - (start_time - idle_end_time_), -inline_burst_);
+  idle_surplus_ = std::min(idle_surplus_ + (end_time - start_time), inline_burst_);
+  idle_end_time_ = end_time;
+}
+
 bool IoThreads::TryRunInline(absl::FunctionRef<void()> work) {
-  const TimePoint start_time = loop_.Now();
-  if (inline_seconds_.GetBalance(start_time) <= 0) return false;
+  if (loop_.Now() - idle_end_time_ >= idle_surplus_) return false;
   work();
-  // The bound forgives a pause of the process.
-  inline_seconds_.Consume(ToSeconds(std::min(loop_.Now() - start_time, inline_burst_)), start_time);
   return true;
 }
 

@@ -28,7 +28,7 @@ SystemLoop::SystemLoop()
       timers_(*this, [this](TimePoint time) { wakeup_time_ = time; }),
       random_(GenerateSeed()),
       workers_(kMaxWorkerCount) {
-  ev_set_invoke_pending_cb(events_, [](struct ev_loop* /*loop*/) {});  // DispatchEvents counts the events first.
+  ev_set_invoke_pending_cb(events_, [](struct ev_loop* /*loop*/) {});  // Run invokes the callbacks.
   timeout_watcher_.set<IgnoreEvent<ev::timer>>();
   task_watcher_.set<IgnoreEvent<ev::async>>();
   task_watcher_.start();
@@ -65,7 +65,13 @@ void SystemLoop::Run() {
       timers_.RunExpired();
     }
     RunTasks();
-    if (!is_stopping_ && !DispatchEvents(EVRUN_NOWAIT)) WaitForWork();
+    if (is_stopping_) break;
+    if (!PollEvents(EVRUN_NOWAIT)) {
+      const TimePoint start_time = Now();
+      WaitForWork();
+      io_threads_->RecordIdleTime(start_time, Now());
+    }
+    ev_invoke_pending(events_);
   }
   const std::scoped_lock lock(mutex_);  // Waits until Stop has returned, so that the caller may destroy the loop.
   is_stopping_ = false;
@@ -77,12 +83,10 @@ void SystemLoop::Stop() {
   EndWait();
 }
 
-bool SystemLoop::DispatchEvents(int poll_flags) {
+bool SystemLoop::PollEvents(int poll_flags) {
   events_.run(poll_flags);
   is_waiting_ = false;
-  const bool has_events = ev_pending_count(events_) > 0;
-  ev_invoke_pending(events_);
-  return has_events;
+  return ev_pending_count(events_) > 0;
 }
 
 void SystemLoop::RunTasks() {
@@ -111,7 +115,7 @@ void SystemLoop::WaitForWork() {
   if (socket_count_ >= kMinBatchingSocketCount) wakeups_.Consume(1, Now());
   ev_now_update(events_);
   timeout_watcher_.start(ToSeconds(wakeup_time_ - Now()));
-  DispatchEvents(EVRUN_ONCE);
+  PollEvents(EVRUN_ONCE);
   timeout_watcher_.stop();
 }
 

@@ -52,8 +52,8 @@ class SystemLoop final : public EventLoop {
     Callback<> handler;
   };
 
-  // Polls once, and returns whether there was any event.
-  bool DispatchEvents(int poll_flags);
+  // Polls once, and returns whether any event is pending.
+  bool PollEvents(int poll_flags);
   void RunTasks();
   void WaitForWork();
   // Requires mutex_.
