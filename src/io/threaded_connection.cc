@@ -19,9 +19,13 @@ class ThreadedConnection final : public ConnectionWrapper {
     state_->on_writable = nullptr;
   }
 
+  Result<size_t> Write(std::span<const ByteSpan> sources) override {
+    auto result = TakeThreadResult();
+    return result ? std::move(*result) : inner()->Write(sources);
+  }
+
   Result<size_t> WriteBuffers(std::span<const Buffer> sources) override {
-    if (state_->is_writing) return 0;
-    if (state_->result) return *std::exchange(state_->result, std::nullopt);
+    if (auto result = TakeThreadResult()) return std::move(*result);
     size_t length = 0;
     for (const Buffer& source : sources) length += source.size();
     if (length < kMinThreadedLength) return inner()->WriteBuffers(sources);
@@ -58,6 +62,12 @@ class ThreadedConnection final : public ConnectionWrapper {
     bool is_writing = false;
     std::optional<Result<size_t>> result;  // Belongs to the other thread while is_writing.
   };
+
+  // Returns the outcome of the write on another thread, or 0 while it runs. The caller has passed its bytes again.
+  std::optional<Result<size_t>> TakeThreadResult() {
+    if (state_->is_writing) return 0;
+    return std::exchange(state_->result, std::nullopt);
+  }
 
   static void RunOnce(Callback<>& callback) {
     if (callback) std::exchange(callback, nullptr)();

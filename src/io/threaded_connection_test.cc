@@ -55,6 +55,14 @@ TEST_F(ThreadedConnectionTest, IsBlockedUntilTheWriteEndsAndWritesOnce) {
   EXPECT_EQ(log_.bytes.size(), data_.size());
 }
 
+TEST_F(ThreadedConnectionTest, WriteAlsoWaitsForTheOtherThread) {
+  EXPECT_EQ(connection_->Write(std::array{data_.span()}), 0U);
+  log_.may_write.release();
+  RunUntil([this] { return is_writable_; });
+  EXPECT_EQ(connection_->Write(std::array{data_.span()}), data_.size());
+  EXPECT_EQ(log_.bytes.size(), data_.size());
+}
+
 TEST_F(ThreadedConnectionTest, DestructionDropsCallbacksAndClosesAfterTheWrite) {
   connection_.reset();
   data_ = {};

@@ -37,7 +37,7 @@ class Connection {
   // remaining bytes again, since TLS may have encrypted them already.
   virtual Result<size_t> Write(std::span<const ByteSpan> sources) = 0;
   // Like Write, for at most kMaxWriteBufferCount buffers that no longer change. Another thread may encrypt and send
-  // them, while the connection counts as blocked. A caller uses only one of the two methods.
+  // them, while the connection counts as blocked.
   virtual Result<size_t> WriteBuffers(std::span<const Buffer> sources);
 
   // Each runs `on_ready` once, never inside this call, when the operation can make progress or would fail; that
