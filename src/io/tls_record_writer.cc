@@ -5,10 +5,16 @@
 #include "io/tls_record_cipher.h"
 
 namespace stripecast {
+namespace {
+
+// Four offloaded TCP segments at an MTU of 1,500 bytes. A longer batch would end with an extra small packet.
+constexpr size_t kBatchLength = size_t{4} * 45 * 1448;
+constexpr size_t kContentAlignment = 64;
+
+}  // namespace
 
 MutableByteSpan GetTlsBatchBuffer() {
-  constexpr size_t kBatchLength = size_t{258} << 10;
-  thread_local Buffer buffer = Buffer::Allocate(kBatchLength);
+  thread_local Buffer buffer = Buffer::Allocate(kBatchLength + TlsRecordWriter::kMaxExpansion);
   return buffer.mutable_span();
 }
 
@@ -35,8 +41,10 @@ Result<ByteSpan> TlsRecordWriter::SealBatch(std::span<const ByteSpan> sources, s
     const size_t skipped_length = std::min(offset, source.size());
     offset -= skipped_length;
     for (source = source.subspan(skipped_length); !source.empty();) {
-      const ByteSpan content = source.first(std::min(source.size(), kMaxTlsContentLength));
-      if (batch_length + content.size() + kMaxExpansion > batch.size()) return batch.first(batch_length);
+      const size_t room = kBatchLength - std::min(kBatchLength, batch_length + kTlsRecordOverhead);
+      const ByteSpan content =
+          source.first(std::min({source.size(), kMaxTlsContentLength, room - (room % kContentAlignment)}));
+      if (content.empty()) return batch.first(batch_length);
       const auto length = seal(content, batch.subspan(batch_length));
       if (!length) return ForwardError(length);
       batch_length += *length;
