@@ -11,6 +11,10 @@ class OpenSslConnection final : public ConnectionWrapper {
   OpenSslConnection(EventLoop& loop, std::shared_ptr<TlsSession> session, std::unique_ptr<Connection> connection)
       : ConnectionWrapper(std::move(connection)), loop_(loop), session_(std::move(session)) {}
 
+  ~OpenSslConnection() override {
+    if (writer_.IsFlushed()) std::ignore = inner()->Write(std::array{AsBytes(session_->TakeFinalAlert())});
+  }
+
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
     size_t total_count = 0;
     needs_input_ = false;

@@ -6,7 +6,7 @@
 namespace stripecast {
 
 // Runs the handshake of `session` on `connection`, and returns the connection that carries the plaintext.
-// It sends no close_notify: every protocol above it delimits its own messages.
+// Its end is reported alike with and without close_notify: every protocol above it delimits its own messages.
 std::unique_ptr<Connection> StartTls(EventLoop& loop, IoThreads& threads, std::shared_ptr<TlsSession> session,
                                      std::unique_ptr<Connection> connection);
 

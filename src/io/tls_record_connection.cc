@@ -6,6 +6,7 @@
 #include <atomic>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
+#include <optional>
 
 #include "io/connection_wrapper.h"
 #include "io/tls_record_writer.h"
@@ -51,6 +52,8 @@ class RecordReader {
   }
 
   [[nodiscard]] bool IsReadable() const { return !status_ || HasInput(AsBytes(ciphertext_)); }
+  // The alert with which to end the connection; absent if the peer has ended it abruptly or with an error.
+  [[nodiscard]] std::optional<uint8_t> final_alert() const { return final_alert_; }
   // Returns whether the peer has asked for a key update since the last call. Thread-safe.
   bool TakeUpdateRequest() { return is_update_requested_.exchange(false); }
 
@@ -71,7 +74,7 @@ class RecordReader {
         GetTlsBatchBuffer().first(std::min(GetTlsBatchBuffer().size(), room + kMaxRecordLength));
     std::memmove(batch.data(), input.data(), input.size());
     const auto count = connection.Read(std::array{batch.subspan(input.size())});
-    if (!count) status_ = ForwardError(count);
+    if (!count) Fail(count.error(), std::nullopt);
     input = batch.first(input.size() + count.value_or(0));
     return input.size() == batch.size();
   }
@@ -80,13 +83,13 @@ class RecordReader {
   size_t OpenRecord(ByteSpan& input, MutableByteSpan destination) {
     const ByteSpan record = input.first(GetRecordLength(input));
     input = input.subspan(record.size());
-    if (record.size() < kTlsRecordOverhead) return Fail("a record has an invalid length");
+    if (record.size() < kTlsRecordOverhead) return Fail("a record has an invalid length", SSL_AD_DECODE_ERROR);
     const size_t max_length = record.size() - kTlsRecordOverhead;
     Buffer overflow = max_length > destination.size() ? Buffer::Allocate(max_length) : Buffer();
     const auto content = cipher_.OpenRecord(record, overflow.empty() ? destination : overflow.mutable_span());
-    if (!content) {
-      status_ = ForwardError(content);
-      return 0;
+    if (!content) return Fail(content.error(), SSL_AD_BAD_RECORD_MAC);
+    if (!messages_.empty() && content->type != TlsContentType::kHandshake) {
+      return Fail("another record interrupts a handshake message", SSL_AD_UNEXPECTED_MESSAGE);
     }
     switch (content->type) {
       case TlsContentType::kApplicationData:
@@ -98,10 +101,15 @@ class RecordReader {
         if (on_ticket_record_) on_ticket_record_(record);
         return HandleMessages(content->bytes);
       case TlsContentType::kAlert:
-        if (content->bytes.size() != 2 || content->bytes[1] == 0) return Fail("the peer closed the connection");
-        return Fail(fmt::format("the peer sent the alert \"{}\"", SSL_alert_desc_string_long(content->bytes[1])));
+        return HandleAlert(content->bytes);
     }
-    return Fail("a record has an unknown content type");
+    return Fail("a record has an unknown content type", SSL_AD_UNEXPECTED_MESSAGE);
+  }
+
+  size_t HandleAlert(ByteSpan alert) {
+    if (alert.size() != 2) return Fail("an alert has an invalid length", SSL_AD_DECODE_ERROR);
+    if (alert[1] == SSL_AD_CLOSE_NOTIFY) return Fail("the peer closed the connection", SSL_AD_CLOSE_NOTIFY);
+    return Fail(fmt::format("the peer sent the alert \"{}\"", SSL_alert_desc_string_long(alert[1])), std::nullopt);
   }
 
   size_t TakePlaintext(MutableByteSpan destination) {
@@ -112,10 +120,11 @@ class RecordReader {
   }
 
   size_t HandleMessages(ByteSpan bytes) {
+    if (bytes.empty()) return Fail("a handshake record is empty", SSL_AD_UNEXPECTED_MESSAGE);
     messages_ += AsText(bytes);
     while (messages_.size() >= kMessageHeaderLength) {
       const size_t length = kMessageHeaderLength + boost::endian::load_big_u24(&AsBytes(messages_)[1]);
-      if (length > kMaxMessageLength) return Fail("a handshake message is too long");
+      if (length > kMaxMessageLength) return Fail("a handshake message is too long", SSL_AD_DECODE_ERROR);
       if (messages_.size() < length) break;
       // A key update must end its record.
       if (messages_ == kKeyUpdate || messages_ == kKeyUpdateWithRequest) {
@@ -123,7 +132,7 @@ class RecordReader {
         on_ticket_record_ = nullptr;
         if (messages_ == kKeyUpdateWithRequest) is_update_requested_ = true;
       } else if (messages_.front() != kNewSessionTicketType) {
-        return Fail("unexpected message after the handshake");
+        return Fail("unexpected message after the handshake", SSL_AD_UNEXPECTED_MESSAGE);
       }
       messages_.erase(0, length);
     }
@@ -131,9 +140,13 @@ class RecordReader {
     return 0;
   }
 
-  // Returns a byte count of 0.
-  size_t Fail(std::string_view reason) {
-    status_ = MakeError(ErrorCode::kUnavailable, "TLS: {}", reason);
+  // Both return a byte count of 0.
+  size_t Fail(std::string_view reason, std::optional<uint8_t> alert) {
+    return Fail(MakeError(ErrorCode::kUnavailable, "TLS: {}", reason).error(), alert);
+  }
+  size_t Fail(const Error& error, std::optional<uint8_t> alert) {
+    status_ = std::unexpected(error);
+    final_alert_ = alert;
     return 0;
   }
 
@@ -142,6 +155,7 @@ class RecordReader {
   Buffer plaintext_;      // Of a record that did not fit in its destination.
   std::string messages_;  // An incomplete handshake message.
   Result<> status_;
+  std::optional<uint8_t> final_alert_ = SSL_AD_CLOSE_NOTIFY;
   Callback<ByteSpan> on_ticket_record_;
   std::atomic<bool> is_update_requested_ = false;
 };
@@ -154,6 +168,16 @@ class TlsRecordConnection final : public ConnectionWrapper {
         reader_(options),
         write_cipher_(options.write_state),
         max_records_per_key_(options.max_records_per_key) {}
+
+  ~TlsRecordConnection() override {
+    const std::optional<uint8_t> description = reader_.final_alert();
+    if (!description || !writer_.IsFlushed()) return;
+    const uint8_t level = *description == SSL_AD_CLOSE_NOTIFY ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+    const std::array<uint8_t, 2> alert{level, *description};
+    std::array<uint8_t, sizeof alert + kTlsRecordOverhead> record{};
+    write_cipher_.SealRecord({TlsContentType::kAlert, alert}, record);
+    std::ignore = inner()->Write(std::array{ByteSpan(record)});
+  }
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
     return reader_.Read(*inner(), destinations);

@@ -17,7 +17,8 @@ struct TlsRecordOptions {
 
 // Returns the plaintext side of a TLS 1.3 connection whose handshake is complete. It encrypts from the caller's memory
 // into a buffer that stays in the cache, and decrypts into the caller's memory, so TLS adds no copy. One Write may run
-// on another thread during any other call.
+// on another thread during any other call. Destruction sends close_notify, or the alert for a read error, unless a
+// write is incomplete.
 std::unique_ptr<Connection> CreateTlsRecordConnection(EventLoop& loop, std::unique_ptr<Connection> connection,
                                                       TlsRecordOptions options);
 

@@ -42,6 +42,10 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
   void SetUp() override { Connect(); }
 
   void Connect() {
+    own_.reset();
+    peer_.reset();
+    own_input_.clear();
+    peer_input_.clear();
     own_session_ = client_context_.CreateClientSession("localhost", 1);
     if (GetParam() && peer_session_) {  // Only a TlsRecordConnection stores its tickets.
       SSL_set_shutdown(peer_session_->ssl(), SSL_SENT_SHUTDOWN);
@@ -91,10 +95,11 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
     }
   }
 
-  Result<size_t> ReadOwn() {
+  static Result<size_t> ReadBytes(Connection& connection) {
     std::array<uint8_t, 100> storage{};
-    return own_->Read(std::array{MutableByteSpan(storage)});
+    return connection.Read(std::array{MutableByteSpan(storage)});
   }
+  Result<size_t> ReadOwn() { return ReadBytes(*own_); }
 
   std::mt19937 random_{1};  // NOLINT(cert-msc*): a seeded test.
   TlsOptions options_ = CreateTestCertificate();
@@ -132,8 +137,6 @@ TEST_P(TlsRecordTest, DeliversNothingOfAnAlteredRecord) {
     own_input_.at(index) ^= 1;
     own_input_.append(1000, 0);
     EXPECT_FALSE(ReadOwn()) << index;
-    own_input_.clear();
-    peer_input_.clear();
     Connect();
   }
 }
@@ -147,9 +150,45 @@ TEST_P(TlsRecordTest, RejectsAReplayedRecord) {
 }
 
 TEST_P(TlsRecordTest, ReportsCloseNotify) {
-  SSL_shutdown(peer_session_->ssl());
-  own_input_ += peer_session_->TakeOutput();
+  peer_.reset();
   EXPECT_THAT(ReadOwn().error().message, testing::HasSubstr("closed"));
+}
+
+TEST_P(TlsRecordTest, SendsCloseNotify) {
+  ExpectTransfers();
+  own_.reset();
+  EXPECT_FALSE(ReadBytes(*peer_));
+  EXPECT_NE(SSL_get_shutdown(peer_session_->ssl()) & SSL_RECEIVED_SHUTDOWN, 0);
+  EXPECT_THAT(ReadBytes(*peer_).error().message, testing::HasSubstr("closed"));
+}
+
+TEST_P(TlsRecordTest, SendsNoAlertInsideAnIncompleteWrite) {
+  const Buffer data = Buffer::AllocateZeroed(10'000'000);
+  ASSERT_LT(own_->Write(std::array{data.span()}).value(), data.size());
+  const size_t written_length = peer_input_.size();
+  own_.reset();
+  EXPECT_EQ(peer_input_.size(), written_length);
+}
+
+TEST_P(TlsRecordTest, SendsAnAlertForAnAlteredRecord) {
+  ASSERT_EQ(peer_->Write(std::array{AsBytes("text")}), 4U);
+  own_input_.back() ^= 1;
+  EXPECT_FALSE(ReadOwn());
+  own_.reset();
+  EXPECT_THAT(ReadBytes(*peer_).error().message, testing::HasSubstr("bad record mac"));
+}
+
+TEST_P(TlsRecordTest, RejectsApplicationDataInsideAHandshakeMessage) {
+  own_input_.clear();
+  own_ = CreateTlsRecordConnection(runtime().loop,
+                                   std::make_unique<MemoryConnection>(own_input_, peer_input_, random_), {});
+  TlsRecordCipher cipher({});
+  for (const TlsContentType type : {TlsContentType::kHandshake, TlsContentType::kApplicationData}) {
+    std::array<uint8_t, 1 + kTlsRecordOverhead> record{};
+    cipher.SealRecord({type, AsBytes("\x18")}, record);
+    own_input_ += AsText(record);
+  }
+  EXPECT_THAT(ReadOwn().error().message, testing::HasSubstr("interrupts"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, TlsRecordTest, testing::Bool());

@@ -20,6 +20,8 @@ class TlsRecordWriter {
   static constexpr size_t kMaxExpansion = 1024;
 
   Result<size_t> Write(Connection& connection, std::span<const ByteSpan> sources, SealFunction seal);
+  // Returns whether the connection has accepted every sealed record, so that an alert may follow.
+  [[nodiscard]] bool IsFlushed() const { return sealed_length_ == 0; }
 
  private:
   // Returns the records for the bytes of `sources` from `offset` on.

@@ -89,6 +89,12 @@ Result<size_t> TlsSession::Decrypt(MutableByteSpan output) {
   return 0;
 }
 
+std::string TlsSession::TakeFinalAlert() {
+  if (SSL_is_init_finished(ssl()) == 1) SSL_shutdown(ssl());  // A fatal error resets that state.
+  ERR_clear_error();
+  return TakeOutput();
+}
+
 Result<> TlsSession::CheckFailure() const {
   const int error = SSL_get_error(ssl(), 0);
   if (error == SSL_ERROR_WANT_READ) return {};

@@ -35,6 +35,8 @@ class TlsSession : public std::enable_shared_from_this<TlsSession> {
   // Otherwise these protect them. Decrypt returns 0 if it needs more ciphertext.
   Result<size_t> Encrypt(ByteSpan content, MutableByteSpan output);
   Result<size_t> Decrypt(MutableByteSpan output);
+  // Returns the record with close_notify, or with the alert for an error of Decrypt.
+  std::string TakeFinalAlert();
 
  private:
   // Returns the error of the OpenSSL call that has just failed, unless it only needs more input.
