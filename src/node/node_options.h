@@ -11,7 +11,7 @@ namespace stripecast {
 struct DeliveryOptions {
   // Just below multiples of the largest offloaded TCP segment, so that a slice needs no extra small packet.
   uint32_t slice_kib = 508;       // Of units sent to viewers.
-  uint32_t chain_slice_kib = 63;  // Of partial XORs.
+  uint32_t chain_slice_kib = 63;  // Of partial XORs, for each 1,250 Mbit/s of the link up to 10,000.
   // Seeks, starts and rebuild go first only while every scheduled unit keeps this much slack. It must cover a failover:
   // the viewer's silence timeout, a chain and a transfer.
   double slack_guard_s = 1.5;

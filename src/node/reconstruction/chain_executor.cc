@@ -19,6 +19,14 @@ Duration GetHopTimeout(WorkClass work_class) {
   return work_class >= WorkClass::kDeferred ? kSpareCapacityHopTimeout : kViewerHopTimeout;
 }
 
+// Each slice costs a system call and a wakeup in both hops, so a fast link gets longer ones of the same duration.
+size_t GetChainSliceLength(const NodeOptions& options) {
+  constexpr double kMbitPerMultiple = 1250;
+  constexpr double kMaxMultiple = 8;
+  const auto multiple = static_cast<size_t>(std::clamp(options.link_mbit / kMbitPerMultiple, 1.0, kMaxMultiple));
+  return (multiple * options.delivery.chain_slice_kib) << 10;
+}
+
 Priority CombinePriorities(const std::map<size_t, Priority>& priorities) {
   Priority combined{WorkClass::kIdle, TimePoint::max(), kNoCutoff};
   for (const auto& [index, priority] : priorities) {
@@ -39,7 +47,7 @@ ChainExecutor::ChainExecutor(const NodeContext& context, Membership& membership,
       piece_reader_(piece_reader),
       disk_scheduler_(disk_scheduler),
       egress_(egress),
-      slice_length_(egress.LimitSliceLength(size_t{context.options.delivery.chain_slice_kib} << 10)),
+      slice_length_(egress.LimitSliceLength(GetChainSliceLength(context.options))),
       links_(context, membership, egress, *this),
       completed_chains_(
           GetCounter(context.runtime.metrics, "reconstructions_total", "Chains completed with this node as last hop.")),
