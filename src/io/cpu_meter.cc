@@ -18,6 +18,7 @@
 
 #include "base/checksum.h"
 #include "base/hash.h"
+#include "io/io_threads.h"
 
 namespace stripecast {
 namespace {
@@ -123,7 +124,7 @@ void ApplyQuotas(CpuSample& sample) {
 
 class SystemCpuMeter final : public CpuMeter {
  public:
-  SystemCpuMeter() { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
+  explicit SystemCpuMeter(const IoThreads& threads) : threads_(threads) { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
 
   [[nodiscard]] CpuCalibration Calibrate() const override {
     return {kTransferFactor * MeasureTransfer(kBlockLength) / kBlockLength,
@@ -144,18 +145,22 @@ class SystemCpuMeter final : public CpuMeter {
       double run_ns = 0;
       double wait_ns = 0;
       if (std::ifstream(thread->path() / "schedstat") >> run_ns >> wait_ns) {
-        sample.threads[std::stoi(thread->path().filename())] = {1e-9 * run_ns, 1e-9 * wait_ns};
+        // Every thread but the loop's belongs to a pool.
+        const int id = std::stoi(thread->path().filename());
+        const double movable_s = id == gettid() ? ToSeconds(threads_.inline_time()) : 1e-9 * (run_ns + wait_ns);
+        sample.threads[id] = {1e-9 * run_ns, 1e-9 * wait_ns, movable_s};
       }
     }
     return sample;
   }
 
  private:
+  const IoThreads& threads_;
   std::string boot_id_;
 };
 
 }  // namespace
 
-std::unique_ptr<CpuMeter> CreateSystemCpuMeter() { return std::make_unique<SystemCpuMeter>(); }
+std::unique_ptr<CpuMeter> CreateSystemCpuMeter(const IoThreads& threads) { return std::make_unique<SystemCpuMeter>(threads); }
 
 }  // namespace stripecast

@@ -18,6 +18,7 @@ struct CpuSample {
   struct ThreadTimes {
     double run_s = 0;
     double wait_s = 0;  // Runnable, but without a core.
+    double movable_s = 0;  // The part of both that other threads would take over if this one were saturated.
   };
 
   std::map<int, ThreadTimes> threads;  // By thread id.
@@ -36,6 +37,9 @@ class CpuMeter {
   [[nodiscard]] virtual CpuSample TakeSample() const = 0;
 };
 
-std::unique_ptr<CpuMeter> CreateSystemCpuMeter();
+class IoThreads;
+
+// Samples must be taken on the loop of `threads`, which must outlive the meter.
+std::unique_ptr<CpuMeter> CreateSystemCpuMeter(const IoThreads& threads);
 
 }  // namespace stripecast

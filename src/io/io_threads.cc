@@ -34,8 +34,10 @@ void IoThreads::RecordIdleTime(TimePoint start_time, TimePoint end_time) {
 }
 
 bool IoThreads::TryRunInline(absl::FunctionRef<void()> work) {
-  if (loop_.Now() - idle_end_time_ >= idle_surplus_) return false;
+  const TimePoint start_time = loop_.Now();
+  if (start_time - idle_end_time_ >= idle_surplus_) return false;
   work();
+  inline_time_ += loop_.Now() - start_time;
   return true;
 }
 

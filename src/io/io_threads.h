@@ -26,11 +26,15 @@ class IoThreads {
   // Runs `work` on another thread, and then `on_done` on the loop. Both are destroyed on the loop's thread.
   void Submit(Queue queue, Callback<> work, Callback<> on_done);
 
+  // The total duration of the work that has run inline.
+  [[nodiscard]] Duration inline_time() const { return inline_time_; }
+
  private:
   EventLoop& loop_;
   Duration inline_burst_;
   Duration idle_surplus_;  // Idle less busy time until idle_end_time_, within inline_burst_ of zero.
   TimePoint idle_end_time_;
+  Duration inline_time_{};
   WorkerPool transfer_workers_;
   WorkerPool handshake_workers_;
 };

@@ -51,6 +51,8 @@ class SystemRuntimeImpl final : public SystemRuntime {
     return OpenSystemDisk(loop_, loop_.io_threads(), directory);
   }
 
+  std::unique_ptr<CpuMeter> CreateCpuMeter() override { return CreateSystemCpuMeter(loop_.io_threads()); }
+
   void HandleSignal(int signal_number, Callback<> handler) override {
     loop_.HandleSignal(signal_number, std::move(handler));
   }

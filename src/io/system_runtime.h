@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "io/cpu_meter.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 
@@ -40,6 +41,8 @@ class SystemRuntime {
   virtual void SetLinkRate(double link_mbit) = 0;
   // Creates `directory` if needed and locks it against other processes.
   virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
+  // The meter belongs to this runtime's loop.
+  virtual std::unique_ptr<CpuMeter> CreateCpuMeter() = 0;
   // Runs `handler` on the loop each time the process receives `signal_number`. No other runtime may handle that signal.
   virtual void HandleSignal(int signal_number, Callback<> handler) = 0;
   // Runs the loop on the calling thread until Stop(). It may be called again afterwards.

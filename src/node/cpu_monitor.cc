@@ -39,9 +39,10 @@ const proto::CpuStatus& CpuMonitor::UpdateStatus(const proto::NodeStatus& node_s
   for (const auto& [id, times] : sample_.threads) {
     const double run_share = compute_share(times.run_s - previous.threads[id].run_s);
     const double wait_share = compute_share(times.wait_s - previous.threads[id].wait_s);
+    const double movable_share = compute_share(times.movable_s - previous.threads[id].movable_s);
     used_core_count += run_share;
     waiting_core_count += wait_share;
-    thread_shares_[id] = compute_average(previous_shares[id], run_share + wait_share);
+    thread_shares_[id] = compute_average(previous_shares[id], std::max(0.0, run_share + wait_share - movable_share));
     status_.set_thread_share(std::max(status_.thread_share(), thread_shares_[id]));
   }
   const uint64_t stored_bytes = node_status.storage().stored_bytes();

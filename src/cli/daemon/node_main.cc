@@ -19,7 +19,7 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
   daemon.GetSystem().SetLinkRate(options.link_mbit);
   ReserveHeapMemory(std::min(size_t{options.reserved_memory_mib} << 20,
                              static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
-  const auto cpu_meter = CreateSystemCpuMeter();
+  const auto cpu_meter = daemon.GetSystem().CreateCpuMeter();
   const auto node = GetValueOrThrow(Node::Start(daemon.GetRuntime(), *disk, *cpu_meter, daemon.GetKeys(),
                                                 std::move(options), daemon.MakeFatalErrorHandler()));
   WarnUnlessBbrIsAvailable();
