@@ -56,7 +56,11 @@ FileReader::FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::pat
 void FileReader::Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) {
   Request request{path, offset, {.data = {Buffer::Allocate(length)}, .was_cached = true}, invalidation_count_};
   if (const auto entry = open_files_.find(path); entry != open_files_.end()) request.file = entry->second;
-  if (!TryReadInline(request)) return ReadOnWorker(std::move(request), std::move(done));
+  if (!request.file || length > kMaxInlineLength) return ReadOnWorker(std::move(request), std::move(done));
+  if (!threads_.TryRunInline([&] { request.ReadCachedChunks(); })) {
+    return ReadOnIoThread(std::move(request), std::move(done));
+  }
+  if (!request.result.was_cached) return ReadOnWorker(std::move(request), std::move(done));
   PostResult(loop_, Completion<DiskRead>(lifetime_.Bind(std::move(done))), std::move(request.result));
 }
 
@@ -65,12 +69,14 @@ void FileReader::InvalidatePath(const std::string& path) {
   open_files_.erase(path);
 }
 
-bool FileReader::TryReadInline(Request& request) {
-  bool is_complete = false;
-  if (request.file && request.GetRemainder().size() <= kMaxInlineLength) {
-    threads_.TryRunInline([&] { is_complete = request.ReadCachedChunks(); });
-  }
-  return is_complete;
+void FileReader::ReadOnIoThread(Request request, Completion<DiskRead> done) {
+  const auto shared_request = std::make_shared<Request>(std::move(request));
+  threads_.Submit(
+      IoThreads::Queue::kTransfer, [shared_request] { shared_request->ReadCachedChunks(); },
+      lifetime_.Bind([this, shared_request, done = std::move(done)]() mutable {
+        if (!shared_request->result.was_cached) return ReadOnWorker(std::move(*shared_request), std::move(done));
+        done(std::move(shared_request->result));
+      }));
 }
 
 void FileReader::ReadOnWorker(Request request, Completion<DiskRead> done) {

@@ -9,8 +9,8 @@
 
 namespace stripecast {
 
-// Implements Disk::Read. Data in the page cache is copied and checksummed on the loop's thread if IoThreads allows
-// that. Other reads run on workers. See journal/disk-reads.md.
+// Implements Disk::Read. Data in the page cache is copied and checksummed where IoThreads decides.
+// Other reads run on workers that may block. See journal/disk-reads.md.
 class FileReader {
  public:
   FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::path directory);
@@ -21,7 +21,7 @@ class FileReader {
 
  private:
   struct Request;
-  bool TryReadInline(Request& request);
+  void ReadOnIoThread(Request request, Completion<DiskRead> done);
   void ReadOnWorker(Request request, Completion<DiskRead> done);
   Result<> ReadBlocking(Request& request) const;
   void CacheFile(const Request& request);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxTransferThreadCount = 6;
 constexpr size_t kMaxHandshakeThreadCount = 2;
+// Waking a thread costs a good part of a job, so this many share one wakeup of a worker and one of the loop.
+constexpr size_t kBatchJobCount = 4;
 
 size_t CountCores() {
   cpu_set_t cores{};
@@ -23,8 +25,8 @@ IoThreads::IoThreads(EventLoop& loop, Duration inline_burst)
       inline_burst_(inline_burst),
       idle_surplus_(inline_burst),
       idle_end_time_(loop.Now()),
-      transfer_workers_(std::min(CountCores(), kMaxTransferThreadCount)),
-      handshake_workers_(std::min(CountCores(), kMaxHandshakeThreadCount)) {}
+      transfers_{.workers = WorkerPool(std::min(CountCores(), kMaxTransferThreadCount), kBatchJobCount)},
+      handshakes_{.workers = WorkerPool(std::min(CountCores(), kMaxHandshakeThreadCount), kBatchJobCount)} {}
 
 void IoThreads::RecordIdleTime(TimePoint start_time, TimePoint end_time) {
   // The lower bound forgives a pause of the process.
@@ -42,10 +44,21 @@ bool IoThreads::TryRunInline(absl::FunctionRef<void()> work) {
 }
 
 void IoThreads::Submit(Queue queue, Callback<> work, Callback<> on_done) {
-  WorkerPool& workers = queue == Queue::kTransfer ? transfer_workers_ : handshake_workers_;
-  workers.Submit([&loop = loop_, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    work();
-    loop.Post([work = std::move(work), on_done = std::move(on_done)]() mutable { on_done(); });
+  JobQueue& jobs = queue == Queue::kTransfer ? transfers_ : handshakes_;
+  ++jobs.unstarted_count;
+  jobs.workers.Submit([this, &jobs, job = Job{std::move(work), std::move(on_done)}]() mutable {
+    --jobs.unstarted_count;
+    job.work();
+    FinishJob(jobs, std::move(job));
+  });
+}
+
+void IoThreads::FinishJob(JobQueue& queue, Job job) {
+  const std::scoped_lock lock(queue.mutex);
+  queue.finished_jobs.push_back(std::move(job));
+  if (queue.unstarted_count > 0 && queue.finished_jobs.size() < kBatchJobCount) return;
+  loop_.Post([jobs = std::exchange(queue.finished_jobs, {})]() mutable {
+    for (Job& finished_job : jobs) std::exchange(finished_job, {}).on_done();
   });
 }
 

@@ -2,6 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
+#include <mutex>
+#include <vector>
+
 #include "io/event_loop.h"
 #include "io/worker_pool.h"
 
@@ -23,20 +27,34 @@ class IoThreads {
   void RecordIdleTime(TimePoint start_time, TimePoint end_time);
   // Runs `work` inside this call unless the loop is too busy. Returns whether it has run.
   bool TryRunInline(absl::FunctionRef<void()> work);
-  // Runs `work` on another thread, and then `on_done` on the loop. Both are destroyed on the loop's thread.
+  // Runs `work`, which must not block, on another thread, and then `on_done` on the loop. Both are destroyed on the loop's thread.
   void Submit(Queue queue, Callback<> work, Callback<> on_done);
 
   // The total duration of the work that has run inline.
   [[nodiscard]] Duration inline_time() const { return inline_time_; }
 
  private:
+  struct Job {
+    Callback<> work;
+    Callback<> on_done;
+  };
+
+  struct JobQueue {
+    std::atomic<size_t> unstarted_count = 0;
+    std::mutex mutex;
+    std::vector<Job> finished_jobs;  // Guarded by mutex. They wait for a later job to finish.
+    WorkerPool workers;
+  };
+
+  void FinishJob(JobQueue& queue, Job job);
+
   EventLoop& loop_;
   Duration inline_burst_;
   Duration idle_surplus_;  // Idle less busy time until idle_end_time_, within inline_burst_ of zero.
   TimePoint idle_end_time_;
   Duration inline_time_{};
-  WorkerPool transfer_workers_;
-  WorkerPool handshake_workers_;
+  JobQueue transfers_;
+  JobQueue handshakes_;
 };
 
 }  // namespace stripecast

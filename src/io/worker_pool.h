@@ -10,7 +10,8 @@ namespace stripecast {
 // an idle process has no workers. Destruction waits for all jobs and joins all threads.
 class WorkerPool {
  public:
-  explicit WorkerPool(size_t max_thread_count);
+  // With `jobs_per_thread` above 1, that many jobs share a thread, which saves wakeups. Such jobs must not block.
+  explicit WorkerPool(size_t max_thread_count, size_t jobs_per_thread = 1);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();
@@ -22,6 +23,7 @@ class WorkerPool {
   static void RunJobs(State& state);
 
   size_t max_thread_count_;
+  size_t jobs_per_thread_;
   std::unique_ptr<State> state_;
 };
 
