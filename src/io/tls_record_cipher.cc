@@ -48,24 +48,6 @@ void ExpandLabel(ByteSpan secret, std::string_view label, MutableByteSpan output
   OPENSSL_cleanse(block.data(), block.size());
 }
 
-// Calls `process_range` for consecutive ranges of `plaintext`, and prefetches the following bytes in between. Media
-// buffers are rarely in the cache, and without this the cipher and the memory accesses do not overlap.
-void ProcessWithPrefetch(ByteSpan plaintext, std::invocable<size_t, size_t> auto process_range) {
-  constexpr size_t kStepLength = size_t{3} * 768;  // The VAES code processes 768 bytes in each iteration.
-  constexpr size_t kPrefetchDistance = 4096;
-  constexpr size_t kCacheLineLength = 64;
-  size_t offset = 0;
-  for (; plaintext.size() - offset >= kStepLength; offset += kStepLength) {
-    // The next record usually continues this buffer, and a prefetch never faults.
-    const uintptr_t address = reinterpret_cast<uintptr_t>(&plaintext[offset]) + kPrefetchDistance;
-    for (size_t line = 0; line < kStepLength; line += kCacheLineLength) {
-      __builtin_prefetch(reinterpret_cast<const void*>(address + line), 0, 2);  // NOLINT(performance-no-int-to-ptr)
-    }
-    process_range(offset, kStepLength);
-  }
-  if (offset < plaintext.size()) process_range(offset, plaintext.size() - offset);
-}
-
 }  // namespace
 
 TlsRecordCipher::TlsRecordCipher(const TlsTrafficState& state) : state_(state), key_(std::make_unique<gcm_key_data>()) {
@@ -89,9 +71,7 @@ size_t TlsRecordCipher::SealRecord(const TlsContent& content, MutableByteSpan ou
   const IMB_MGR* manager = GetManager();
   gcm_context_data context{};
   IMB_AES128_GCM_INIT(manager, key_.get(), &context, TakeNonce().data(), output.data(), kTlsHeaderLength);
-  ProcessWithPrefetch(content.bytes, [&](size_t offset, size_t count) {
-    IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, &body[offset], &content.bytes[offset], count);
-  });
+  IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, body.data(), content.bytes.data(), length);
   IMB_AES128_GCM_ENC_UPDATE(manager, key_.get(), &context, &body[length], &type, 1);
   IMB_AES128_GCM_ENC_FINALIZE(manager, key_.get(), &context, &body[length + 1], kTlsTagLength);
   return length + kTlsRecordOverhead;
@@ -105,9 +85,7 @@ Result<TlsContent> TlsRecordCipher::OpenRecord(ByteSpan record, MutableByteSpan 
   const IMB_MGR* manager = GetManager();
   gcm_context_data context{};
   IMB_AES128_GCM_INIT(manager, key_.get(), &context, TakeNonce().data(), record.data(), kTlsHeaderLength);
-  ProcessWithPrefetch(output.first(length), [&](size_t offset, size_t count) {
-    IMB_AES128_GCM_DEC_UPDATE(manager, key_.get(), &context, &output[offset], &body[offset], count);
-  });
+  IMB_AES128_GCM_DEC_UPDATE(manager, key_.get(), &context, output.data(), body.data(), length);
   IMB_AES128_GCM_DEC_UPDATE(manager, key_.get(), &context, &type, &body[length], 1);
   IMB_AES128_GCM_DEC_FINALIZE(manager, key_.get(), &context, tag.data(), tag.size());
   if (CRYPTO_memcmp(tag.data(), &body[length + 1], tag.size()) != 0) {
