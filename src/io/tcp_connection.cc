@@ -87,6 +87,7 @@ class TcpConnection final : public Connection {
     const uint64_t delivered_bytes = std::min<uint64_t>(info.tcpi_bytes_acked, sent_bytes);
     return {.delivered_bytes = delivered_bytes,
             .retransmitted_bytes = info.tcpi_bytes_retrans,
+            .duplicate_bytes = uint64_t{info.tcpi_dsack_dups} * info.tcpi_snd_mss,
             .in_flight_bytes = sent_bytes - delivered_bytes,
             .unsent_bytes = info.tcpi_notsent_bytes,
             .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),

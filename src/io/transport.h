@@ -15,6 +15,7 @@ namespace stripecast {
 struct SendStatistics {
   uint64_t delivered_bytes = 0;      // Acknowledged by the peer's kernel, since the connection began.
   uint64_t retransmitted_bytes = 0;  // Since the connection began.
+  uint64_t duplicate_bytes = 0;      // Of those, about how many the peer has reported as received twice.
   uint64_t in_flight_bytes = 0;      // Sent, but not delivered.
   uint64_t unsent_bytes = 0;
   Duration min_round_trip{};

@@ -45,7 +45,8 @@ SendWindow::Progress SendWindow::Update(const SendStatistics& statistics, TimePo
     const double weight = std::min(1.0, seconds / ToSeconds(kWindowDuration + (2 * round_trip_)));
     bytes_per_second_ = std::lerp(bytes_per_second_, sample, weight);
   }
-  progress.is_late = progress.retransmitted_bytes > 0 ||
+  // TCP also retransmits packets that were only reordered.
+  progress.is_late = progress.retransmitted_bytes > Subtract(statistics.duplicate_bytes, previous.duplicate_bytes) ||
                      (was_busy && !statistics.is_receiver_full && 2 * sample < expected_bytes_per_second_);
   return progress;
 }

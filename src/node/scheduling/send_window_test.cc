@@ -42,6 +42,13 @@ TEST_F(SendWindowTest, CoversTwoRoundTripsOfALongPath) {
   EXPECT_NEAR(static_cast<double>(window_.GetLength()), 450e3, 10e3);
 }
 
+TEST_F(SendWindowTest, ARetransmissionIsLossUnlessItArrivedTwice) {
+  statistics_.retransmitted_bytes = statistics_.duplicate_bytes = 3000;
+  EXPECT_FALSE(SendFor(50ms, 20e6).is_late);
+  statistics_.retransmitted_bytes += 1500;
+  EXPECT_TRUE(SendFor(50ms, 20e6).is_late);
+}
+
 TEST_F(SendWindowTest, OnlyTheNetworkCanStallIt) {
   statistics_.is_receiver_full = true;
   EXPECT_FALSE(SendFor(2s, 0).is_late);
