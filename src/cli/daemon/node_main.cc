@@ -30,6 +30,7 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
 }  // namespace stripecast
 
 int main(int argc, char** argv) {
+  stripecast::ShareHeapAmongThreads();
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.",
                                    stripecast::ServeNode);
 }
