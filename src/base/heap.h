@@ -8,8 +8,8 @@ namespace stripecast {
 // takes a page fault for every 4 KiB. Only the first call has an effect. See journal/buffer-allocation.md.
 void RetainFreedMemory();
 
-// Makes threads that start later allocate from the main thread's heap. Otherwise each of up to dozens keeps its own peak,
-// outside the reserved memory. For a process whose other threads allocate little.
+// Makes threads that start later allocate from the main thread's heap. Otherwise each of up to dozens keeps its own
+// peak, outside the reserved memory. For a process whose other threads allocate little.
 void ShareHeapAmongThreads();
 
 // Adds `byte_count` bytes of resident memory, in huge pages, to the main thread's heap for good. Call it before

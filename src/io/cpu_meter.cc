@@ -124,7 +124,9 @@ void ApplyQuotas(CpuSample& sample) {
 
 class SystemCpuMeter final : public CpuMeter {
  public:
-  explicit SystemCpuMeter(const IoThreads& threads) : threads_(threads) { std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_; }
+  explicit SystemCpuMeter(const IoThreads& threads) : threads_(threads) {
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_;
+  }
 
   [[nodiscard]] CpuCalibration Calibrate() const override {
     return {kTransferFactor * MeasureTransfer(kBlockLength) / kBlockLength,
@@ -161,6 +163,8 @@ class SystemCpuMeter final : public CpuMeter {
 
 }  // namespace
 
-std::unique_ptr<CpuMeter> CreateSystemCpuMeter(const IoThreads& threads) { return std::make_unique<SystemCpuMeter>(threads); }
+std::unique_ptr<CpuMeter> CreateSystemCpuMeter(const IoThreads& threads) {
+  return std::make_unique<SystemCpuMeter>(threads);
+}
 
 }  // namespace stripecast

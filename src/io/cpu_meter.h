@@ -17,7 +17,7 @@ struct CpuCalibration {
 struct CpuSample {
   struct ThreadTimes {
     double run_s = 0;
-    double wait_s = 0;  // Runnable, but without a core.
+    double wait_s = 0;     // Runnable, but without a core.
     double movable_s = 0;  // The part of both that other threads would take over if this one were saturated.
   };
 

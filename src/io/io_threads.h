@@ -11,9 +11,9 @@
 
 namespace stripecast {
 
-// Decides where an event loop's CPU-bound I/O work runs: copies, checksums, encryption and handshakes. While the loop is
-// idle for half of its time, that work runs inline, which saves two context switches and keeps the bytes in one core's
-// cache. The rest goes to other threads, so a busy process uses several cores and its loop stays responsive. See
+// Decides where an event loop's CPU-bound I/O work runs: copies, checksums, encryption and handshakes. While the loop
+// is idle for half of its time, that work runs inline, which saves two context switches and keeps the bytes in one
+// core's cache. The rest goes to other threads, so a busy process uses several cores and its loop stays responsive. See
 // journal/encrypted-data-path.md. Not thread-safe.
 class IoThreads {
  public:
@@ -27,7 +27,8 @@ class IoThreads {
   void RecordIdleTime(TimePoint start_time, TimePoint end_time);
   // Runs `work` inside this call unless the loop is too busy. Returns whether it has run.
   bool TryRunInline(absl::FunctionRef<void()> work);
-  // Runs `work`, which must not block, on another thread, and then `on_done` on the loop. Both are destroyed on the loop's thread.
+  // Runs `work`, which must not block, on another thread, and then `on_done` on the loop. Both are destroyed on the
+  // loop's thread.
   void Submit(Queue queue, Callback<> work, Callback<> on_done);
 
   // The total duration of the work that has run inline.

@@ -180,8 +180,8 @@ TEST_P(TlsRecordTest, SendsAnAlertForAnAlteredRecord) {
 
 TEST_P(TlsRecordTest, RejectsApplicationDataInsideAHandshakeMessage) {
   own_input_.clear();
-  own_ = CreateTlsRecordConnection(runtime().loop,
-                                   std::make_unique<MemoryConnection>(own_input_, peer_input_, random_), {});
+  own_ = CreateTlsRecordConnection(runtime().loop, std::make_unique<MemoryConnection>(own_input_, peer_input_, random_),
+                                   {});
   TlsRecordCipher cipher({});
   for (const TlsContentType type : {TlsContentType::kHandshake, TlsContentType::kApplicationData}) {
     std::array<uint8_t, 1 + kTlsRecordOverhead> record{};
