@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/checksum.h"
 #include "base/hash.h"
 #include "base/ids.h"
 #include "protocol/group.pb.h"
+#include "protocol/membership.pb.h"
 
 namespace stripecast {
 
@@ -44,6 +46,10 @@ inline uint64_t HashGroupConfig(const proto::GroupConfig& config) {
   uint64_t hash = MixHash(MixHash(config.version(), config.owner().instance_id()), config.is_draining() ? 1 : 0);
   for (const auto& slot : config.slots()) hash = MixHash(hash, slot.node_id());
   return hash;
+}
+
+inline uint64_t HashNodeProperties(const proto::NodeProperties& properties) {
+  return ComputeChecksum(AsBytes(properties.SerializeAsString()));
 }
 
 }  // namespace stripecast

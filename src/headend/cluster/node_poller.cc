@@ -112,7 +112,9 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   const proto::GroupConfig* reported_config = state_.FindReportedGroup(report);
   proto::PollNode poll;
   poll.set_node_id(std::to_underlying(id));
-  poll.set_needs_registration(state_.records.FindNode(id) == nullptr);
+  const proto::NodeProperties* recorded_properties = state_.records.FindNode(id);
+  poll.set_needs_registration(recorded_properties == nullptr);
+  if (recorded_properties != nullptr) poll.set_recorded_properties_hash(HashNodeProperties(*recorded_properties));
   if (reported_config != nullptr) poll.set_known_config_hash(HashGroupConfig(*reported_config));
   // A node must learn that it has left its previous group before it accepts another.
   if (reported_config != nullptr && reported_config->version() > report.config_version()) {

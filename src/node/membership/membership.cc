@@ -268,7 +268,9 @@ class MembershipImpl final : public Membership {
     if (IsFenced()) {
       return responder.Fail(MakeError(ErrorCode::kUnavailable, "the process at {} holds this slot", rival_address_));
     }
-    registration_->RecordPoll(poll.needs_registration());
+    const bool is_record_stale =
+        poll.has_recorded_properties_hash() && poll.recorded_properties_hash() != HashNodeProperties(properties_);
+    registration_->RecordPoll(poll.needs_registration() || is_record_stale);
     if (poll.has_config()) OfferConfig(poll.config());
     responder.Reply(MakeReport(poll.known_config_hash()));
   }

@@ -8,7 +8,7 @@
 
 namespace stripecast {
 
-// Announces a node to the head-ends in turn: at its start, and again whenever none of them polls it.
+// Announces a node to the head-ends in turn: at its start, and again whenever no poll confirms its record.
 class Registration {
  public:
   // Returns nullopt while the node must not register.

@@ -130,6 +130,26 @@ TEST(AdoptionTest, GroupsReturnWithHigherTermsAfterEtcdIsWipedOrRestored) {
   }
 }
 
+TEST(NodeRecordTest, ANodeCorrectsARecordThatASnapshotHasRestored) {
+  ControlPlane plane({.group_size = 3});
+  // The snapshot has the node's present address, so the polls never stop.
+  MemoryDatabase snapshot = plane.database;
+  for (const std::string name : {"node-0-1", "spare-0"}) {
+    const std::string key = "cluster/nodes/" + name;
+    proto::NodeRecord record;
+    ASSERT_TRUE(record.ParseFromString(snapshot.ReadRange(MakePrefixRange(key)).value().entries.at(0).value));
+    record.mutable_properties()->set_link_mbit(25'000);
+    record.mutable_properties()->set_viewer_address("former-host:2");
+    ASSERT_TRUE(snapshot.Commit({.mutations = {{key, record.SerializeAsString()}}}));
+  }
+  plane.database = snapshot;
+  plane.StartHeadend("headend-0");
+  plane.world.RunFor(6s);
+  EXPECT_EQ(plane.GetNodeStatus("node-0-1")["link_mbit"], 1000);
+  EXPECT_EQ(plane.GetNodeStatus("spare-0")["link_mbit"], 1000);
+  EXPECT_EQ(plane.GetView("headend-0").FindGroup(0)->config.slots(1).viewer_address(), "node-0-1:2");
+}
+
 TEST(GrowthTest, ARemovedGroupFreesItsNodesAndItsIndexIsNotReused) {
   ControlPlane plane({.group_count = 2, .group_size = 3});
   bool is_empty = false;
