@@ -58,3 +58,30 @@ first violation.
 - An unacknowledged commit marker that only an unreachable node had keeps its files until the next restore.
 - A power loss that tears the markers of one ingest on every node, together with a loss of etcd, can restore that
   unacknowledged version with only some renditions. It is listed as damaged, and ingesting it again repairs it.
+
+## A restored record of a node was never corrected
+
+The independent check saw `cluster up` hang after a snapshot restore. It reproduced in 5 of 5 runs in which some nodes kept running
+through the restore, and in 0 of 5 in which all restarted. The missing `rebuild_completed` was a false lead, since a stale disk that keeps
+its slot causes no event. A node registered again only if the polls stopped or its record was absent. The restored record had the right address and an
+old process id, so `cluster up` waited for a registration that never came. An old `link_mbit` would have misled admission, and an old viewer
+address was copied into the group's configuration. Each poll now has a hash of the record, and the node registers if it differs.
+
+## An incomplete recovery served a replaced version
+
+The workload checked titles only after the faults. With reads during them, 2 of 300 seeds delivered a version whose replacement had been
+acknowledged. Its group had been down during the replacement, and after a loss of etcd it was the only one that answered. That group alone
+cannot tell this history from one without the replacement, so either the replacement or the playback must be refused.
+
+| Option | Cost |
+|---|---|
+| Serve nothing until every group is read | One dead group and a loss of etcd stop all new playback |
+| Note in the stamp that a group has missed a withdrawal | Playback needs the witnesses' quorum, also if nothing was missed |
+| **Acknowledge only when a write quorum of each old version's group has its withdrawal** | No replacement while six of that group's eight nodes are down. Deletion had this rule already |
+
+## A rebuild skipped a published replica
+
+The changed workload also lost a title, in seed 2. A publication reached etcd just as the witnesses became unreachable, so no node got its
+marker. An operator then replaced two nodes of the group in turn. The owner left the unconfirmed marker out of its listing, and both rebuilds
+counted as complete without that replica. The publication was acknowledged 20 s later. A listing now says that it withholds a marker, and the slot stays
+unrebuilt, which keeps its former holder and blocks a second replacement. Failing the listing instead would have stopped the rebuild of all other titles.

@@ -1,5 +1,6 @@
 """Wipes and snapshot restores of etcd undo nothing that was acknowledged, without an operator's command."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from tests.cluster.etcd_faults import erase_etcd, restore_snapshot, save_snapsho
 from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
+from tests.cluster.stored_files import destroy_node
 from tests.cluster.title_replicas import count_replica_files, list_replicas
 
 
@@ -143,3 +145,43 @@ def test_abandoning_a_lost_group_ends_the_refusals(cluster: LocalCluster, make_f
         cluster.run("ingest", make_film(seed=1), "--title", "second")
     assert_catalog_equals(cluster, {"first": make_film(), "second": make_film(seed=1)})
     wait_until(lambda: cluster.get_status()["spare_count"] == 3, "the group's nodes are spares")
+
+
+def test_snapshot_from_before_restarts_and_disk_changes(
+    cluster: LocalCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    save_snapshot(cluster)
+    shutil.copytree(cluster.get_node(1, 1)["data_directory"], tmp_path / "old-disk")
+    cluster.run("ingest", make_film(seed=1), "--title", "first", "--replace")
+    cluster.kill_all("nodes")
+    restore_snapshot(cluster)
+    cluster.up()
+    cluster.run("delete", "second")
+    destroy_node(cluster, 0, 0)
+    erase_etcd(cluster)
+    cluster.up()
+    cluster.run("ingest", make_film(), "--title", "third")
+    data_directory = destroy_node(cluster, 1, 1)["data_directory"]
+    shutil.copytree(tmp_path / "old-disk", data_directory)
+    restore_snapshot(cluster)
+    cluster.up()
+
+    assert [node["state"] for node in cluster.get_status()["nodes"]] == ["active"] * 6
+    assert_catalog_equals(cluster, {"first": make_film(seed=1), "third": make_film()})
+
+
+def test_replacement_is_refused_while_the_group_of_the_old_version_is_down(
+    cluster: LocalCluster, make_film: MakeFilm
+) -> None:
+    """That group would serve the old version after a loss of etcd, until the group of the new one is read."""
+    for slot in (1, 2):
+        cluster.kill_node(1, slot)
+    wait_until(lambda: cluster.get_status()["groups"][1]["faulty_slots"] == [1, 2], "both nodes are down")
+    refusal = cluster.request("POST", "/v1/titles/second/ingests", {"rendition_count": 1, "replace": True})
+    assert refusal.status == 503 and "group 1 has an earlier version" in refusal.json["error"]["message"]
+    cluster.run("ingest", make_film(), "--title", "second")  # A repair withdraws no version.
+    assert cluster.export_title("second") == make_film().read_bytes()
+
+    cluster.up()
+    cluster.run("ingest", make_film(seed=1), "--title", "second", "--replace")
+    assert cluster.export_title("second") == make_film(seed=1).read_bytes()

@@ -2,9 +2,12 @@
 
 #include <absl/strings/numbers.h>
 
+#include <bit>
+
 #include "headend/catalog/placement.h"
 #include "headend/catalog/refresh.pb.h"
 #include "protocol/proto_json.h"
+#include "protocol/quorum.h"
 #include "protocol/rpc_tasks.h"
 #include "protocol/title_name.h"
 
@@ -111,6 +114,21 @@ Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const 
   return MakeError(ErrorCode::kUnavailable, "cannot change \"{}\": {}", title.name(), confirmed.error().message);
 }
 
+Result<> IngestRoutes::CheckWithdrawalIsPossible(const proto::TitleRecord& title) const {
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const GroupView* group = context_.cluster.FindGroup(replica.info().group());
+    if (group == nullptr || (!IsServing(replica) && replica.state() != proto::REPLICA_STATE_RETIRING)) continue;
+    const uint32_t quorum = GetWriteQuorum(group->slots.size());
+    if (group->slots.size() - std::popcount(group->unreachable_slots) >= quorum) continue;
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot replace \"{0}\": group {1} has an earlier version, and fewer than {2} of its nodes answer; "
+        "start them, or run `stripecast groups abandon {1}` if their disks are lost",
+        title.name(), replica.info().group(), quorum);
+  }
+  return {};
+}
+
 // With the `version` parameter, a repeated request succeeds and leaves a later version in place.
 Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
   uint64_t version = draft.title.current_version();
@@ -137,6 +155,9 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
 
   if (draft.title.last_version() != 0 && (request.replace() || draft.title.current_version() != 1)) {
     if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
+  }
+  if (request.replace() || draft.title.current_version() == 0) {
+    if (const auto possible = CheckWithdrawalIsPossible(draft.title); !possible) return ForwardError(possible);
   }
   const auto index = ChooseGroup(request);
   if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);

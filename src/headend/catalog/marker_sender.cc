@@ -128,7 +128,7 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
   result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
   if (!IsCurrentVersionDurable(title)) co_return result;
   if (confirmed) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/false);
-  co_return IsDeletionPending(title) ? result : Result<>();
+  co_return IsWithdrawalPending(title) ? result : Result<>();
 }
 
 Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving) {

@@ -25,7 +25,7 @@ class MarkerSender {
   void SendPendingMarkers();
 
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
-  // publication or deletion of the last version would survive the loss of etcd.
+  // publication or deletion of the last version, and the withdrawal of all others, would survive the loss of etcd.
   Task<> SendTitleMarkers(proto::TitleRecord title);
 
  private:

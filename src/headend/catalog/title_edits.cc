@@ -244,13 +244,11 @@ bool IsCurrentVersionDurable(const proto::TitleRecord& title) {
   return durable_renditions == served_renditions;
 }
 
-bool IsDeletionPending(const proto::TitleRecord& title) {
-  uint64_t version = 0;
-  for (const auto& replica : title.replicas()) version = std::max(version, replica.version());
-  return title.current_version() == 0 && std::ranges::any_of(title.replicas(), [version](const auto& replica) {
-           return replica.version() == version && replica.state() == proto::REPLICA_STATE_RETIRING &&
-                  replica.needs_marker_quorum();
-         });
+bool IsWithdrawalPending(const proto::TitleRecord& title) {
+  return std::ranges::any_of(title.replicas(), [&](const proto::ReplicaRecord& replica) {
+    return replica.version() != title.current_version() && replica.state() == proto::REPLICA_STATE_RETIRING &&
+           replica.needs_marker_quorum();
+  });
 }
 
 void EraseReplica(proto::TitleRecord& title, ReplicaId id) {

@@ -42,8 +42,9 @@ void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id);
 
 // Returns whether a write quorum has the commit marker of a serving replica, for each rendition that has one.
 bool IsCurrentVersionDurable(const proto::TitleRecord& title);
-// Returns whether `title` is deleted, and a group with a replica of its last version may not know that.
-bool IsDeletionPending(const proto::TitleRecord& title);
+// Returns whether a group with a replica of a replaced or deleted version may not know that. After a loss of etcd, it
+// would serve that version for as long as the other groups are unreachable.
+bool IsWithdrawalPending(const proto::TitleRecord& title);
 
 void EraseReplica(proto::TitleRecord& title, ReplicaId id);
 proto::TitleRecord RenameTitle(proto::TitleRecord title, const std::string& name);

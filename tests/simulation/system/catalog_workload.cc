@@ -33,6 +33,7 @@ CatalogWorkload::CatalogWorkload(SimulatedCluster& cluster)
     clients_.AddTask(RepeatStep(2s * (1 << (2 * index)), [this, name] {
       return random_.DrawBoolean(0.7) ? SaveTitle(name) : DeleteTitle(name);
     }));
+    clients_.AddTask(RepeatStep(2s, [this, name] { return ReadTitle(name); }));
   }
   clients_.AddTask(RepeatStep(4s, [this] { return UseStream(); }));
   if (random_.DrawBoolean(0.8)) clients_.AddTask(RepeatStep(8s, [this] { return ChangeGroups(); }));
@@ -62,6 +63,7 @@ Task<> CatalogWorkload::SaveTitle(std::string name) {
   const std::vector<UnitSourceFactory> renditions(random_.DrawInteger(1, 2),
                                                   [&content] { return content.CreateSource(); });
   const IngestRequest request{.name = name, .renditions = renditions, .replace = true};
+  ++started_change_counts_[name];
   possible_contents_[name].insert(&content);
   const auto result = co_await CallAsync<IngestResult>(&TitleClient::IngestTitle, *titles_, request);
   spdlog::info("saving {} as version {}: {}", name, result ? result->title.version() : 0, DescribeResult(result));
@@ -74,6 +76,7 @@ Task<> CatalogWorkload::SaveTitle(std::string name) {
 }
 
 Task<> CatalogWorkload::DeleteTitle(std::string name) {
+  ++started_change_counts_[name];
   const bool may_be_absent = !possible_contents_[name].insert(nullptr).second;
   Result<> result = co_await CallAsync(&CatalogApi::DeleteTitle, catalog_, name);
   spdlog::info("deleting {}: {}", name, DescribeResult(result));
@@ -83,6 +86,39 @@ Task<> CatalogWorkload::DeleteTitle(std::string name) {
     violation_ = fmt::format("Durability: {} was acknowledged but is not found", name);
   }
   co_return result;
+}
+
+Task<const SyntheticTitle*> CatalogWorkload::ExportContent(std::string name) {
+  std::string bytes;
+  const ExportRequest request{.name = name, .sink = [&bytes](ByteSpan unit) {
+                                bytes += AsText(unit);
+                                return Result<>();
+                              }};
+  const auto title = co_await CallAsync<proto::TitleInfo>(&TitleClient::ExportTitle, *titles_, request);
+  if (!title && title.error().code == ErrorCode::kNotFound) co_return nullptr;
+  if (!title) co_return ForwardError(title);
+  for (const SyntheticTitle& content : contents_) {
+    if (content.name == name && content.ConcatenateUnits() == bytes) co_return &content;
+  }
+  violation_ = fmt::format("Integrity: version {} of {} has content that was never saved", title->version(), name);
+  co_return MakeError(ErrorCode::kDataLoss, "{}", violation_);
+}
+
+// A read may fail during faults, but an answer must reflect every change that was acknowledged before it began.
+Task<> CatalogWorkload::ReadTitle(std::string name) {
+  const std::set<const SyntheticTitle*> expected_contents = possible_contents_[name];
+  const uint64_t change_count = started_change_counts_[name];
+  const auto content = co_await ExportContent(name);
+  if (!content) {
+    spdlog::info("reading {}: {}", name, content.error().message);
+    co_return ForwardError(content);
+  }
+  if (change_count == started_change_counts_[name] && !expected_contents.contains(*content)) {
+    violation_ = fmt::format("Durability: a read of {} found {}, which undoes an acknowledged change", name,
+                             *content != nullptr ? "an earlier version" : "no title");
+    spdlog::info("{}", violation_);
+  }
+  co_return {};
 }
 
 // A reservation delays a drain by 30 s, so admissions become rare after the first few.
@@ -166,20 +202,13 @@ void CatalogWorkload::CheckAcknowledgedChanges() {
 }
 
 void CatalogWorkload::CheckTitles() {
-  for (const auto& [name, contents] : possible_contents_) {
-    std::string bytes;
-    const ExportRequest request{.name = name, .sink = [&bytes](ByteSpan unit) {
-                                  bytes += AsText(unit);
-                                  return Result<>();
-                                }};
-    const auto title = world_.Await<proto::TitleInfo>([&](auto done) { titles_->ExportTitle(request, done); });
-    CheckInvariant(title || title.error().code == ErrorCode::kNotFound, "Durability: the export of {} failed: {}", name,
-                   DescribeResult(title));
-    const auto matches = [&](const SyntheticTitle* content) {
-      return content == nullptr ? !title : title && content->ConcatenateUnits() == bytes;
-    };
-    CheckInvariant(std::ranges::any_of(contents, matches), "Durability: {} is {}, which undoes an acknowledged change",
-                   name, title ? fmt::format("version {}", title->version()) : "absent");
+  for (const auto& entry : possible_contents_) {
+    TaskGroup reads;
+    reads.AddTask(ReadTitle(entry.first));
+    world_.RunUntil([&] { return reads.running_count() == 0; });
+    CheckInvariant(violation_.empty(), "{}", violation_);
+    CheckInvariant(reads.running_count() == 0 && !reads.HasFailed(), "Durability: the export of {} failed",
+                   entry.first);
   }
 }
 

@@ -10,8 +10,8 @@
 
 namespace stripecast {
 
-// Concurrent clients that replace and delete titles, admit and revoke streams, replace nodes, and drain, remove and add
-// groups. It records what was acknowledged; a request that failed may or may not have taken effect.
+// Concurrent clients that replace, delete and read titles, admit and revoke streams, replace nodes, and drain, remove
+// and add groups. It records what was acknowledged; a request that failed may or may not have taken effect.
 class CatalogWorkload {
  public:
   // Runs the simulation until the titles that never change are saved, and starts the clients.
@@ -36,10 +36,13 @@ class CatalogWorkload {
   Task<> RepeatStep(Duration max_delay, std::function<Task<>()> run_step);
   Task<> SaveTitle(std::string name);
   Task<> DeleteTitle(std::string name);
+  Task<> ReadTitle(std::string name);
   Task<> UseStream();
   Task<> ChangeGroups();
   Task<> ReplaceNode();
   Task<Json> CallApi(const char* method, const std::string& target, const Json& body = Json());
+  // Returns null if the title does not exist.
+  Task<const SyntheticTitle*> ExportContent(std::string name);
   void CheckTitles();
   void CheckStreams();
 
@@ -55,6 +58,7 @@ class CatalogWorkload {
   // For each name, the content of the last acknowledged change and of the failed ones after it. Null means no title.
   std::map<std::string, std::set<const SyntheticTitle*>> possible_contents_;
   std::map<std::pair<uint64_t, uint64_t>, const SyntheticTitle*> contents_by_version_;
+  std::map<std::string, uint64_t> started_change_counts_;
   std::vector<const SyntheticTitle*> constant_titles_;
   std::list<Stream> streams_;
   std::set<GroupIndex> removed_groups_;
