@@ -60,3 +60,10 @@ took each from 879 to 351 bytes of memory, and its message from 281 to 73 bytes.
 
 Its position expires after 32 days, so the test sets the wall clock. Under libfaketime 0.9.10 the head-end stopped responding
 after a second, probably because that library also shifts `timerfd_settime`. A preloaded `clock_gettime` of four lines works.
+
+## Reporting lost pieces
+
+A node flagged a replica only after 7.5 s of failed repairs, so that a paused peer would not cause it. Meanwhile `verify` had failed, but an ingest of
+the source answered "already saved". A chain that fails on another damaged input is conclusive, so it now sets the flag at once. That left the half
+second until the node's next report. The node therefore answers `verify` only when its owner has stored the damage in etcd, which every head-end reads.
+A direct write was rejected, because an older report in flight would clear it. An export retries for 2 s, which covers the same delay.

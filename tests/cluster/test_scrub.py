@@ -1,6 +1,7 @@
 """Damaged files are never exported, and are repaired by reads, by `verify` and by the periodic scrub."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.stored_files import flip_byte, list_replica_files
-from tests.cluster.title_replicas import list_replicas
+from tests.cluster.title_replicas import count_replica_files, list_replicas
 
 
 @pytest.mark.sanitized
@@ -55,3 +56,38 @@ def test_export_with_a_silent_node(cluster: LocalCluster, make_film: MakeFilm) -
     cluster.run("ingest", film, "--title", "film")
     with pause_process(cluster.get_node(0, 2)["pid"]):
         assert cluster.export_title("film") == film.read_bytes()
+
+
+@pytest.mark.parametrize("command", [["verify"], ["export", "film", "-o", os.devnull]], ids=["verify", "export"])
+def test_title_is_damaged_as_soon_as_a_command_fails(
+    start_cluster: StartCluster, make_film: MakeFilm, command: list[str]
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0, headends=2, gateways=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    for slot in (0, 1):
+        flip_byte(list_replica_files(cluster.get_node(0, slot), "*.layer0")[0])
+    token = cluster.issue_token("backend")
+    assert cluster.run(*command, check=False).returncode == 1
+    for url in cluster.headend_urls:
+        assert len(cluster.request("GET", f"{url}/v1/titles?damaged=true", token=token).json["titles"]) == 1
+
+    assert cluster.run_json("ingest", make_film(), "--title", "film")[0]["result"] == "saved"
+    assert cluster.export_title("film") == make_film().read_bytes()
+    assert cluster.list_title_names("--damaged") == []
+
+
+def test_verify_follows_a_replacement_and_skips_a_deleted_title(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=0, link_mbit=10)
+    for name in ("a", "b", "c"):
+        cluster.run("ingest", make_film(), "--title", name)
+    (replaced_replica,) = list_replicas(cluster, "b")
+    with subprocess.Popen(cluster.make_command("verify"), stdout=subprocess.PIPE, text=True) as verification:
+        assert verification.stdout and verification.stdout.readline().startswith('"a": OK')
+        with pause_process(verification.pid):
+            cluster.run("delete", "c")
+            cluster.run("ingest", make_film(4), "--title", "b", "--replace")
+            wait_until(lambda: count_replica_files(cluster, replaced_replica) == 0, "the old version is erased")
+        assert [line.split(";")[0] for line in verification.stdout] == ['"b": OK']
+    assert verification.returncode == 0

@@ -37,7 +37,7 @@ std::string FormatTitlesAsTable(const TitleList& titles) {
 struct TitlesCommand {
   void AddOptions(CLI::App& app) {
     app.add_flag("--damaged", is_damaged_only,
-                 "Only titles with lost units; ingest their sources again to repair them");
+                 "Only titles with lost units or in unavailable groups; ingest their sources again to repair them");
     app.add_flag("--prepared", is_prepared_only, "Only titles that are prepared for an audience")
         ->excludes("--damaged");
   }
@@ -83,6 +83,10 @@ struct VerifyCommand {
     for (const std::string& name : names) {
       const auto outcome =
           session.AwaitResult<Result<VerifyResult>>([&](auto done) { client->VerifyTitle(name, std::move(done)); });
+      if (!outcome && outcome.error().code == ErrorCode::kNotFound && selected_name.empty()) {
+        PrintDiagnostic(fmt::format("stripecast: skipping {}: it has been deleted", QuoteText(name)));
+        continue;
+      }
       const VerifyResult result = outcome ? *outcome : VerifyResult{.problems = {outcome.error().message}};
       reports.push_back({{"name", name},
                          {"checked_bytes", result.checked_bytes},

@@ -67,7 +67,7 @@ class TitleClient {
   // Works with one node of the group dead, silent or corrupt. After a failure the sink has an exact prefix.
   virtual void ExportTitle(ExportRequest request, Completion<proto::TitleInfo> done) = 0;
   // Has every node read, check and repair its data and parity of every replica of the title. Then reads each replica
-  // and compares it with the title's content hash.
+  // and compares it with the title's content hash. It starts again if a replica is withdrawn meanwhile.
   virtual void VerifyTitle(std::string name, Completion<VerifyResult> done) = 0;
 };
 

@@ -45,28 +45,46 @@ Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
   co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
 }
 
-}  // namespace
-
-Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
-  const auto title = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
-  if (!title) co_return ForwardError(title);
+Task<VerifyResult> VerifyReplicas(const TitleContext& context, const proto::TitleLocation& title) {
   VerifyResult total;
   TaskGroup scrubs;
-  for (const proto::ReplicaLocation& location : title->replicas()) {
+  for (const proto::ReplicaLocation& location : title.replicas()) {
     for (SlotIndex slot = 0; std::cmp_less(slot, location.group().slots_size()); ++slot) {
       scrubs.AddTask(VerifySlot(context.nodes, location, slot, total));
     }
   }
   co_await scrubs.WaitForResult();
   std::ranges::sort(total.problems);
-  for (const proto::ReplicaLocation& location : title->replicas()) {
-    const Result<> verified = co_await VerifyContent(context, title->title(), location);
+  for (const proto::ReplicaLocation& location : title.replicas()) {
+    const Result<> verified = co_await VerifyContent(context, title.title(), location);
     if (verified) continue;
     total.problems.push_back(fmt::format("rendition {} in group {} does not read back as the title's content: {}",
                                          location.replica().rendition(), location.group().group(),
                                          verified.error().message));
   }
   co_return total;
+}
+
+bool HasAllReplicas(const proto::TitleLocation& current, const proto::TitleLocation& previous) {
+  const auto get_id = [](const proto::ReplicaLocation& location) { return location.replica().replica_id(); };
+  return std::ranges::all_of(previous.replicas(), [&](const proto::ReplicaLocation& location) {
+    return std::ranges::count(current.replicas(), get_id(location), get_id) > 0;
+  });
+}
+
+}  // namespace
+
+Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
+  auto title = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
+  while (title) {
+    auto result = co_await VerifyReplicas(context, *title);
+    if (result->problems.empty()) co_return result;
+    // A deletion, a replacement or a move erases replicas, which is no fault.
+    auto current = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
+    if (current ? HasAllReplicas(*current, *title) : current.error().code != ErrorCode::kNotFound) co_return result;
+    title = std::move(current);
+  }
+  co_return ForwardError(title);
 }
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #include "headend/catalog/repair_service.h"
 
+#include "io/loop_tasks.h"
 #include "protocol/rpc_tasks.h"
 
 namespace stripecast {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr int kMarkerPageSize = 1000;
 constexpr size_t kMaxConcurrentUpdates = 256;
+constexpr Duration kDamageRecordTimeout = 3s;
+constexpr Duration kDamageCheckInterval = 50ms;
 
 }  // namespace
 
@@ -15,10 +18,13 @@ RepairService::RepairService(const CatalogContext& context, RollbackDetector& de
     : context_(context), detector_(detector), marker_sender_(marker_sender) {
   RpcServer& server = context.headend.rpc_server;
   server.AddMethod<proto::ListGroupReplicasRequest>(Role::kServer, [this](auto request, RpcResponder responder) {
-    listings_.AddTask(RespondWithResult(std::move(responder), ListGroupReplicas(std::move(request))));
+    calls_.AddTask(RespondWithResult(std::move(responder), ListGroupReplicas(std::move(request))));
   });
   server.AddMethod<proto::LocateAlternatesRequest>(Role::kServer, [this](const auto& request, const auto& responder) {
     responder.Reply(LocateAlternates(request.marker()));
+  });
+  server.AddMethod<proto::AwaitDamageRecordRequest>(Role::kServer, [this](const auto& request, RpcResponder responder) {
+    calls_.AddTask(RespondWithResult(std::move(responder), AwaitDamageRecord(ReplicaId{request.replica_id()})));
   });
 }
 
@@ -38,6 +44,18 @@ void RepairService::RecordDamage() {
       if (!reported_replicas.contains(id)) SetDamaged(id, false);
     }
   }
+}
+
+// The node's periodic report stays the only source, because an older one in flight would undo a direct write.
+Task<> RepairService::AwaitDamageRecord(ReplicaId id) {
+  for (const TimePoint deadline = context_.loop.Now() + kDamageRecordTimeout; context_.loop.Now() < deadline;) {
+    const proto::TitleRecord* title = context_.store.FindByReplica(id);
+    if (title == nullptr || FindReplica(*title, id)->is_damaged()) co_return {};
+    RecordDamage();
+    co_await SleepFor(context_.loop, kDamageCheckInterval);
+  }
+  co_return MakeError(ErrorCode::kTimeout, "the damage of replica {} was not recorded within {} s", FormatId(id),
+                      ToSeconds(kDamageRecordTimeout));
 }
 
 Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplicasRequest request) {
@@ -62,7 +80,11 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
   for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
     const auto& [id, title] = *it;
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-    if (IsWriting(replica) || !marker_sender_.IsSendable(*title, replica)) continue;
+    if (IsWriting(replica)) continue;
+    if (!marker_sender_.IsSendable(*title, replica)) {
+      if (IsServing(replica) && replica.needs_marker_quorum()) page.set_is_incomplete(true);
+      continue;
+    }
     *page.add_markers() = MakeMarker(*title, replica);
     page.add_popularities(popularities[id]);
     if (page.markers_size() == kMarkerPageSize) {

@@ -16,6 +16,7 @@ class RepairService {
   void RecordDamage();
 
  private:
+  Task<> AwaitDamageRecord(ReplicaId id);
   Task<proto::MarkerPage> ListGroupReplicas(proto::ListGroupReplicasRequest request);
   [[nodiscard]] proto::TitleLocation LocateAlternates(const proto::ReplicaMarker& marker) const;
   void SetDamaged(ReplicaId id, bool is_damaged);
@@ -25,7 +26,7 @@ class RepairService {
   const MarkerSender& marker_sender_;
   std::set<ReplicaId> updating_replicas_;
   Lifetime lifetime_;
-  TaskGroup listings_;
+  TaskGroup calls_;
 };
 
 }  // namespace stripecast

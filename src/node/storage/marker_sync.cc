@@ -40,15 +40,15 @@ MarkerSync::MarkerSync(const StorageContext& context, Callback<const Popularitie
 
 Task<> MarkerSync::SyncWithOwner() {
   while (true) {
-    auto popularities = co_await FetchOwnerMarkers();
+    auto listing = co_await FetchOwnerMarkers();
     has_asked_owner_ = true;
-    if (popularities) {
-      on_merged_(std::exchange(*popularities, {}));
-      has_owner_markers_ = true;
+    if (listing) {
+      on_merged_(std::exchange(listing->popularities, {}));
+      has_owner_markers_ |= listing->is_complete;
     } else {
-      spdlog::debug("cannot list the group's replicas: {}", popularities.error().message);
+      spdlog::debug("cannot list the group's replicas: {}", listing.error().message);
     }
-    co_await WaitForNextSync(popularities.has_value());
+    co_await WaitForNextSync(listing && has_owner_markers_);
   }
 }
 
@@ -71,27 +71,28 @@ Task<> MarkerSync::WaitForNextSync(bool has_succeeded) {
   return SleepFor(context_.loop, kSyncInterval + Duration(context_.loop.GenerateRandom() % kSyncInterval.count()));
 }
 
-Task<MarkerSync::Popularities> MarkerSync::FetchOwnerMarkers() {
+Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
   const std::string owner_address = context_.membership.GetOwnerAddress();
   if (owner_address.empty()) co_return MakeError(ErrorCode::kUnavailable, "the group's owner is unknown");
   proto::ListGroupReplicasRequest request;
   request.set_group(context_.membership.GetGroupConfig().group());
-  Popularities popularities;
+  OwnerListing listing;
   do {
     const auto page =
         co_await CallRpc<proto::MarkerPage>(context_.node.rpc_client, owner_address, request, kListTimeout);
     if (!page) co_return ForwardError(page);
+    if (page->is_incomplete()) listing.is_complete = false;
     for (int index = 0; index < page->markers_size(); ++index) {
       context_.marker_log.MergeMarker(page->markers(index));
       if (index < page->popularities_size()) {
-        popularities[GetReplicaId(page->markers(index))] = page->popularities(index);
+        listing.popularities[GetReplicaId(page->markers(index))] = page->popularities(index);
       }
     }
     request.set_after_replica_id(page->next_after_replica_id());
   } while (request.after_replica_id() != 0);
   const auto synced = co_await context_.marker_log.SyncMarkers();
   if (!synced) co_return ForwardError(synced);
-  co_return popularities;
+  co_return listing;
 }
 
 Task<> MarkerSync::FetchPeerMarkers(SlotIndex slot) {

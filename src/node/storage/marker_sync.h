@@ -25,9 +25,14 @@ class MarkerSync {
   [[nodiscard]] bool IsComplete() const { return has_owner_markers_ && has_peer_markers_; }
 
  private:
+  struct OwnerListing {
+    Popularities popularities;
+    bool is_complete = true;
+  };
+
   Task<> SyncWithOwner();
   Task<> SyncWithPeer(SlotIndex slot);
-  Task<Popularities> FetchOwnerMarkers();
+  Task<OwnerListing> FetchOwnerMarkers();
   Task<> FetchPeerMarkers(SlotIndex slot);
   Task<> WaitForNextSync(bool has_succeeded);
 

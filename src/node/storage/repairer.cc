@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMaxConcurrentRepairCount = 8;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMaxRetryDelay = 16s;
-// The flag is set after the attempt that precedes this delay, 7.5 s after the first, so a paused peer does not cause
-// it.
+// Damage to another input sets the flag at once. Any other failure does so after the attempt that precedes this delay,
+// 7.5 s after the first, so a paused peer does not cause it.
 constexpr Duration kFlaggingRetryDelay = 8s;
 // A damaged piece leaves its stripe without redundancy, so this many have the priority of a rebuild. Admission reserves
 // nothing for repairs, so more of them use only idle capacity.
@@ -59,6 +59,9 @@ Task<> Repairer::RepairReplica(ReplicaId id) {
 
 Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Permit permit) {
   const auto rewritten = co_await RewritePiece(id, piece);
+  if (!rewritten && rewritten.error().code == ErrorCode::kDataLoss && piece.layer == 0) {
+    if (const auto key = context_.store.GetKey(id)) co_await context_.store.SetDamageFlag(*key, true);
+  }
   auto& pieces = damaged_pieces_[id];
   for (auto& done : std::exchange(pieces[piece], {})) PostResult(context_.loop, std::move(done), rewritten);
   const bool is_stored = context_.store.HasReplica(id) && piece.layer <= context_.store.GetStoredMirrorLevel(id);

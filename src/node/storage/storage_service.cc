@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kStatusRefreshInterval = 1s;
 constexpr Duration kCollectionInterval = 15s;
+constexpr Duration kDamageRecordTimeout = 4s;
 
 class StorageServiceImpl final : public StorageService {
  public:
@@ -112,7 +113,7 @@ class StorageServiceImpl final : public StorageService {
           tasks_.AddTask(piece_server_.ServePieces(std::move(request), std::move(responder)));
         }));
     AddSlotMethod<proto::ScrubReplicaRequest>(Role::kIngest, [this](const auto& request, const Buffer&) {
-      return scrubber_.ScrubReplica(ReplicaId{request.replica_id()});
+      return VerifyReplica(ReplicaId{request.replica_id()});
     });
   }
 
@@ -188,6 +189,18 @@ class StorageServiceImpl final : public StorageService {
       built =
           co_await replicator_.BuildMirror(GetReplicaId(marker), marker.target_mirror_level(), request.faulty_slots());
     co_return built;
+  }
+
+  // A client that learns of a lost piece may list the damaged titles or ingest the source at once.
+  Task<proto::ScrubResult> VerifyReplica(ReplicaId id) {
+    auto result = co_await scrubber_.ScrubReplica(id);
+    if (!result || std::ranges::count(GetStatus().damaged_replica_ids(), std::to_underlying(id)) == 0) co_return result;
+    proto::AwaitDamageRecordRequest request;
+    request.set_replica_id(std::to_underlying(id));
+    const std::string owner_address = context_.membership.GetOwnerAddress();
+    if (!owner_address.empty())
+      co_await CallRpc(context_.node.rpc_client, owner_address, request, kDamageRecordTimeout);
+    co_return result;
   }
 
   Task<proto::ReplicaPresence> ProbeReplica(ReplicaId id) {
