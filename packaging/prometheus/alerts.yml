@@ -43,8 +43,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} titles have lost units"
-          description: List them with `stripecast titles --damaged` and ingest their sources again.
+          summary: "{{ $value }} titles have no intact replica"
+          description: Restore any unavailable group, then ingest the sources of `stripecast titles --damaged` again.
       - alert: StripecastDiskCorrupting
         expr: increase(stripecast_repaired_pieces_total[1h]) > 0
         labels: { severity: warning }

@@ -18,6 +18,7 @@ from tests.cluster.hls_client import ingest_film
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import compile_preload_library, make_command
+from tests.cluster.stored_files import flip_byte, list_replica_files
 from tests.cluster.stream_records import sum_metric
 
 
@@ -95,6 +96,24 @@ def test_shows_stalled_viewers_an_unavailable_group_and_its_blocked_rebuild(
     wait_for_text(browser, ".rebuild.critical", "is blocked")
     assert cluster.request("PUT", "/v1/groups/0/drain").status == 200
     wait_for_text(browser, "#metrics", "of 0 admissible")
+
+
+def test_distinguishes_unavailable_titles_from_lost_units(
+    start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    ingest_film(cluster, make_film())
+    browser.get(cluster.run("dashboard").stdout.strip())
+    nodes = [cluster.kill_node(0, slot) for slot in (0, 1)]
+    wait_for_text(browser, "#banner.critical", "titles in unavailable groups: 1")
+    assert "lost units" not in browser.find_element(By.ID, "banner").text
+
+    for node in nodes:
+        flip_byte(list_replica_files(node, "*.layer0")[0])
+    cluster.up()
+    assert cluster.run("verify", check=False).returncode == 1
+    wait_for_text(browser, "#banner.critical", "titles with lost units: 1")
+    assert "unavailable" not in browser.find_element(By.ID, "banner").text
 
 
 def test_shows_refusals(start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm) -> None:

@@ -1,7 +1,15 @@
 // Decides what is wrong with a cluster, and how severe it is.
 
 import { formatCount } from "./elements.js";
-import { type ClusterStatus, countRefusals, countStalls, type GroupStatus, type NodeStatus, sumBy } from "./status.js";
+import {
+  type CatalogSummary,
+  type ClusterStatus,
+  countRefusals,
+  countStalls,
+  type GroupStatus,
+  type NodeStatus,
+  sumBy,
+} from "./status.js";
 
 // Some viewers always stall on their own downlinks, so stalls are a problem from these shares of the viewers on.
 const WARNING_STALL_SHARE = 0.01;
@@ -74,7 +82,7 @@ function findViewerProblems(status: ClusterStatus): Problem[] {
 }
 
 /** Returns the problems, the most severe first. */
-export function findProblems(status: ClusterStatus, damagedTitleCount: number): Problem[] {
+export function findProblems(status: ClusterStatus, catalog: CatalogSummary): Problem[] {
   const problems = findViewerProblems(status);
   const addProblem = (severity: Severity, names: string[], description: string): void => {
     const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ");
@@ -93,8 +101,12 @@ export function findProblems(status: ClusterStatus, damagedTitleCount: number): 
     findGroups((group) => group.redundancy === "unavailable"),
     "unavailable: several slots are faulty",
   );
-  if (damagedTitleCount > 0)
-    problems.push({ severity: "critical", message: `titles with lost units: ${damagedTitleCount}` });
+  for (const [description, count] of [
+    ["titles with lost units", catalog.damaged_title_count - catalog.unavailable_title_count],
+    ["titles in unavailable groups", catalog.unavailable_title_count],
+  ] as const) {
+    if (count > 0) problems.push({ severity: "critical", message: `${description}: ${formatCount(count)}` });
+  }
   const downHeadends = status.headends.filter((headend) => headend.state === "down").map((headend) => headend.name);
   addProblem("critical", downHeadends, "down");
   const downGateways = status.gateways.filter((gateway) => gateway.state === "down").map((gateway) => gateway.name);

@@ -5,14 +5,14 @@ import { renderGroups } from "./groups_view.js";
 import { findProblems, type Severity } from "./health.js";
 import { renderMetrics } from "./metrics_view.js";
 import { renderEvents, renderServers } from "./sidebar_view.js";
-import type { ClusterStatus } from "./status.js";
+import type { CatalogSummary, ClusterStatus } from "./status.js";
 import { updateChildren } from "./update_dom.js";
 
 const POLL_INTERVAL_MS = 1000;
 const CATALOG_POLL_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 3000;
 
-let damagedTitleCount = 0;
+let catalog: CatalogSummary = { damaged_title_count: 0, unavailable_title_count: 0 };
 
 function showBanner(severity: Severity, headline: string, detail: string): void {
   const banner = getElement("#banner");
@@ -25,7 +25,7 @@ function showBanner(severity: Severity, headline: string, detail: string): void 
 function showStatus(status: ClusterStatus): void {
   if (status.is_starting)
     return showBanner("warning", "This head-end is starting", "it is waiting for the nodes' reports");
-  const problems = findProblems(status, damagedTitleCount);
+  const problems = findProblems(status, catalog);
   const [headline, ...details] = problems.map((problem) => problem.message);
   if (problems.length > 0) {
     showBanner(problems[0].severity, headline, details.join(" · "));
@@ -79,8 +79,8 @@ async function pollStatus(): Promise<void> {
 
 async function pollCatalog(): Promise<void> {
   // pollStatus reports a head-end that does not answer.
-  const summary = await fetchJson<{ damaged_title_count: number }>("v1/catalog").catch(() => null);
-  damagedTitleCount = summary?.damaged_title_count ?? damagedTitleCount;
+  const summary = await fetchJson<CatalogSummary>("v1/catalog").catch(() => null);
+  catalog = summary ?? catalog;
   setTimeout(() => void pollCatalog(), summary ? CATALOG_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
 }
 

@@ -89,3 +89,9 @@ export function countRefusals({ groups, gateways }: ClusterStatus): { count: num
     resources: [...new Set(refusals.map(({ resource }) => resource))],
   };
 }
+
+export interface CatalogSummary {
+  damaged_title_count: number;
+  /** The damaged titles that only lack an available group. */
+  unavailable_title_count: number;
+}

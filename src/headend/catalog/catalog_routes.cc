@@ -62,8 +62,7 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
   return ConvertMessageToJson(report);
 }
 
-size_t CountDamagedTitles(const CatalogContext& context) {
-  const ReplicaPredicate is_intact = context.GetIntactPredicate();
+size_t CountDamagedTitles(const CatalogContext& context, const ReplicaPredicate& is_intact) {
   std::set<uint64_t> title_ids;
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = context.store.index().GetGroupContents(index);
@@ -139,7 +138,9 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   const CatalogIndex& index = context.store.index();
   proto::CatalogSummary summary;
   summary.set_title_count(index.totals().title_count);
-  summary.set_damaged_title_count(CountDamagedTitles(context));
+  summary.set_damaged_title_count(CountDamagedTitles(context, context.GetIntactPredicate()));
+  const size_t lost_count = CountDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged));
+  summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
   summary.set_is_rebalancing(context.store.state().is_rebalancing());
   for (const auto& [group_index, group] : context.cluster.GetGroups()) {
