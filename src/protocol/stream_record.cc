@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/checksum.h"
 #include "protocol/ticket_renditions.h"
 
 namespace stripecast {
@@ -20,6 +21,8 @@ auto GetMonotonicFields(const proto::StreamRecord& record) {
 }
 
 }  // namespace
+
+uint32_t HashAccount(std::string_view account) { return static_cast<uint32_t>(ComputeChecksum(AsBytes(account))); }
 
 WallTime GetUpdateTime(const proto::StreamRecord& record) {
   return WallTime(std::chrono::milliseconds(record.update_unix_ms()));

@@ -17,6 +17,7 @@ using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
 
 inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId{record.ticket().stream_id()}; }
 inline bool IsLinkRevocation(const proto::StreamRecord& record) { return record.link_revocation_unix_ms() != 0; }
+uint32_t HashAccount(std::string_view account);
 WallTime GetUpdateTime(const proto::StreamRecord& record);
 void SetUpdateTime(WallTime time, proto::StreamRecord& record);
 

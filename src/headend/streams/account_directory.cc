@@ -11,8 +11,11 @@ namespace {
 
 using Operation = proto::StreamOperation;
 
-constexpr Duration kEnforcementRetryDelay = 5s;
-constexpr int kMaxEnforcementAttemptCount = 12;
+void SortByLatestTicket(AccountDirectory::RecordList& records) {
+  std::ranges::sort(records, std::greater(), [](const proto::StreamRecord& record) {
+    return std::pair(record.ticket().resume_epoch(), GetStreamId(record));
+  });
+}
 
 Task<StreamRecordMap> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
   request.set_group_id(config.group_id());
@@ -22,10 +25,15 @@ Task<StreamRecordMap> SearchGroup(StreamContext context, const proto::GroupConfi
 
 }  // namespace
 
-Task<AccountDirectory::SearchResult> AccountDirectory::SearchGroups(proto::FindStreams request) {
+Task<AccountDirectory::SearchResult> AccountDirectory::SearchGroups(proto::FindStreams request,
+                                                                    Duration group_interval) {
   std::vector<Task<StreamRecordMap>> searches;
-  for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    searches.push_back(SearchGroup(context_, group.config, request));
+  const auto& groups = context_.cluster.GetGroups();
+  for (auto group = groups.begin(); group != groups.end();) {
+    const GroupIndex index = group->first;
+    searches.push_back(SearchGroup(context_, group->second.config, request));
+    if (group_interval > 0s) co_await SleepFor(context_.loop, group_interval);
+    group = groups.upper_bound(index);  // The groups may have changed.
   }
   SearchResult result;
   StreamRecordMap merged_records;
@@ -41,9 +49,24 @@ Task<AccountDirectory::SearchResult> AccountDirectory::SearchGroups(proto::FindS
     if (IsLinkRevocation(record) || !(request.includes_archive() || IsStreamActive(record))) continue;
     result.streams.push_back(std::move(record));
   }
-  std::ranges::sort(result.streams, std::greater(), [](const proto::StreamRecord& record) {
-    return std::pair(record.ticket().resume_epoch(), GetStreamId(record));
-  });
+  SortByLatestTicket(result.streams);
+  co_return result;
+}
+
+Task<AccountDirectory::SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records) {
+  std::vector<Task<proto::StreamRecord>> lookups;
+  for (const proto::StreamRecord& record : records) {
+    lookups.push_back(SendOperation(record.ticket().group(), Operation::LOOK_UP, record));
+  }
+  SearchResult result;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Task<proto::StreamRecord>& lookup = lookups[index];
+    const auto current = co_await lookup;
+    if (!current && current.error().code == ErrorCode::kNotFound) continue;
+    if (!current) result.completeness = ForwardError(current);
+    if (!current || IsStreamActive(*current)) result.streams.push_back(current.value_or(records[index]));
+  }
+  SortByLatestTicket(result.streams);
   co_return result;
 }
 
@@ -58,6 +81,7 @@ Task<AccountDirectory::RecordList> AccountDirectory::FindStreams(proto::FindStre
   if (!confirmed) co_return ForwardError(confirmed);
   auto found = co_await SearchGroups(request);
   if (!found->completeness) co_return ForwardError(found->completeness);
+  if (!request.includes_archive()) found = co_await ConfirmActiveStreams(std::move(found->streams));
   co_return std::move(found->streams);
 }
 
@@ -140,26 +164,6 @@ Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
     co_return {};
   }
   co_return MakeError(ErrorCode::kUnavailable, "cannot check the URL for revocation: no group is available");
-}
-
-void AccountDirectory::EnforceStreamLimit(const proto::Ticket& ticket) {
-  if (ticket.max_streams() == 0) return;
-  proto::FindStreams request;
-  request.set_account(ticket.account());
-  enforcements_.AddTask(RevokeExcessStreams(std::move(request), ticket.max_streams()));
-}
-
-// Each admission is stored before its search, so the last of several concurrent searches finds them all.
-Task<> AccountDirectory::RevokeExcessStreams(proto::FindStreams request, size_t max_streams) {
-  for (int attempt = 0; attempt < kMaxEnforcementAttemptCount; ++attempt) {
-    auto found = co_await SearchGroups(request);
-    RecordList& streams = found->streams;
-    streams.erase(streams.begin(), streams.begin() + static_cast<ptrdiff_t>(std::min(max_streams, streams.size())));
-    const Result<> revoked = co_await RevokeStreams(streams);
-    if (revoked && found->completeness) break;
-    co_await SleepFor(context_.loop, kEnforcementRetryDelay);
-  }
-  co_return {};
 }
 
 }  // namespace stripecast

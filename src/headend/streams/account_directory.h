@@ -11,6 +11,10 @@ namespace stripecast {
 class AccountDirectory {
  public:
   using RecordList = std::vector<proto::StreamRecord>;
+  struct SearchResult {
+    RecordList streams;
+    Result<> completeness;
+  };
 
   // `router` must outlive this object.
   AccountDirectory(StreamContext context, StreamRouter& router) : context_(context), router_(router) {}
@@ -23,27 +27,23 @@ class AccountDirectory {
   Task<RecordList> RevokeAccess(proto::FindStreams request);
   // Fails with kPermissionDenied if `link` was revoked.
   Task<> CheckLink(proto::LinkClaims link);
-  // Revokes the oldest active streams of the ticket's account beyond its max_streams, in the background.
-  void EnforceStreamLimit(const proto::Ticket& ticket);
+
+  // Returns the streams that the available groups report, in the order of FindStreams, and asks one group in each
+  // `group_interval`. An active stream may have ended: a node that missed that is then the only one to report it.
+  Task<SearchResult> SearchGroups(proto::FindStreams request, Duration group_interval = {});
+  // Reads each of `records` again, also from the nodes' archives, and returns the active ones in the same order. One
+  // that cannot be read is returned as it is, and makes the result incomplete.
+  Task<SearchResult> ConfirmActiveStreams(RecordList records);
+  Task<> RevokeStreams(RecordList records);
 
  private:
-  struct SearchResult {
-    RecordList streams;
-    Result<> completeness;
-  };
-
-  // As FindStreams, but also returns the streams of the available groups if another has failed.
-  Task<SearchResult> SearchGroups(proto::FindStreams request);
   Task<> ConfirmGroups();
   Task<proto::StreamRecord> SendOperation(GroupIndex group, proto::StreamOperation::Kind kind,
                                           const proto::StreamRecord& record);
   Task<> RevokeStream(proto::StreamRecord record);
-  Task<> RevokeStreams(RecordList records);
-  Task<> RevokeExcessStreams(proto::FindStreams request, size_t max_streams);
 
   StreamContext context_;
   StreamRouter& router_;
-  TaskGroup enforcements_;
 };
 
 inline bool IsStreamActive(const proto::StreamRecord& record) {

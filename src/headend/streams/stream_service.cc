@@ -4,6 +4,7 @@
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
+#include "headend/streams/stream_limiter.h"
 #include "headend/streams/stream_routes.h"
 
 namespace stripecast {
@@ -105,7 +106,7 @@ class StreamServiceImpl final : public StreamService {
     group->coordinator.ExecuteOperation(std::move(operation), [=, this](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
-      if (record && is_reservation) accounts_.EnforceStreamLimit(record->ticket());
+      if (record && is_reservation) limiter_.EnforceLimit(record->ticket());
       completion(std::move(record));
     });
   }
@@ -115,6 +116,7 @@ class StreamServiceImpl final : public StreamService {
   StreamRouter router_;
   StreamRoutes routes_;
   AccountDirectory accounts_;
+  StreamLimiter limiter_{context_.loop, accounts_};
   AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
 };

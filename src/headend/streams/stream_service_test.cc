@@ -532,6 +532,36 @@ TEST_F(StreamServiceTest, RevocationReachesANodeThatMissedIt) {
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kPermissionDenied);
 }
 
+TEST_F(StreamServiceTest, AStreamLimitIgnoresAnEndedStreamThatANodeStillReports) {
+  const auto admit_stream = [this](uint32_t max_streams) {
+    const AdmissionRequest request{.title = "film", .account = "account", .max_streams = max_streams};
+    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); }).value();
+  };
+  const auto count_listed_streams = [this] {
+    return SendRequest({.target = "/v1/accounts/account/streams"}).value().at("streams").size();
+  };
+  const Admission playing = admit_stream(0);
+  ASSERT_TRUE(AttachViewer(playing));
+  const Admission ended = admit_stream(0);
+  ReportPosition(ended, {.media_time = 2s});
+  // Three of eight nodes miss the end, so every read quorum has one of them. The others archive the record.
+  for (const char* name : {"node-0-0", "node-0-1", "node-0-2"})
+    world.GetHost("headend-0").blocked_destinations.insert(name);
+  ReportPosition(ended, {.is_closed = true}, 0b11111000);
+  world.RunFor(3min);
+  world.GetHost("headend-0").blocked_destinations.clear();
+  world.RunFor(10s);
+  EXPECT_EQ(count_listed_streams(), 1);
+
+  ASSERT_TRUE(AttachViewer(admit_stream(2)));
+  world.RunFor(5s);
+  EXPECT_FALSE(nodes[0][7]->evictions.contains(playing.stream_id));
+  EXPECT_EQ(count_listed_streams(), 2);
+  admit_stream(2);
+  world.RunFor(1s);
+  EXPECT_EQ(nodes[0][7]->evictions[playing.stream_id], ErrorCode::kPermissionDenied);
+}
+
 TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {
   const Admission admission = AdmitStream().value();
   AttachAndReport(admission, {.mirror_level = 3});

@@ -24,8 +24,6 @@ size_t GetIdFilterIndex(StreamId id) {
   return (std::to_underlying(id) >> (64 - kBitCount)) % kIdFilterSize;
 }
 
-uint32_t HashAccount(std::string_view account) { return static_cast<uint32_t>(std::hash<std::string_view>()(account)); }
-
 std::vector<uint32_t> HashAccounts(const StreamRecordMap& records) {
   std::set<uint32_t> hashes;
   for (const auto& [id, record] : records) {

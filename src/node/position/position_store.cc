@@ -105,7 +105,10 @@ void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<pr
 void PositionStore::FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done) {
   const auto page = std::make_shared<proto::StreamPage>();
   const auto add_match = [page, request](const proto::StreamRecord& record) {
-    if ((!request.account().empty() && record.ticket().account() == request.account()) ||
+    const std::string& account = record.ticket().account();
+    const auto& hashes = request.account_hashes();
+    if ((!request.account().empty() && account == request.account()) ||
+        (!hashes.empty() && std::ranges::binary_search(hashes, HashAccount(account))) ||
         (request.link_id() != 0 && record.ticket().link_id() == request.link_id())) {
       *page->add_records() = record;
     }

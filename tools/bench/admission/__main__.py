@@ -40,6 +40,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--streams", type=int, default=300_000, help="streams to admit and hold")
     parser.add_argument("--rate", type=float, default=10_200, help="admissions each second")
     parser.add_argument("--resumes", type=int, default=2400, help="simultaneous resumes at the end")
+    parser.add_argument("--accounts", action=argparse.BooleanOptionalAction, default=True, help="one for each stream")
+    parser.add_argument("--max-streams", type=int, default=0, help="each account's limit; 0 for none")
     return parser.parse_args()
 
 
@@ -91,6 +93,7 @@ def read_usage(pids: list[int]) -> tuple[float, float]:
 def measure_requests(cluster: LocalCluster, node_pids: list[int], arguments: argparse.Namespace) -> dict[str, float]:
     flags = [f"--token={cluster.issue_token('backend')}", f"--titles={arguments.titles}"]
     flags += [f"--{name}={vars(arguments)[name] // arguments.headends}" for name in ("streams", "resumes", "rate")]
+    flags += [f"--accounts={int(arguments.accounts)}", f"--max-streams={arguments.max_streams}"]
     pids = [headend["pid"] for headend in cluster.get_status()["headends"]]
     start_cpu_s, start_node_cpu_s, start_time = read_usage(pids)[0], read_usage(node_pids)[0], time.monotonic()
 

@@ -19,6 +19,8 @@ struct ClientOptions {
   size_t stream_count = 0;
   size_t resume_count = 0;
   double rate = 0;
+  bool has_accounts = true;
+  uint32_t max_streams = 0;
 };
 
 class AdmissionClient {
@@ -38,7 +40,8 @@ class AdmissionClient {
       const TimePoint due_time = start_time_ + FromSeconds(static_cast<double>(sent_count_) / options_.rate);
       if (due_time > loop_.Now()) return admission_timer_->StartAt(due_time);
       api_.AdmitStream({.title = fmt::format("title-{}", loop_.GenerateRandom() % options_.title_count),
-                        .account = fmt::format("account-{}", loop_.GenerateRandom())},
+                        .account = options_.has_accounts ? fmt::format("account-{}", loop_.GenerateRandom()) : "",
+                        .max_streams = options_.max_streams},
                        std::bind_front(&AdmissionClient::RecordResponse, this, "admit", due_time));
     }
   }
@@ -79,6 +82,8 @@ int RunClient(int argc, char** argv) {
   app.add_option("--streams", options.stream_count)->required()->check(CLI::PositiveNumber);
   app.add_option("--resumes", options.resume_count)->required();
   app.add_option("--rate", options.rate, "Admissions each second")->required()->check(CLI::PositiveNumber);
+  app.add_option("--accounts", options.has_accounts, "Whether each stream has its own account");
+  app.add_option("--max-streams", options.max_streams);
   CLI11_PARSE(app, argc, argv);
   return AdmissionClient(options).RunRequests() ? 0 : 1;
 }
