@@ -19,3 +19,9 @@ Some viewers always stall on their own downlinks. The thresholds of 1% and 5% ar
 
 "Titles with lost units" after a head-end's restart came from counting nodes that had not yet answered as faulty. Such groups
 are now left out for the first 2 s. Gateways send heartbeats, and their names are in etcd, or a restarted head-end would forget a dead one.
+
+## Watched time included reporting delays
+
+A browser test on an overloaded host logged 8.3 s watched at position 7.3 s. The gateway counted from its first served segment, or from a `playing`
+report, until the next report arrived. Directed late reports gave 2.4 s for 0.5 s played. The total is now limited by the playhead's advance. A limit for each
+interval was rejected, because jitter would then only subtract. Below normal speed, the record has media time instead of wall time.

@@ -1,11 +1,12 @@
 """The metrics, status and log records of viewers' stalls and waits."""
 
 import subprocess
+import time
 
 import pytest
 
 from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import issue_url
+from tests.cluster.hls_client import HlsClient, ingest_film, issue_url
 from tests.cluster.polling import wait_until
 from tests.cluster.stream_records import read_ended_streams, sum_metric
 
@@ -55,3 +56,14 @@ def test_gateway_infers_the_stall_of_a_player_without_reports(start_cluster: Sta
         finally:
             player.kill()
     assert sum_metric(cluster, "nodes", "stalls_total") == 0
+
+
+def test_watched_time_excludes_waits_that_are_reported_late(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    player = HlsClient(cluster, ingest_film(cluster, make_film()))
+    player.fetch_body("0/0/0.m4s")
+    for position_s, state in ((0, "playing"), (0.5, "stalled"), (0.5, "stopped")):
+        time.sleep(1.2)
+        player.report_position(position_s, state)
+    [record] = wait_until(lambda: read_ended_streams(cluster, "gateway-0"), "the record is logged")
+    assert record["watched_s"] == pytest.approx(0.5, abs=0.01)

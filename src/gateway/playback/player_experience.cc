@@ -23,6 +23,9 @@ PlayerExperience::PlayerExperience(Runtime runtime, const proto::PlaybackClaims&
       update_time_(loop_.Now()) {}
 
 void PlayerExperience::RecordState(ViewingState state, Duration position) {
+  if (state != ViewingState::kSeeking) playhead_advance_ += std::max<Duration>(position - position_, 0s);
+  // The model may have played what the player had not.
+  if (!has_reports_) playhead_advance_ -= std::clamp<Duration>(position_ - position, 0s, playhead_advance_);
   has_reports_ = true;
   contact_time_ = loop_.Now();
   state_ = state;
@@ -58,7 +61,11 @@ void PlayerExperience::AdvanceModel() {
   if (!has_reports_) {
     // A client that has fetched only playlists is not waiting for video.
     if (state_ == ViewingState::kSeeking && !request_time_) return;
-    if (state_ == ViewingState::kPlaying) position_ = std::min(position_ + elapsed, served_end_);
+    if (state_ == ViewingState::kPlaying) {
+      const Duration advance = std::min(elapsed, served_end_ - position_);
+      position_ += advance;
+      playhead_advance_ += advance;
+    }
     if (state_ != ViewingState::kSeeking && position_ == served_end_) {
       state_ =
           request_time_ && now - *request_time_ >= kOverdueRequestAge ? ViewingState::kStalled : ViewingState::kPaused;
@@ -85,8 +92,9 @@ void PlayerExperience::LogRecord(bool is_closed) {
   proto::StreamExperience stream;
   stream.set_stream_id(claims_.stream_id());
   stream.set_account(claims_.link().account());
-  *stream.mutable_experience() = recorder_.TakeReport();
-  stream.mutable_experience()->set_has_ended(is_closed);
+  proto::Experience& experience = *stream.mutable_experience() = recorder_.TakeReport();
+  experience.set_watched_ms(std::min<uint64_t>(experience.watched_ms(), playhead_advance_ / 1ms));
+  experience.set_has_ended(is_closed);
   LogEndedStream(stream, claims_.link().title());
 }
 

@@ -38,6 +38,9 @@ class PlayerExperience {
   bool has_reports_ = false;
   ViewingState state_ = ViewingState::kSeeking;
   Duration position_{};
+  // How far the playhead has advanced outside seeks. It limits the watched time, which otherwise includes the delay
+  // until a wait is reported.
+  Duration playhead_advance_{};
   TimePoint contact_time_;  // Of the last report or video request.
 
   // The model.
