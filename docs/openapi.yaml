@@ -157,6 +157,7 @@ paths:
                 viewer_epoch: {type: integer, description: From a lookup of the stream just before.}
                 is_adaptive: {type: boolean, description: As for an admission. A new reservation starts from the highest rendition.}
                 has_separate_audio: {type: boolean, description: As for an admission.}
+                needs_any_two_renditions: {type: boolean, description: As for an admission.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -611,6 +612,7 @@ components:
       properties:
         title_count: {type: integer}
         damaged_title_count: {type: integer}
+        unavailable_title_count: {type: integer, description: The damaged titles that only lack an available group.}
         title_bytes: {type: integer}
         stored_bytes: {type: integer}
         is_rebalancing: {type: boolean}
@@ -640,6 +642,7 @@ components:
           default: false
           description: The ticket also covers the lower renditions. If `rendition` does not fit, the highest that does is admitted.
         has_separate_audio: {type: boolean, default: false, description: An adaptive stream also reserves its lowest rendition.}
+        needs_any_two_renditions: {type: boolean, default: false, description: That addition is the second highest rendition instead.}
     Grant:
       type: object
       properties:

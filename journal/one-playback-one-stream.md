@@ -94,4 +94,5 @@ GStreamer waits up to 17 s after a seek on this group.
 
 - Each of a playback's four sessions has its own clock, so a player that reads four positions takes four times its share of the gateway's
   link before it is limited. The nodes do count them together.
-- An audio track that only a middle rendition has costs more than the lowest rendition that is reserved for it.
+- A title whose lowest rendition lacks an audio track reserves its two highest renditions, but only after a gateway thread has compared
+  the tracks. Its first playbacks there reserve too little. Assuming the worst until then would overprice most plays of the long tail.

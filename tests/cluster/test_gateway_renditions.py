@@ -16,8 +16,9 @@ from tests.cluster.hls_client import (
     start_until_refused,
 )
 from tests.cluster.local_cluster import LocalCluster, kill_process
-from tests.cluster.media_samples import H264, encode_media
+from tests.cluster.media_samples import AAC, H264, TWO_LANGUAGES, encode_media
 from tests.cluster.polling import wait_until
+from tests.cluster.stream_records import sum_metric
 
 
 @pytest.fixture(params=[1, 2], ids=["one_group", "two_groups"])
@@ -125,3 +126,23 @@ def test_more_renditions_than_sessions_each_with_its_own_audio(cluster: LocalClu
         assert client.fetch_body("0/1/1.m4s") == expected_audio
         client.report_position(2, "paused")
     assert len(video_segments) == 6
+
+
+def test_audio_that_only_a_middle_rendition_has_is_reserved(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster({"gateway.worker_threads": 1}, group_size=3)
+    english = "-metadata:s:a:0 language=eng"
+    films = [
+        encode_media(tmp_path / f"{index}.mp4", f"{H264} {AAC} -s {160 * index}x{90 * index} {tracks}")
+        for index, tracks in enumerate((english, TWO_LANGUAGES, english), start=1)
+    ]
+    url = ingest_film(cluster, *films)
+    rates_mbit = sorted(rendition["bitrate_mbit"] for rendition in cluster.run_json("titles")[0]["renditions"])
+    assert rates_mbit[1] > 1.5 * rates_mbit[0]
+    HlsClient(cluster, url).report_position(0, "stopped")  # The gateway compares the tracks.
+    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 0, "the first playback has ended")
+    HlsClient(cluster, url).report_position(0, "paused")
+
+    expected_mbit = pytest.approx(rates_mbit[2] + rates_mbit[1], rel=0.03)
+    series = "gateway_reserved_bits_per_second"
+    wait_until(lambda: sum_metric(cluster, "gateways", series) / 1e6 == expected_mbit, "the gateway reserves both")
+    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_mbit"] == expected_mbit, "the group reserves both")

@@ -44,6 +44,7 @@ void AttemptResume(HeadendClient& client, StreamId id, Adaptivity adaptivity, ui
   body["viewer_epoch"] = viewer_epoch;
   body["is_adaptive"] = adaptivity.is_adaptive;
   body["has_separate_audio"] = adaptivity.has_separate_audio;
+  body["needs_any_two_renditions"] = adaptivity.needs_any_two_renditions;
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
@@ -70,6 +71,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_has_prefix_xor(request.has_prefix_xor);
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
+  message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), std::move(done));
 }
 

@@ -16,6 +16,7 @@ class HeadendClient;
 struct Adaptivity {
   bool is_adaptive = false;
   bool has_separate_audio = false;
+  bool needs_any_two_renditions = false;
 };
 
 struct AdmissionRequest {

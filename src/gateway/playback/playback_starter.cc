@@ -23,9 +23,9 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
   const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
     if (!location) return FinishLookup(start, ForwardError(location));
     const proto::TitleInfo& title = start->title = location->title();
-    start->adaptivity = {
-        .is_adaptive = true,
-        .has_separate_audio = !titles_with_common_audio_.contains({title.title_id(), title.version()})};
+    const auto known = adaptivities_.find({title.title_id(), title.version()});
+    start->adaptivity =
+        known != adaptivities_.end() ? known->second : Adaptivity{.is_adaptive = true, .has_separate_audio = true};
     FinishLookup(start, {});
   };
   CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
@@ -60,7 +60,8 @@ Retryable<RenditionIndex> PlaybackStarter::ReserveLadder(Start& start, Ladder la
   for (;; ladder.erase(ladder.begin())) {
     RenditionMask renditions = 0;
     for (const auto& [bits_per_second, index] : ladder) renditions |= GetRenditionBit(index);
-    const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? ladder.rbegin()->first : 0;
+    const auto audio = start.adaptivity.needs_any_two_renditions ? std::next(ladder.begin()) : std::prev(ladder.end());
+    const double audio_rate = start.adaptivity.has_separate_audio && ladder.size() > 1 ? audio->first : 0;
     start.claims.set_renditions(renditions);
     start.claims.set_reserved_bits_per_second(static_cast<uint64_t>(ladder.begin()->first + audio_rate));
     auto reservation = table_.ReserveGateway(start.claims, is_new_playback, /*is_last_attempt=*/ladder.size() == 1);
@@ -120,8 +121,11 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   playback.OpenFiles([this, start, has_all_renditions, index = *rendition,
                       media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
     if (!files) return start->done(std::unexpected(files.error()));
-    if (has_all_renditions && !(*files)->HasSeparateAudio()) {
-      titles_with_common_audio_.emplace(start->claims.title_id(), start->claims.title_version());
+    const TitleVersion version{start->claims.title_id(), start->claims.title_version()};
+    if (!adaptivities_.contains(version) && (has_all_renditions || (*files)->HasAudioAboveLowestRendition())) {
+      adaptivities_[version] = {.is_adaptive = true,
+                                .has_separate_audio = (*files)->HasSeparateAudio(),
+                                .needs_any_two_renditions = (*files)->HasAudioAboveLowestRendition()};
     }
     const Duration time_offset = (*files)->presentation().renditions[index]->time_offset;
     start->done(StartedPlayback{start->claims, **files, std::max<Duration>(media_time - time_offset, 0s)});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "gateway/playback/playback_table.h"
 #include "protocol/catalog.pb.h"
@@ -49,8 +49,8 @@ class PlaybackStarter {
 
   EventLoop& loop_;
   PlaybackTable& table_;
-  // The titles in which every rendition is known to have all audio. Others also reserve their lowest rendition.
-  std::set<TitleVersion> titles_with_common_audio_;
+  // Of the titles whose audio tracks have been compared. Others also reserve their lowest rendition.
+  std::map<TitleVersion, Adaptivity> adaptivities_;
 };
 
 }  // namespace stripecast

@@ -45,6 +45,12 @@ bool PresentationFiles::HasSeparateAudio() {
   return false;
 }
 
+bool PresentationFiles::HasAudioAboveLowestRendition() const {
+  const RenditionIndex lowest = presentation_.FindLowestRendition();
+  return std::ranges::any_of(presentation_.ListAudioTracks(),
+                             [lowest](TrackLocation audio) { return audio.rendition != lowest; });
+}
+
 BufferList PresentationFiles::GetManifest(std::string_view file_name, std::string_view base_url) {
   const Buffer file = GetFile(std::string(file_name), [&] {
     return (file_name == kHlsFileName ? WriteMasterPlaylist : WriteDashManifest)(presentation_, kBaseUrlPlaceholder);

@@ -23,6 +23,8 @@ class PresentationFiles {
   bool HasSameAudio(TrackLocation audio, RenditionIndex rendition);
   // Returns whether some rendition lacks a listed audio track.
   bool HasSeparateAudio();
+  // Returns whether the lowest rendition lacks a listed audio track.
+  [[nodiscard]] bool HasAudioAboveLowestRendition() const;
 
   // `file_name` is kHlsFileName or kDashFileName. `base_url` leads from the file's URL to the playback's directory.
   BufferList GetManifest(std::string_view file_name, std::string_view base_url);

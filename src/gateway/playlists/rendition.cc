@@ -139,6 +139,8 @@ std::vector<RenditionIndex> Presentation::ListRenditions() const {
   return indexes;
 }
 
+RenditionIndex Presentation::FindLowestRendition() const { return SortByBitrate(*this).front(); }
+
 std::vector<TrackLocation> Presentation::ListAudioTracks() const {
   std::vector<TrackLocation> locations = UniteTracks(*this, ListAudioKeys);
   for (TrackLocation& location : locations) location.track += kVideoTrack + 1;
@@ -162,7 +164,7 @@ Duration Presentation::GetMaxSegmentDuration() const {
 }
 
 Duration Presentation::GetDuration() const {
-  const Rendition& lowest = *renditions[SortByBitrate(*this).front()];
+  const Rendition& lowest = *renditions[FindLowestRendition()];
   return std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;
 }
 

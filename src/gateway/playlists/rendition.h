@@ -57,6 +57,7 @@ struct TrackLocation {
 struct Presentation {
   // Returns the indexes of the renditions that are not null.
   [[nodiscard]] std::vector<RenditionIndex> ListRenditions() const;
+  [[nodiscard]] RenditionIndex FindLowestRendition() const;
   [[nodiscard]] std::vector<TrackLocation> ListAudioTracks() const;
   [[nodiscard]] std::vector<const proto::SubtitleTrack*> ListSubtitles() const;
   [[nodiscard]] const RenditionMedia& GetMedia(RenditionIndex index) const { return *renditions[index]->media; }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numeric>
+#include <set>
 #include <span>
 
 namespace stripecast {
@@ -24,6 +25,7 @@ void SetReplica(const proto::ReplicaInfo& replica, auto& target) {
 // `renditions` starts with that of `ticket`.
 void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::Ticket& ticket) {
   std::map<GroupIndex, double> rates{{ticket.group(), renditions.front().bits_per_second}};
+  std::set<GroupIndex> audio_groups;  // Those whose rate includes a second rendition.
   for (const ServedRendition& rendition : renditions.subspan(1)) {
     const proto::ReplicaInfo& replica =
         *std::ranges::max_element(rendition.replicas_by_load, {}, [&](const auto& entry) {
@@ -31,7 +33,9 @@ void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::Ti
          })->second;
     SetReplica(replica, *ticket.add_lower_renditions());
     const auto [rate, is_new_group] = rates.try_emplace(replica.group(), rendition.bits_per_second);
-    if (!is_new_group && ticket.has_separate_audio() && &rendition == &renditions.back()) {
+    const bool may_supply_audio = ticket.needs_any_two_renditions() || &rendition == &renditions.back();
+    if (!is_new_group && ticket.has_separate_audio() && may_supply_audio &&
+        audio_groups.insert(replica.group()).second) {
       rate->second += rendition.bits_per_second;
     }
   }

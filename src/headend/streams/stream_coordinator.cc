@@ -157,6 +157,7 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
     *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
     record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
     record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
+    record.mutable_ticket()->set_needs_any_two_renditions(request.needs_any_two_renditions());
   }
 
   const Reservation* reservation = admission_.FindReservation(id);

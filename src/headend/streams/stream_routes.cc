@@ -48,6 +48,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   ticket.set_has_prefix_xor(request.has_prefix_xor());
   ticket.set_is_adaptive(request.is_adaptive());
   ticket.set_has_separate_audio(request.has_separate_audio());
+  ticket.set_needs_any_two_renditions(request.needs_any_two_renditions());
   const proto::RenditionInfo* rendition = FindRendition(catalog, ticket);
   if (rendition == nullptr) {
     return MakeError(ErrorCode::kNotFound, "\"{}\" has no rendition {}; it has {}", request.title(),
@@ -184,6 +185,7 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     record.mutable_ticket()->mutable_resume_request()->set_sequence(request.sequence());
     record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
     record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
+    record.mutable_ticket()->set_needs_any_two_renditions(request.needs_any_two_renditions());
     record.set_viewer_epoch(request.viewer_epoch());
   }
   router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));
