@@ -15,7 +15,9 @@ from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
 from tools.scenario_file import Scenario, load_scenario
 
 # What servers and viewers together handle on one core, with TLS and room for bursts.
-MBIT_PER_CORE, VIEWERS_PER_CORE = 700, 700
+MBIT_PER_CORE, VIEWERS_PER_CORE, HANDSHAKES_PER_CORE_S = 700, 700, 500
+# Viewers that reconnect at once should all have their connections after this time.
+RECONNECT_S = 2
 
 
 @dataclass(frozen=True)
@@ -27,8 +29,18 @@ class Trial:
     duration_s: float
 
 
+def estimate_peak_handshake_rate(scenario: Scenario) -> float:
+    reconnect_fraction = max((event.fraction for event in scenario.events if event.action == "reconnect"), default=0)
+    ramp_s: float = scenario.document["viewers"]["ramp_s"]
+    ramp_rate = scenario.viewer_count / max(ramp_s, RECONNECT_S)
+    return scenario.cluster.group_size * max(
+        ramp_rate, reconnect_fraction * scenario.offered_viewer_count / RECONNECT_S
+    )
+
+
 def estimate_core_count(scenario: Scenario) -> int:
     load = max(estimate_peak_mbit(scenario) / MBIT_PER_CORE, scenario.offered_viewer_count / VIEWERS_PER_CORE)
+    load += estimate_peak_handshake_rate(scenario) / HANDSHAKES_PER_CORE_S
     return max(2, math.ceil(load), scenario.cluster.node_cores + 1)
 
 
