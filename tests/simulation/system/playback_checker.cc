@@ -11,6 +11,8 @@ constexpr Duration kMaxBufferedDuration = 6s + 50ms;  // With tolerance for cloc
 constexpr Duration kMaxWaitTime = 8s;
 constexpr Duration kMinExclusionInterval = 8s;
 constexpr Duration kMaxTimeInFlight = 5s;
+// For one unit: a false alarm, and then the failure of the remaining sender.
+constexpr int kMaxHedgeCount = 2;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
   resume_units_.insert(unit);
   play_time_.reset();
   received_units_.clear();
+  hedges_.clear();
   wait_time_ = {};
   schedule_change_time_ = loop_.Now();
 }
@@ -78,7 +81,11 @@ void PlaybackChecker::OnPositionDurable() {
 
 void PlaybackChecker::OnUnitHedged(UnitIndex unit, SlotIndex late_slot) {
   spdlog::info("hedged unit {} of slot {}", unit, late_slot);
-  schedule_change_time_ = loop_.Now();
+  Hedges& hedges = hedges_[unit];
+  hedges.last_time = loop_.Now();
+  if (MayStall()) return;
+  ++hedges.count;
+  CheckInvariant(hedges.count <= kMaxHedgeCount, "One sender: unit {} is hedged {} times", unit, hedges.count);
 }
 
 void PlaybackChecker::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
@@ -108,7 +115,10 @@ void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool i
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
   // A node that has not heard of a pause keeps pushing units, and the viewer drops those beyond its buffer.
   const bool may_be_early = has_paused_ && !received_units_.contains(unit);
-  CheckInvariant(may_be_early || MayStall() || loop_.Now() - schedule_change_time_ <= kMaxTimeInFlight,
+  const auto hedges = hedges_.find(unit);
+  const TimePoint change_time =
+      std::max(schedule_change_time_, hedges == hedges_.end() ? TimePoint() : hedges->second.last_time);
+  CheckInvariant(may_be_early || MayStall() || loop_.Now() - change_time <= kMaxTimeInFlight,
                  "One sender: {} bytes of unit {} arrived twice", byte_count, unit);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/viewer/viewer.h"
@@ -27,6 +28,11 @@ class PlaybackChecker final : public ViewerObserver {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
 
  private:
+  struct Hedges {
+    int count = 0;  // Without those of an outage.
+    TimePoint last_time;
+  };
+
   void OnUnitReceived(const ReceivedUnit& unit) override;
   void OnUnitPlaying(const ReceivedUnit& unit) override;
   void OnStall(UnitIndex unit) override;
@@ -38,7 +44,6 @@ class PlaybackChecker final : public ViewerObserver {
   void OnEnded() override;
   void OnError(const Error& error) override;
 
-  // Call when bytes of `unit` arrive.
   void CheckProgress();
   [[nodiscard]] bool MayStall() const { return is_fencing_expected_ || is_in_outage_(); }
 
@@ -51,6 +56,7 @@ class PlaybackChecker final : public ViewerObserver {
   std::optional<TimePoint> play_time_;  // When the unit at position_ started to play.
   std::set<UnitIndex> resume_units_;
   std::set<UnitIndex> received_units_;
+  std::map<UnitIndex, Hedges> hedges_;  // Since the last seek.
   std::map<SlotIndex, TimePoint> exclusion_times_;
   std::pair<SlotIndex, TimePoint> last_return_;
   TimePoint schedule_change_time_;
