@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kViewerHopTimeout = 6s;
 constexpr Duration kSpareCapacityHopTimeout = 20s;
 constexpr Duration kBackgroundHopTimeout = 60s;
+// A connection that its receiver has closed fails within this time, even if the reset is lost.
+constexpr Duration kSentPartialMemory = 2s;
 // Partials are due this long before the result, which still has to reach the viewer.
 constexpr Duration kPartialLeadTime = 200ms;
 
@@ -67,7 +69,7 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
     return {};
   }
 
-  ResultKey key{request.replica->id, request.offset, request.length, request.pieces};
+  ResultKey key{request.replica->id, request.length, request.pieces};
   if (const auto shareable = shareable_chains_.find(key); shareable != shareable_chains_.end()) {
     Hop& hop = hops_.at(shareable->second);
     const RequestId id{hop.id, hop.completions.size()};
@@ -83,7 +85,6 @@ ChainExecutor::RequestId ChainExecutor::ComputeXor(const Request& request, Compl
 
   proto::HopTask common_task;
   common_task.set_replica_id(std::to_underlying(request.replica->id));
-  common_task.set_offset(request.offset);
   common_task.set_length(request.length);
   common_task.set_slice_length(slice_length_);
   *common_task.mutable_priority() = EncodePriority(request.priority);
@@ -163,6 +164,11 @@ void ChainExecutor::OnPeerFailure(SlotIndex slot, const Error& error) {
     // This also notifies that peer, on a new connection: after a reboot it knows nothing of the one that failed.
     if (HasSlot(hop.required_peers, slot)) FailHop(hop, error);
   }
+  ForgetOldPartials();
+  for (SentPartial& partial : sent_partials_) {
+    if (partial.downstream_slot == slot)
+      SendFailure(partial.chain, std::exchange(partial.failure_recipients, 0), error);
+  }
 }
 
 ChainExecutor::Hop& ChainExecutor::GetOrCreateHop(ChainId id) {
@@ -222,7 +228,10 @@ proto::HopPriority ChainExecutor::EncodePriority(const Priority& priority) const
 void ChainExecutor::SetHopPriority(Hop& hop, const proto::HopPriority& priority) {
   hop.priority = {std::min(static_cast<WorkClass>(priority.work_class()), WorkClass::kIdle),
                   loop_.Now() + Duration(priority.time_to_deadline_us()), priority.admission_unix_us()};
-  hop.timer->StartAfter(GetHopTimeout(hop.priority.work_class));
+  // Requests that join a shared chain must not keep it alive for good.
+  const Duration timeout = GetHopTimeout(hop.priority.work_class);
+  hop.expiry_time = std::max(hop.start_time + timeout, std::min(hop.expiry_time, loop_.Now() + timeout));
+  hop.timer->StartAt(hop.expiry_time);
   for (const DiskScheduler::OperationId read : hop.reads) disk_scheduler_.SetPriority(read, hop.priority);
   if (hop.transfer) hop.transfer->SetPriority(hop.priority);
 }
@@ -244,9 +253,6 @@ void ChainExecutor::ReadLocalPieces(Hop& hop, const ReplicaHandle& replica) {
       if (part) {
         const ByteSpan bytes = data->buffer.span();
         hop.partial->AddLocalPieceAt(part->offset, bytes.first(std::min(bytes.size(), part->length)));
-      } else if (const size_t offset = std::min<size_t>(hop.task.offset(), data->buffer.size()); offset > 0) {
-        const Buffer suffix = data->buffer.Slice(offset, data->buffer.size() - offset);
-        hop.partial->AddLocalPiece({suffix, ComputeChecksum(suffix.span())});
       } else {
         hop.partial->AddLocalPiece(std::exchange(*data, {}));
       }
@@ -282,14 +288,26 @@ void ChainExecutor::SendSlice(Hop& hop, size_t offset, size_t length) {
   message.mutable_slice()->set_offset(offset);
   if (is_last) message.mutable_slice()->set_checksum(hop.partial->GetExpectedChecksum());
   links_.Send(hop.task.downstream_slot(), message, hop.partial->output().Slice(offset, length));
-  if (is_last) FinishHop(hop, {});
+  if (!is_last) return;
+  ForgetOldPartials();
+  sent_partials_.push_back({hop.id, hop.task.downstream_slot(), hop.failure_recipients, loop_.Now()});
+  FinishHop(hop, {});
+}
+
+void ChainExecutor::ForgetOldPartials() {
+  const TimePoint oldest_time = loop_.Now() - kSentPartialMemory;
+  while (!sent_partials_.empty() && sent_partials_.front().time < oldest_time) sent_partials_.pop_front();
+}
+
+void ChainExecutor::SendFailure(ChainId id, SlotMask recipients, const Error& error) {
+  proto::ChainMessage message;
+  message.set_chain_id(id);
+  EncodeError(error, *message.mutable_failure());
+  SendToSlots(recipients, message);
 }
 
 void ChainExecutor::FailHop(Hop& hop, const Error& error) {
-  proto::ChainMessage message;
-  message.set_chain_id(hop.id);
-  EncodeError(error, *message.mutable_failure());
-  SendToSlots(hop.failure_recipients, message);
+  SendFailure(hop.id, hop.failure_recipients, error);
   if (!hop.completions.empty()) failed_chains_.Increment();
   FinishHop(hop, std::unexpected(error));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -30,7 +31,6 @@ class ChainExecutor : private PeerLinks::Observer {
   struct Request {
     ReplicaHandle replica;  // Need not be stored on this node.
     std::vector<PieceId> pieces;
-    uint32_t offset = 0;  // See HopTask.
     uint32_t length = 0;
     Priority priority;
     UnitIndex first_unplayed_unit = 0;  // See HopTask.
@@ -54,12 +54,13 @@ class ChainExecutor : private PeerLinks::Observer {
   [[nodiscard]] double GetCompletedChainCount() const { return completed_chains_.Value(); }
 
  private:
-  using ResultKey = std::tuple<ReplicaId, uint32_t, uint32_t, std::vector<PieceId>>;
+  using ResultKey = std::tuple<ReplicaId, uint32_t, std::vector<PieceId>>;
 
   // This node's part in one chain.
   struct Hop {
     ChainId id = 0;
     TimePoint start_time;
+    TimePoint expiry_time = TimePoint::max();
     std::unique_ptr<Timer> timer;
     std::vector<PartialSlice> new_slices;  // They can overtake the task, which uses another connection.
     size_t received_byte_count = 0;
@@ -79,6 +80,14 @@ class ChainExecutor : private PeerLinks::Observer {
     Lifetime lifetime;
   };
 
+  // A partial that is written to a connection, which the downstream hop may have closed already.
+  struct SentPartial {
+    ChainId chain = 0;
+    SlotIndex downstream_slot = 0;
+    SlotMask failure_recipients = 0;
+    TimePoint time;
+  };
+
   void OnPeerMessage(const proto::ChainMessage& message, Buffer payload) override;
   void OnPeerFailure(SlotIndex slot, const Error& error) override;
 
@@ -93,6 +102,8 @@ class ChainExecutor : private PeerLinks::Observer {
   void ReadLocalPieces(Hop& hop, const ReplicaHandle& replica);
   void AdvanceHop(Hop& hop);
   void SendSlice(Hop& hop, size_t offset, size_t length);
+  void ForgetOldPartials();
+  void SendFailure(ChainId id, SlotMask recipients, const Error& error);
   void FailHop(Hop& hop, const Error& error);
   void FinishHop(Hop& hop, const Result<ChecksummedBuffer>& result);
 
@@ -105,6 +116,7 @@ class ChainExecutor : private PeerLinks::Observer {
   uint32_t slice_length_;
   PeerLinks links_;
   std::map<ChainId, Hop> hops_;
+  std::deque<SentPartial> sent_partials_;  // Oldest first.
   std::map<ResultKey, ChainId> shareable_chains_;
   prometheus::Counter& completed_chains_;
   prometheus::Counter& failed_chains_;

@@ -10,11 +10,11 @@ namespace {
 // Returns the length of the prefix of the result that the pieces of `task` affect, at least 1.
 uint32_t GetPartialLength(const Manifest& manifest, const StripeMap& map, const proto::HopTask& task) {
   if (!task.batch_parts().empty()) return task.length();
-  uint32_t end_offset = task.offset() + 1;
+  uint32_t end_offset = 1;
   for (const uint64_t code : task.pieces()) {
     end_offset = std::max(end_offset, GetPieceLength(manifest, map, PieceId::Decode(code)));
   }
-  return std::min(task.length(), end_offset - task.offset());
+  return std::min(task.length(), end_offset);
 }
 
 }  // namespace
