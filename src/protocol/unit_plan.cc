@@ -75,8 +75,14 @@ bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
   return ticket_.is_adaptive() && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
 }
 
+Duration UnitPlanner::GetReleaseTime(UnitIndex unit) const {
+  const Duration release_time = timeline_.GetReleaseTime(unit);
+  if (unit < schedule_.postponed_unit() || schedule_.postponed_release_us() <= 0) return release_time;
+  return std::max(release_time, std::min(Duration(schedule_.postponed_release_us()), GetDeadline(unit)));
+}
+
 Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
-  const Duration delay = timeline_.GetReleaseTime(unit) - playhead;
+  const Duration delay = GetReleaseTime(unit) - playhead;
   if (IsPrefetch(unit, playhead)) return Duration::zero();
   const bool is_starting = schedule_.state() == proto::Schedule::STARTING || schedule_.is_ramping_up();
   if (is_starting && unit >= schedule_.startup_end_unit()) return Duration::max();

@@ -49,6 +49,8 @@ class UnitPlanner {
   [[nodiscard]] Duration GetDeadline(UnitIndex unit) const;
   // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
   [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;
+  // Returns the playhead from which `unit` fits in the buffer and is not postponed.
+  [[nodiscard]] Duration GetReleaseTime(UnitIndex unit) const;
   // Returns how far the playhead must advance from `playhead` until `unit` may be sent: zero or less if it may be sent
   // now, and Duration::max() if that needs a new schedule.
   [[nodiscard]] Duration GetReleaseDelay(UnitIndex unit, Duration playhead) const;

@@ -17,6 +17,12 @@ Duration PredictCompletion(std::span<const MissingUnit> units, size_t index, Dur
   return completion;
 }
 
+Duration ComputeReleaseDelay(std::span<const MissingUnit> units, size_t index) {
+  // With look-ahead, the unit before it needs this one.
+  if (index == 0 || units[index].time_to_deadline <= units[index - 1].time_to_deadline) return {};
+  return std::min(PredictCompletion(units.first(index), index - 1), units[index - 1].time_to_deadline) - kChainTime;
+}
+
 Duration ComputeTolerableInterruption(std::span<const MissingUnit> units, size_t index, Duration slack) {
   const Duration latest_completion = units[index].time_to_deadline - slack;
   const Duration excess = latest_completion - PredictCompletion(units, index);

@@ -29,6 +29,10 @@ struct MissingUnit {
 // earlier units, and shares the downlink equally with the later ones that are released in the meantime.
 Duration PredictCompletion(std::span<const MissingUnit> units, size_t index, Duration interruption = {});
 
+// Returns how long from now units[index] should wait so that it does not share the downlink with the units before it.
+// That is until they are almost complete, and never beyond the deadline of the last one.
+Duration ComputeReleaseDelay(std::span<const MissingUnit> units, size_t index);
+
 // Returns an interruption, close to the longest, that leaves units[index] `slack`. It is negative if there is none.
 Duration ComputeTolerableInterruption(std::span<const MissingUnit> units, size_t index, Duration slack);
 

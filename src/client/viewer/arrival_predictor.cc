@@ -42,7 +42,7 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
         .has_begun = assembler_.transfers().contains(index),
         .is_withheld = state_.schedule().is_ramping_up() && index >= state_.schedule().startup_end_unit() &&
                        timeline.GetStartTime(index) < timeline.GetStartTime(state_.seek_target()) + kViewerBuffer,
-        .time_to_release = std::max(timeline.GetReleaseTime(index) - playhead, Duration::zero()),
+        .time_to_release = std::max(state_.planner().GetReleaseTime(index) - playhead, Duration::zero()),
         .time_to_deadline = state_.planner().GetDeadline(index) - playhead});
     if (unit.time_to_release > Duration::zero()) ++unreleased_count;
 

@@ -182,7 +182,10 @@ std::string GroupLinks::GetFaultReason(SlotIndex slot) const {
 LinkActivity GroupLinks::GetActivity(SlotIndex slot) const {
   const Link& link = links_[slot];
   const size_t partial_length = link.channel ? link.channel->partial_payload_length() : 0;
-  return {.last_receive_time = link.channel ? link.channel->last_receive_time() : link.close_time,
+  // Repeating an attempt to connect does not end the node's silence.
+  const TimePoint open_time = link.channel ? link.first_connect_time : link.close_time;
+  return {.last_receive_time =
+              link.state >= LinkState::kAnswering && link.channel ? link.channel->last_receive_time() : open_time,
           .payload_byte_count = link.payload_byte_count + partial_length,
           .partial_slice_length = partial_length,
           .has_answered = link.state >= LinkState::kAnswering && !link.probe_time,

@@ -78,6 +78,7 @@ void HedgeController::BeginRound(std::span<const ExpectedUnit> units) {
       }
     }
   }
+  requester_.PostponeNextRelease();
   const proto::ViewerMessage report = session_.reporter.MakeReport();
   for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
     if (HasSlot(round.probed_slots, slot)) session_.links.Probe(slot, report);
@@ -141,7 +142,11 @@ void HedgeController::UpdateRequests(const Round& round, const ExpectedUnit& uni
   const UnitPlan& original = plans.front();
   const TransferEvidence evidence = CollectEvidence(round, unit, original.sender);
   if (plans.size() > 1) {
-    const HedgeOutcome outcome = DecideHedgeOutcome(evidence, CollectEvidence(round, unit, plans.back().sender));
+    // Until then, the bytes from the second sender belong to another unit.
+    const SlotIndex hedge_sender = plans.back().sender;
+    const bool has_hedge_begun = session_.assembler.HasTransfer(unit.index, hedge_sender);
+    const HedgeOutcome outcome =
+        DecideHedgeOutcome(evidence, has_hedge_begun ? CollectEvidence(round, unit, hedge_sender) : TransferEvidence{});
     if (outcome == HedgeOutcome::kUndecided) return;
     const bool has_hedge_won = outcome == HedgeOutcome::kHedgeWins;
     requester_.AbortSlowTransfer(unit.index, (has_hedge_won ? original : plans.back()).sender);

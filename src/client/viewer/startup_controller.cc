@@ -65,8 +65,14 @@ Duration StartupController::GetBufferedDuration() const {
 }
 
 StartupDecision StartupController::MakeDecision() const {
-  return DecideStartup(session_.predictor.ListMissingUnits(session_.loop.Now()), session_.predictor.GetProbeTimeout(),
-                       kQueueDelayFactor * std::max(first_byte_delay_, sender_backlog_));
+  std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(session_.loop.Now());
+  Duration queue_delay = kQueueDelayFactor * std::max(first_byte_delay_, sender_backlog_);
+  // A sender that has not answered yet may be faulty already, which would leave the failover no margin.
+  if (!units.empty() && !units.front().has_begun &&
+      !session_.links.GetActivity(session_.state.planner().PlanUnit(units.front().index).sender).has_answered) {
+    queue_delay = std::max(queue_delay, kMaxFirstByteDelay);
+  }
+  return DecideStartup(std::move(units), session_.predictor.GetProbeTimeout(), queue_delay);
 }
 
 std::optional<Duration> StartupController::RequestUnits(UnitIndex end_unit) {

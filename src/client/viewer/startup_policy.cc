@@ -13,6 +13,8 @@ constexpr Duration kSlackAfterFailover = 650ms;
 StartupDecision DecideStartup(std::vector<MissingUnit> units, Duration probe_timeout, Duration queue_delay) {
   if (units.empty() || units.front().time_to_release > Duration::zero()) return {};
   for (MissingUnit& unit : units) {
+    // A unit beyond the first buffer is postponed while an earlier one is late.
+    unit.is_withheld = unit.is_withheld || unit.time_to_release > Duration::zero();
     if (!unit.has_begun) unit.time_to_release = std::max(unit.time_to_release, queue_delay);
   }
   // A sender is probed after one timeout, and hedged after another.

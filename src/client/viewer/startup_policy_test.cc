@@ -32,7 +32,11 @@ TEST(StartupPolicyTest, ASlowDownlinkStartsBeforeItsSecondUnitIsComplete) {
 }
 
 TEST(StartupPolicyTest, ALongThirdUnitDelaysTheStart) {
-  EXPECT_EQ(DecideStartup(MakeUnits({400ms, 2s, 2s}), kProbeTimeout, 0s).required_end_unit, 3);
+  EXPECT_EQ(DecideStartup(MakeUnits({400ms, 2500ms, 2s}), kProbeTimeout, 0s).required_end_unit, 3);
+}
+
+TEST(StartupPolicyTest, AUnitBeyondTheFirstBufferDoesNotDelayTheStart) {
+  EXPECT_EQ(DecideStartup(MakeUnits({400ms, 2s, 2s}), kProbeTimeout, 0s).deficit, 0s);
 }
 
 TEST(StartupPolicyTest, AQueueOrALongRoundTripRequiresTheSecondUnit) {

@@ -35,6 +35,7 @@ void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   schedule_.set_generation(schedule_.generation() + 1);
   schedule_.set_first_unit(needs_pre_roll ? timeline_.FindPreRollStart(unit) : unit);
   schedule_.set_prefetch_end_unit(0);
+  PostponeRelease(0, Duration::zero());
   schedule_.clear_requests();
   schedule_.set_is_ramping_up(true);
   schedule_.set_startup_end_unit(unit + 1);
@@ -60,6 +61,11 @@ void StreamState::SetPlayback(Duration playhead, proto::Schedule::State state, T
   schedule_.set_playhead_us(std::clamp(playhead, Duration::zero(), timeline_.duration()).count());
   schedule_.set_clock_epoch(schedule_.clock_epoch() + 1);
   playhead_time_ = now;
+}
+
+void StreamState::PostponeRelease(UnitIndex first_unit, Duration playhead) {
+  schedule_.set_postponed_unit(first_unit);
+  schedule_.set_postponed_release_us(playhead.count());
 }
 
 void StreamState::SetPosition(UnitIndex unit, bool is_durable) {

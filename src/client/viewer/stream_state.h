@@ -24,6 +24,8 @@ class StreamState {
   // Releases one more unit. Returns false if a start has none that fits in the buffer.
   bool ExtendStartup(TimePoint now);
   void SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now);
+  // See proto::Schedule::postponed_unit.
+  void PostponeRelease(UnitIndex first_unit, Duration playhead);
   void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
   void ClaimPosition(uint32_t term) { position_.set_generation(uint64_t{term} << 32); }
   void SetPosition(UnitIndex unit, bool is_durable);

@@ -123,6 +123,11 @@ uint32_t UnitAssembler::GetReceivedLength(UnitIndex unit) const {
   return static_cast<uint32_t>(length);
 }
 
+bool UnitAssembler::HasTransfer(UnitIndex unit, SlotIndex sender) const {
+  const auto [begin, end] = transfers_.equal_range(unit);
+  return std::any_of(begin, end, [sender](const auto& entry) { return entry.second.sender == sender; });
+}
+
 bool UnitAssembler::HasArrived(UnitIndex unit) const {
   return unit < next_unit_ || std::ranges::any_of(ListTransfers(transfers_, unit), &Transfer::IsComplete);
 }

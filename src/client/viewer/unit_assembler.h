@@ -69,6 +69,8 @@ class UnitAssembler {
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
   [[nodiscard]] const std::multimap<UnitIndex, Transfer>& transfers() const { return transfers_; }
   [[nodiscard]] uint32_t GetReceivedLength(UnitIndex unit) const;
+  // Returns whether `sender` has begun a transfer of `unit`.
+  [[nodiscard]] bool HasTransfer(UnitIndex unit, SlotIndex sender) const;
   [[nodiscard]] bool HasArrived(UnitIndex unit) const;
 
  private:

@@ -31,11 +31,25 @@ void UnitRequester::AbortSlowTransfer(UnitIndex unit, SlotIndex sender) {
     return;
   }
   // Posted, so that the new connection starts with the new schedule.
-  session_.loop.Post(lifetime_.Bind([this, sender] { session_.links.Reconnect(sender); }));
+  session_.loop.Post(lifetime_.Bind([this, sender] {
+    if (!IsSendingExpectedUnit(sender)) session_.links.Reconnect(sender);
+  }));
 }
 
 void UnitRequester::AbortSlowTransfers() {
   for (const auto& [unit, transfer] : session_.assembler.transfers()) AbortSlowTransfer(unit, transfer.sender);
+}
+
+void UnitRequester::PostponeNextRelease() {
+  if (session_.state.schedule().state() != proto::Schedule::PLAYING) return;
+  const TimePoint now = session_.loop.Now();
+  const std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(now);
+  const auto next = std::ranges::find_if(units, [](const MissingUnit& unit) { return unit.time_to_release > 0s; });
+  if (next == units.end()) return;
+  const Duration delay = ComputeReleaseDelay(units, next - units.begin());
+  if (delay < next->time_to_release + kMinPredictionInterval) return;
+  session_.state.PostponeRelease(next->index, session_.state.GetPlayhead(now) + delay);
+  session_.reporter.QueueForSlot(session_.state.planner().PlanUnit(next->index).sender);
 }
 
 void UnitRequester::ExcludeSlot(SlotIndex slot) {
@@ -93,6 +107,14 @@ void UnitRequester::HandleArrival(UnitIndex unit) {
 bool UnitRequester::IsRetryQueued(UnitIndex unit) const {
   const auto entry = retries_.find(unit);
   return entry != retries_.end() && entry->second.is_queued;
+}
+
+bool UnitRequester::IsSendingExpectedUnit(SlotIndex sender) const {
+  return std::ranges::any_of(session_.assembler.transfers(), [&](const auto& entry) {
+    const auto& [unit, transfer] = entry;
+    return transfer.sender == sender && !session_.assembler.HasArrived(unit) &&
+           session_.state.planner().FindPlan(unit, sender);
+  });
 }
 
 UnitPlan UnitRequester::PlanDefaultSuffix(UnitIndex unit) const {

@@ -19,8 +19,10 @@ class UnitRequester {
   // Makes `plans` the requests for `unit`, and tells their senders and the previous ones, which fences those.
   void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
   // A fence does not stop the bytes that are in socket buffers. If the rest of `unit` would occupy the downlink for
-  // long, this replaces the connection of `sender`, whose transfer is no longer needed.
+  // long, this replaces the connection of `sender`, whose transfer is no longer needed, unless it carries another unit.
   void AbortSlowTransfer(UnitIndex unit, SlotIndex sender);
+  // Postpones the next release if it would share the downlink with the units that are under way.
+  void PostponeNextRelease();
   // Call before a seek.
   void AbortSlowTransfers();
   // Excludes `slot`. The transfers that this ends continue from their other source.
@@ -45,6 +47,7 @@ class UnitRequester {
     RetryBackoff backoff;
   };
 
+  [[nodiscard]] bool IsSendingExpectedUnit(SlotIndex sender) const;
   [[nodiscard]] UnitPlan PlanDefaultSuffix(UnitIndex unit) const;
   void SendRetries();
 

@@ -65,6 +65,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
 
   void OnUnitReceived(const ReceivedUnit& unit) override {
     buffered_units_.push_back(unit);
+    buffered_units_.back().arrival_time = loop_.Now();  // It could not have played before it was verified.
     if (!retains_data_) buffered_units_.back().data = {};
     observer_.OnUnitReceived(unit);
   }
