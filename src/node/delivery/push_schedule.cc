@@ -11,8 +11,6 @@ constexpr Duration kReleaseMargin = 20ms;
 constexpr int kDriftDivisor = 100;
 // A seek overtakes the starts that came up to this much earlier.
 constexpr Duration kStartDelay = 100ms;
-// After this wait, the units that a start buffers beyond its first get the priority that they would have in playback.
-constexpr Duration kLongStartupWait = 1s;
 // A downlink that is slower than real time earns no earlier deadline.
 constexpr Duration kMaxTransferMargin = 2250ms;
 
@@ -69,8 +67,7 @@ Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
   // After an outage, the units of all stalled viewers together would stall those that still play.
   if (schedule_.state() == proto::Schedule::STALLED)
     return {WorkClass::kDeferred, now + time_to_deadline, admission_time_};
-  if (schedule_.state() == proto::Schedule::STARTING &&
-      (time_to_deadline <= 0s || now - generation_time_ < kLongStartupWait)) {
+  if (schedule_.state() == proto::Schedule::STARTING) {
     return {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay), admission_time_};
   }
   return {WorkClass::kScheduled, now + time_to_deadline - GetTransferMargin(unit), admission_time_};

@@ -71,14 +71,13 @@ TEST_F(PushScheduleTest, APushLastsWhileItsEpochIsListed) {
   EXPECT_EQ(schedule_.FindPush(0, kStart).value_or(Push{}).plan.offset, 40);
 }
 
-TEST_F(PushScheduleTest, TheSecondUnitOfAStartIsScheduledAfterALongWait) {
+TEST_F(PushScheduleTest, TheSecondUnitOfAStartHasThePriorityOfItsFirst) {
   message_.set_state(proto::Schedule::STARTING);
   message_.set_playhead_us(Duration(8s).count());
   message_.set_startup_end_unit(kOwnUnit + 1);
   ASSERT_TRUE(schedule_.Update(message_, kStart));
-  EXPECT_EQ(schedule_.FindPush(0, kStart + 500ms).value_or(Push{}).priority.work_class, WorkClass::kStartup);
   EXPECT_EQ(schedule_.FindPush(0, kStart + 3s).value_or(Push{}).priority,
-            (Priority{WorkClass::kScheduled, kStart + 5s}));
+            (Priority{WorkClass::kStartup, kStart + 100ms}));
 }
 
 TEST_F(PushScheduleTest, TheUnitsOfAStalledStreamAreDeferred) {

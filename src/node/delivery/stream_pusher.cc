@@ -23,7 +23,8 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       stream_{context, ticket, replica, schedule_, channel, flow_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {
-  flow_.SetStallHandler([this] { UpdateDeliveries(); });
+  flow_.SetCongestedRate(replica->bytes_per_second);
+  flow_.SetDelayHandler([this] { UpdateDeliveries(); });
 }
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {

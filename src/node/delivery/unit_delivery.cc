@@ -15,6 +15,7 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
       push_(push),
       on_finished_(std::move(on_finished)),
       start_time_(stream.context.node.runtime.loop.Now()),
+      initial_late_duration_(stream.flow.late_duration()),
       offset_(std::min<size_t>(push.plan.offset, stream.replica->manifest.unit_lengths[push.unit] - 1)) {}
 
 UnitDelivery::~UnitDelivery() { Stop(); }
@@ -25,13 +26,17 @@ void UnitDelivery::Update(Priority priority) {
       is_reserved_ || (priority.work_class != WorkClass::kExcess &&
                        stream_.context.reservations.TryCharge(MakeReservationRequest(priority.work_class), now));
   if (!is_reserved_) priority = {WorkClass::kExcess, now, priority.admission_time};
-  // The viewer's path, not a node, is the likely cause, so this work may use only the others' spare slack.
-  if (priority.work_class == WorkClass::kScheduled && push_.plan.is_reconstructed &&
-      !stream_.context.load_monitor.WasFaulty(stream_.schedule.planner().GetStoringSlot(push_.unit))) {
-    priority = {WorkClass::kStartup, start_time_, priority.admission_time};
+  Duration deadline_change = push_.priority.deadline - priority.deadline;
+  if (priority.work_class == WorkClass::kScheduled) {
+    // Otherwise the units that congested paths have delayed would overtake all others when those paths recover.
+    priority.deadline += stream_.flow.late_duration() - initial_late_duration_;
+    deadline_change = std::chrono::abs(push_.priority.deadline - priority.deadline);
   }
-  if (priority.work_class != push_.priority.work_class ||
-      priority.deadline + kMinDeadlineChange < push_.priority.deadline) {
+  const bool is_chain_reserved =
+      !push_.plan.is_reconstructed ||
+      stream_.context.load_monitor.WasFaulty(stream_.schedule.planner().GetStoringSlot(push_.unit));
+  if (std::exchange(is_chain_reserved_, is_chain_reserved) != is_chain_reserved ||
+      priority.work_class != push_.priority.work_class || deadline_change > kMinDeadlineChange) {
     SetPriority(priority);
   }
   if (is_running_ == stream_.flow.IsStalled()) is_running_ ? Stop() : Start();
@@ -47,10 +52,17 @@ StreamBudgets::Request UnitDelivery::MakeReservationRequest(WorkClass work_class
           .has_deadline = work_class == WorkClass::kScheduled};
 }
 
+Priority UnitDelivery::GetChainPriority() const {
+  // The viewer's path, not a node, is the likely cause, so the chain may use only the others' spare slack. Its result
+  // keeps the deadline, because it replaces a transfer that was reserved.
+  if (is_chain_reserved_ || push_.priority.work_class != WorkClass::kScheduled) return push_.priority;
+  return {WorkClass::kStartup, start_time_, push_.priority.admission_time};
+}
+
 void UnitDelivery::SetPriority(const Priority& priority) {
   push_.priority = priority;
   stream_.context.data_path.disk_scheduler().SetPriority(read_id_, priority);
-  if (chain_request_) stream_.context.data_path.chain_executor().SetPriority(*chain_request_, priority);
+  if (chain_request_) stream_.context.data_path.chain_executor().SetPriority(*chain_request_, GetChainPriority());
   if (transfer_) transfer_->SetPriority(priority);
 }
 
@@ -87,7 +99,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
       {.replica = stream_.replica,
        .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
-       .priority = push_.priority,
+       .priority = GetChainPriority(),
        .first_unplayed_unit = push_.unit + 1,
        .is_collector = stream_.ticket.topology() != proto::TOPOLOGY_CHAIN},
       lifetime_.Bind([this, key, mirror_level](Result<ChecksummedBuffer> data) {

@@ -37,6 +37,7 @@ class UnitDelivery {
 
  private:
   [[nodiscard]] StreamBudgets::Request MakeReservationRequest(WorkClass work_class) const;
+  [[nodiscard]] Priority GetChainPriority() const;
   void SetPriority(const Priority& priority);
   void Start();
   void Stop();
@@ -50,8 +51,10 @@ class UnitDelivery {
   Push push_;
   Callback<> on_finished_;
   TimePoint start_time_;
-  size_t offset_;  // Of the first byte that is not sent yet.
+  Duration initial_late_duration_;  // The flow's, at start_time_.
+  size_t offset_;                   // Of the first byte that is not sent yet.
   bool is_reserved_ = false;
+  bool is_chain_reserved_ = false;
   bool is_running_ = false;
   bool is_finished_ = false;
   DiskScheduler::OperationId read_id_ = 0;

@@ -13,7 +13,6 @@ constexpr int kMaxSilentTickCount = 4;
 // Longer than any reconstruction may take.
 constexpr Duration kIdleTimeout = 120s;
 constexpr int kProbedPeerCount = 3;
-constexpr size_t kMaxProbeLength = size_t{64} << 10;
 
 }  // namespace
 
@@ -75,7 +74,7 @@ void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payloa
 void PeerLinks::ProbePeers() {
   const std::optional<SlotIndex> own_slot = membership_.GetSlot();
   const int group_size = membership_.GetGroupConfig().slots_size();
-  const Buffer padding = Buffer::AllocateZeroed(egress_.LimitSliceLength(kMaxProbeLength));
+  const Buffer padding = Buffer::AllocateZeroed(egress_.GetProbeLength());
   for (int i = 0, probe_count = 0; own_slot && i < group_size && probe_count < kProbedPeerCount; ++i) {
     last_probed_slot_ = (last_probed_slot_ + 1) % group_size;
     if (last_probed_slot_ == own_slot || HasSlot(membership_.GetSuspectedSlots(), last_probed_slot_)) continue;

@@ -16,6 +16,7 @@ constexpr double kSliceSeconds = 0.004;
 constexpr double kMaxDeficitSeconds = 0.1;
 constexpr Duration kSaturatedBacklog = 25ms;
 constexpr size_t kMinSliceLength = 8192;
+constexpr size_t kMaxProbeLength = size_t{64} << 10;
 // A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
 constexpr double kSliceOverheadBytes = 200;
 // A channel is also blocked while another thread writes to it. On a fast link, one slice for each iteration of the loop
@@ -64,7 +65,8 @@ void EgressScheduler::Flow::Poll(TimePoint now) {
     scheduler_.RecordProgress(progress, *this, now);
     if (IsStalled()) next_poll_time_ = now + (kStallTimeout / 4);
     if (IsStalled() && !was_stalled && !is_peer_) ++scheduler_.stalled_flow_count_;
-    if (IsStalled() != was_stalled && on_stall_changed_) on_stall_changed_();
+    if (progress.is_late) late_duration_ += progress.duration;
+    if ((progress.is_late || IsStalled() != was_stalled) && on_delay_changed_) on_delay_changed_();
     if (!window_.IsFull() && !channel_.IsBlocked()) ResumeTransfers();
   }
   if (!window_.is_idle()) scheduler_.SchedulePoll(*this, now);
@@ -118,6 +120,10 @@ void EgressScheduler::RecordControlPacket(TimePoint now, size_t length) {
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
   const auto max_length = static_cast<size_t>(estimator_.bytes_per_second() * kSliceSeconds);
   return std::min(preferred_length, std::max(kMinSliceLength, std::bit_floor(max_length)));
+}
+
+size_t EgressScheduler::GetProbeLength() const {
+  return std::min(kMaxProbeLength, static_cast<size_t>(estimator_.bytes_per_second() * kSliceSeconds / 2) + 1);
 }
 
 bool EgressScheduler::IsSaturated(const Priority& priority) const {
@@ -188,6 +194,7 @@ void EgressScheduler::RecordWrite(Flow* flow, size_t length, TimePoint now) {
   ChargeLink(static_cast<double>(length) + kSliceOverheadBytes, now);
   if (flow == nullptr) return;
   if (flow->window_.is_idle()) SchedulePoll(*flow, now);
+  if (estimator_.are_viewers_late()) flow->window_.LimitInitialRate(flow->congested_bytes_per_second_, now);
   flow->window_.RecordWrite(length, now);
 }
 

@@ -30,14 +30,19 @@ class EgressScheduler {
 
     // `bytes_per_second` is the receiver's downlink, or 0 if that is unknown.
     void SetExpectedRate(double bytes_per_second);
+    // While many viewers are late, transfers start at `bytes_per_second`. What a congested path has not taken from a
+    // socket leaves it unpaced when that path recovers, and overflows the link's queue.
+    void SetCongestedRate(double bytes_per_second) { congested_bytes_per_second_ = bytes_per_second; }
     // Charges a probe of `length` bytes, which the caller sends at once.
     void RecordProbe(size_t length);
 
     [[nodiscard]] bool is_idle() const { return window_.is_idle(); }
     // Returns whether the network has delivered nothing for a while, although the receiver has room.
     [[nodiscard]] bool IsStalled() const;
-    // `handler` runs when IsStalled changes. It may destroy transfers, but not the flow.
-    void SetStallHandler(Callback<> handler) { on_stall_changed_ = std::move(handler); }
+    // A running total of the time in which the network was late; see SendWindow::Progress.
+    [[nodiscard]] Duration late_duration() const { return late_duration_; }
+    // `handler` runs when IsStalled or late_duration changes. It may destroy transfers, but not the flow.
+    void SetDelayHandler(Callback<> handler) { on_delay_changed_ = std::move(handler); }
 
    private:
     friend class EgressScheduler;
@@ -50,10 +55,12 @@ class EgressScheduler {
     EgressScheduler& scheduler_;
     Channel& channel_;
     bool is_peer_;
+    double congested_bytes_per_second_ = scheduler_.max_bytes_per_second_;
     SendWindow window_;
     TimePoint next_poll_time_;
     std::vector<Transfer*> waiting_transfers_;
-    Callback<> on_stall_changed_;
+    Duration late_duration_{};
+    Callback<> on_delay_changed_;
     Lifetime lifetime_;
   };
 
@@ -101,6 +108,8 @@ class EgressScheduler {
 
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
+  // Returns the length of a probe of a peer: half a slice, without the lower limit that would fill a slow link.
+  [[nodiscard]] size_t GetProbeLength() const;
 
   // Returns whether the data that is ready and goes before `priority` keeps the link busy until a disk read completes.
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;

@@ -10,9 +10,11 @@ namespace {
 constexpr Duration kInterval = 3 * SendWindow::kPollInterval;
 constexpr double kMinLateShare = 0.3;
 constexpr double kDecreaseFactor = 0.9;
-// The estimate stays below the link's rate for about four intervals, and grows a hundredfold in fifteen.
+// The estimate stays below the link's rate for about four intervals.
 constexpr double kInitialGrowth = 0.01;
 constexpr double kGrowthFactor = 1.6;
+// Of the configured rate. It bounds the overshoot, which takes about three intervals to show.
+constexpr double kMaxStepShare = 0.05;
 constexpr double kMinRateShare = 0.005;
 
 }  // namespace
@@ -36,10 +38,13 @@ bool LinkRateEstimator::Update(TimePoint now) {
   const bool are_viewers_late = viewers.late > kMinLateShare * viewers.total;
   const bool was_probing = std::exchange(is_probing_, are_viewers_late);
   if (was_probing && are_viewers_late && peers.late > kMinLateShare * peers.total) {
-    bytes_per_second_ = std::min(bytes_per_second_, kDecreaseFactor * delivered_bytes_per_second_);
+    decrease_ = std::min(kDecreaseFactor, decrease_ * decrease_);
+    bytes_per_second_ =
+        std::clamp(kDecreaseFactor * delivered_bytes_per_second_, decrease_ * bytes_per_second_, bytes_per_second_);
     growth_ = kInitialGrowth;
   } else if (was_probing || !are_viewers_late) {
-    bytes_per_second_ *= 1 + growth_;
+    bytes_per_second_ += std::min(growth_ * bytes_per_second_, kMaxStepShare * max_bytes_per_second_);
+    if (bytes_per_second_ >= max_bytes_per_second_) decrease_ = 1;
     growth_ = std::min(kGrowthFactor * growth_, 1.0);
   }
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinRateShare * max_bytes_per_second_, max_bytes_per_second_);

@@ -7,8 +7,9 @@ namespace stripecast {
 // Estimates the rate of a node's link from the bytes that its connections deliver.
 //
 // A slow link and congested viewers both make many connections late. Only the former also delays the connections to the
-// group's other nodes, so the node then probes those. If many of them are late too, the estimate falls to just below
-// the delivered rate. Otherwise it grows, ever faster, up to the configured rate. It does no I/O. Not thread-safe.
+// group's other nodes, so the node then probes those. If many of them are late too, the estimate falls, ever faster,
+// to just below the delivered rate. Otherwise it grows, ever faster, up to the configured rate. A peer that is late by
+// chance thus costs a tenth of the link, however little the congested viewers receive. It does no I/O. Not thread-safe.
 class LinkRateEstimator {
  public:
   LinkRateEstimator(double max_bytes_per_second, TimePoint now);
@@ -18,6 +19,7 @@ class LinkRateEstimator {
   bool Update(TimePoint now);
 
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  [[nodiscard]] bool are_viewers_late() const { return is_probing_; }
 
  private:
   struct PollCounts {
@@ -28,6 +30,7 @@ class LinkRateEstimator {
   double max_bytes_per_second_;
   double bytes_per_second_;
   double delivered_bytes_per_second_ = 0;
+  double decrease_ = 1;  // The least factor of a decrease. Each one squares it, until the estimate has recovered.
   double growth_ = 0;
   bool is_probing_ = false;
   // The rest covers the current interval.

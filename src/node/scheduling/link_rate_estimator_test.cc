@@ -28,13 +28,19 @@ class LinkRateEstimatorTest : public testing::Test {
 TEST_F(LinkRateEstimatorTest, FallsBelowTheDeliveredRateAndRecoversWithinSeconds) {
   DeliverFor(2s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/true);
   EXPECT_NEAR(estimator_.bytes_per_second() / kLinkRate, 0.08, 0.02);
-  DeliverFor(3s, 1, /*are_viewers_late=*/false, /*are_peers_late=*/false);
+  DeliverFor(4500ms, 1, /*are_viewers_late=*/false, /*are_peers_late=*/false);
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
 }
 
 TEST_F(LinkRateEstimatorTest, LateViewersOnlyCauseProbes) {
   EXPECT_GT(DeliverFor(5s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false), 0);
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
+TEST_F(LinkRateEstimatorTest, OneIntervalWithLatePeersCostsATenth) {
+  DeliverFor(1500ms, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false);
+  DeliverFor(150ms, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  EXPECT_NEAR(estimator_.bytes_per_second() / kLinkRate, 0.9, 0.01);
 }
 
 TEST_F(LinkRateEstimatorTest, LatePeersCauseNothing) {

@@ -18,6 +18,10 @@ void SendWindow::SetExpectedRate(double bytes_per_second) {
   if (is_idle_) bytes_per_second_ = bytes_per_second;
 }
 
+void SendWindow::LimitInitialRate(double bytes_per_second, TimePoint now) {
+  if (is_idle_ && now - update_time_ > kPollInterval) bytes_per_second_ = std::min(bytes_per_second_, bytes_per_second);
+}
+
 void SendWindow::RecordWrite(size_t length, TimePoint now) {
   if (std::exchange(is_idle_, false)) update_time_ = progress_time_ = now;
   undelivered_bytes_ += length;
@@ -31,8 +35,8 @@ void SendWindow::Refresh(const SendStatistics& statistics) {
 SendWindow::Progress SendWindow::Update(const SendStatistics& statistics, TimePoint now) {
   Refresh(statistics);
   const SendStatistics previous = std::exchange(statistics_, statistics);
-  const double seconds = ToSeconds(std::max<Duration>(now - std::exchange(update_time_, now), 1ms));
-  Progress progress{.delivered_bytes = Subtract(statistics.delivered_bytes, previous.delivered_bytes),
+  Progress progress{.duration = std::max<Duration>(now - std::exchange(update_time_, now), 1ms),
+                    .delivered_bytes = Subtract(statistics.delivered_bytes, previous.delivered_bytes),
                     .retransmitted_bytes = Subtract(statistics.retransmitted_bytes, previous.retransmitted_bytes)};
   is_idle_ = undelivered_bytes_ == 0;
   if (is_idle_ || progress.delivered_bytes > 0 || statistics.is_receiver_full) progress_time_ = now;
@@ -40,6 +44,7 @@ SendWindow::Progress SendWindow::Update(const SendStatistics& statistics, TimePo
   // Only a connection that had data throughout the interval shows how fast it is.
   const bool was_busy =
       progress.delivered_bytes < static_cast<double>(previous.in_flight_bytes + previous.unsent_bytes);
+  const double seconds = ToSeconds(progress.duration);
   const double sample = progress.delivered_bytes / seconds;
   if (was_busy || sample > bytes_per_second_) {
     const double weight = std::min(1.0, seconds / ToSeconds(kWindowDuration + (2 * round_trip_)));

@@ -13,6 +13,7 @@ class SendWindow {
 
   // What has happened between two calls of Update.
   struct Progress {
+    Duration duration{};
     double delivered_bytes = 0;
     double retransmitted_bytes = 0;
     // The network lost packets, or delivered at less than half of the expected rate.
@@ -21,6 +22,8 @@ class SendWindow {
 
   // Until it is measured, the delivery rate is assumed to be `bytes_per_second`.
   void SetExpectedRate(double bytes_per_second);
+  // Call before a write. After a pause, the window starts from at most `bytes_per_second`, and grows as bytes arrive.
+  void LimitInitialRate(double bytes_per_second, TimePoint now);
   void RecordWrite(size_t length, TimePoint now);
   // Opens the window by what has been delivered, without a measurement.
   void Refresh(const SendStatistics& statistics);

@@ -60,5 +60,13 @@ TEST_F(SendWindowTest, OnlyTheNetworkCanStallIt) {
   EXPECT_EQ(window_.GetStallDuration(), 0s);
 }
 
+TEST_F(SendWindowTest, ALimitedInitialRateAppliesOnlyAfterAPauseAndGrowsWithinPolls) {
+  window_.LimitInitialRate(200e3, now_);
+  EXPECT_NEAR(static_cast<double>(window_.GetLength()), 30e3, 1);
+  SendFor(250ms, 10e6);
+  window_.LimitInitialRate(200e3, now_);
+  EXPECT_GT(window_.GetLength(), 300e3);
+}
+
 }  // namespace
 }  // namespace stripecast
