@@ -16,8 +16,8 @@ from tools.scenario_file import Scenario, load_scenario
 
 # What servers and viewers together handle on one core, with TLS and room for bursts.
 MBIT_PER_CORE, VIEWERS_PER_CORE, HANDSHAKES_PER_CORE_S = 700, 700, 500
-# Viewers that reconnect at once should all have their connections after this time.
-RECONNECT_S = 2
+# Viewers that connect at once should all have their connections after this time.
+MIN_BURST_S = 2
 
 
 @dataclass(frozen=True)
@@ -30,12 +30,13 @@ class Trial:
 
 
 def estimate_peak_handshake_rate(scenario: Scenario) -> float:
-    reconnect_fraction = max((event.fraction for event in scenario.events if event.action == "reconnect"), default=0)
-    ramp_s: float = scenario.document["viewers"]["ramp_s"]
-    ramp_rate = scenario.viewer_count / max(ramp_s, RECONNECT_S)
-    return scenario.cluster.group_size * max(
-        ramp_rate, reconnect_fraction * scenario.offered_viewer_count / RECONNECT_S
-    )
+    bursts: list[tuple[float, float]] = [(scenario.viewer_count, scenario.document["viewers"]["ramp_s"])]
+    for event in scenario.document.get("events", []):
+        if event["action"] == "flash_crowd":
+            bursts.append((event["count"], event["over_s"]))
+        elif event["action"] == "reconnect":
+            bursts.append((event["fraction"] * scenario.offered_viewer_count, 0))
+    return scenario.cluster.group_size * max(count / max(duration_s, MIN_BURST_S) for count, duration_s in bursts)
 
 
 def estimate_core_count(scenario: Scenario) -> int:
