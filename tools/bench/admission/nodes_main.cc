@@ -44,6 +44,13 @@ class StandInNode {
   void StartServing() {
     server_->AddMethod<proto::PutMarkersRequest>(
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::Empty()); });
+    server_->AddMethod<proto::ExchangeStampRequest>(Role::kServer,
+                                                    [this](const auto& request, const RpcResponder& responder) {
+                                                      proto::StampReport report;
+                                                      *report.mutable_stamp() = request.stamp();
+                                                      report.set_holds_slot(membership_->GetSlot().has_value());
+                                                      responder.Reply(report);
+                                                    });
     server_->AddMethod<proto::ListMarkersRequest>(
         Role::kServer, [](const auto&, const RpcResponder& responder) { responder.Reply(proto::MarkerPage()); });
     server_->AddMethod<proto::PollViewers>(Role::kServer, [this](const auto&, const RpcResponder& responder) {
