@@ -96,7 +96,8 @@ std::vector<PieceId> UnitPlanner::ListInputPieces(UnitIndex unit, UnitRange xor_
 }
 
 bool UnitPlanner::CanLookAhead(UnitIndex unit) const {
-  return ticket_.has_look_ahead() && unit > schedule_.startup_end_unit() &&
+  return ticket_.has_look_ahead() && unit >= schedule_.look_ahead_begin_unit() &&
+         unit < schedule_.look_ahead_end_unit() && unit > schedule_.startup_end_unit() &&
          schedule_.state() != proto::Schedule::STARTING &&
          unit + 1 < GetSegment(map_, GetMirrorLevel(unit), unit).end && HasLookAheadSlack(timeline_, unit);
 }

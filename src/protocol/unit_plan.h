@@ -25,6 +25,11 @@ struct UnitPlan {
 // Returns whether the unit after `unit` is released early enough to take part in its reconstruction.
 bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit);
 
+// Returns whether the viewer of `schedule` uses look-ahead until further notice.
+inline bool IsLookAheadEnabled(const proto::Schedule& schedule) {
+  return schedule.look_ahead_end_unit() == kMaxUnitCount;
+}
+
 // Derives each unit's plan from a stream's schedule. The viewer and every node run this same function on the same
 // schedule, so each unit has one sender without any coordination between nodes. It only refers to its arguments.
 class UnitPlanner {

@@ -15,6 +15,7 @@ void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& f
   UnitIndex unit = first_slice.unit();
   unit_lengths_[unit] = first_slice.unit_length();
   for (const uint32_t length : first_slice.following_unit_lengths()) unit_lengths_[++unit] = length;
+  for (const auto& [index, length] : unit_lengths_) max_unit_length_ = std::max(max_unit_length_, length);
 }
 
 void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
@@ -54,6 +55,10 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
                                      (GetDownlinkRate() > 0 ? GetDownlinkRate() : initial_rate));
   }
   return units;
+}
+
+Duration ArrivalPredictor::GetPathTime() const {
+  return links_.handshake_time() + FromSeconds(max_unit_length_ / std::max(GetDownlinkRate(), 1.0));
 }
 
 Duration ArrivalPredictor::GetProbeTimeout() const {

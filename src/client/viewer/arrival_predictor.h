@@ -28,6 +28,8 @@ class ArrivalPredictor {
   // Returns the missing units that fit in the buffer, and the next two.
   [[nodiscard]] std::vector<MissingUnit> ListMissingUnits(TimePoint now) const;
   [[nodiscard]] double GetDownlinkRate() const { return downlink_.bytes_per_second(); }
+  // Returns the time of a handshake plus the transfer of the longest unit so far.
+  [[nodiscard]] Duration GetPathTime() const;
   // Returns the time in which a healthy node answers a probe.
   [[nodiscard]] Duration GetProbeTimeout() const;
 
@@ -47,6 +49,7 @@ class ArrivalPredictor {
   DownlinkEstimator downlink_;
   std::array<TransferStart, kMaxGroupSize> transfer_starts_;
   std::map<UnitIndex, uint32_t> unit_lengths_;
+  uint32_t max_unit_length_ = 0;
 };
 
 }  // namespace stripecast

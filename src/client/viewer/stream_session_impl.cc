@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "client/viewer/look_ahead_policy.h"
 #include "protocol/credentials.h"
 #include "protocol/error_info.h"
 #include "protocol/ticket_renditions.h"
@@ -191,6 +192,8 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   if (!assembler_.HasArrived(slice.unit())) return;
   predictor_.EndTransfer(slot, loop_.Now());
   state_.SetDownlinkRate(predictor_.GetDownlinkRate());
+  const bool should_look_ahead = ShouldLookAhead(predictor_.GetPathTime(), IsLookAheadEnabled(state_.schedule()));
+  if (state_.SetLookAhead(should_look_ahead, assembler_.next_unit(), loop_.Now())) reporter_.QueueForAll();
   HandleUnitArrival(slice.unit());
 }
 

@@ -27,6 +27,7 @@ class StreamFixture {
     }
     state.SetReplica(ticket, group_size, 0);
     state.SetTimeline(timeline);
+    state.SetLookAhead(true, 0, {});
     state.Seek(first_unit, false, {});
     state.SetPlayback(timeline.GetStartTime(first_unit), proto::Schedule::PLAYING, {});
     assembler.Restart(first_unit);
@@ -147,6 +148,24 @@ TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextHasArrivedAndNeedsIt
   stream.SendRange(2, stream.state.PlanNewRequest(2, /*is_reconstructed=*/true, 0), stream.units[2].size());
   EXPECT_TRUE(stream.assembler.PopUnit());
   EXPECT_TRUE(stream.assembler.PopUnit());
+}
+
+TEST(StreamStateTest, AChangeOfLookAheadSparesTheReleasedUnits) {
+  proto::Ticket ticket;
+  ticket.set_has_prefix_xor(true);
+  ticket.set_has_look_ahead(true);
+  StreamFixture stream(ticket, 12, 0);
+  const auto uses_look_ahead = [&](UnitIndex unit) {
+    return stream.state.planner().PlanRequest(unit, /*is_reconstructed=*/true, /*epoch=*/0).xor_units.end > unit + 1;
+  };
+  EXPECT_TRUE(stream.state.SetLookAhead(false, 0, {}));
+  EXPECT_TRUE(uses_look_ahead(3));
+  EXPECT_FALSE(uses_look_ahead(4));
+
+  EXPECT_FALSE(stream.state.SetLookAhead(true, 3, TimePoint(4s)));
+  EXPECT_TRUE(stream.state.SetLookAhead(true, 4, TimePoint(4s)));
+  EXPECT_FALSE(uses_look_ahead(5));
+  EXPECT_TRUE(uses_look_ahead(6));
 }
 
 TEST(UnitAssemblerTest, JoinsOverlappingStoredAndReconstructedRangesAndCountsOnlyTheOverlap) {

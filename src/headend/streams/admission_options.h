@@ -13,18 +13,16 @@ struct AdmissionOptions {
   double utilization = 0.96;
   // "default", or a baseline without prefix XOR and mirrors: "full_chain", "fixed_collector" or "rotating_collector".
   std::string reconstruction = "default";
-  // Lets a viewer use the unit after a lost one, which admits about 6% more viewers. It is off because a reconstructed
-  // unit then has 2 s of slack instead of 4 s. Turn it on where links are the limit, and the servers' CPUs and the
-  // viewers' networks have headroom. See journal/look-ahead.md.
+  // Lets a viewer on a fast path use the unit after a lost one, which admits about 5% more viewers. It is off because a
+  // reconstructed unit then has 2 s of slack instead of 4 s. Turn it on where links are the limit and the servers' CPUs
+  // have headroom. See journal/look-ahead.md.
   bool look_ahead = false;
   Duration reconnect_grace = 30s;  // How long a stream without a connection keeps its reservation.
   Duration max_pause = 30min;      // Likewise for a paused stream.
 
   [[nodiscard]] bool IsBaseline() const { return reconstruction != "default"; }
-  [[nodiscard]] ViewerXor GetViewerXor() const {
-    if (IsBaseline()) return ViewerXor::kNone;
-    return look_ahead ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
-  }
+  // Returns what plans may assume of a future viewer, whose path is unknown.
+  [[nodiscard]] ViewerXor GetViewerXor() const { return IsBaseline() ? ViewerXor::kNone : ViewerXor::kPrefix; }
 
   void VisitFields(auto&& visit) {
     visit("utilization", utilization, 0.2, 1.0);

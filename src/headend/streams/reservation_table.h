@@ -30,6 +30,8 @@ struct Reservation {
   StreamProfile profile;
   WallTime phase;                           // See CohortKey.
   std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
+  // Look-ahead would apply to every unit, so `profile` counts it while the viewer reports that it uses it.
+  bool allows_look_ahead = false;
 };
 
 struct ReplicaUsage {
@@ -61,6 +63,7 @@ class ReservationTable {
   void PutReservation(StreamId id, const Reservation& reservation);
   void EraseReservation(StreamId id);
   void SetMirrorLevel(StreamId id, uint32_t mirror_level);
+  void SetViewerXor(StreamId id, ViewerXor viewer_xor);
   void SetPhase(StreamId id, WallTime phase);
 
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
@@ -79,6 +82,7 @@ class ReservationTable {
     bool is_paused = false;
   };
 
+  void UpdateProfile(StreamId id, const auto& update);
   // `sign` is 1 or -1.
   void AccountEntry(const Entry& entry, int sign);
 

@@ -8,6 +8,7 @@
 #include "headend/streams/replica_choice.h"
 #include "protocol/quorum.h"
 #include "protocol/ticket_renditions.h"
+#include "protocol/viewer_state.h"
 
 namespace stripecast {
 namespace {
@@ -17,12 +18,6 @@ constexpr Duration kPollRound = 1s;
 // Covers the table's clock resolution of one round, and the time that a reconnect takes.
 constexpr Duration kExpirySlack = 2s;
 constexpr Duration kRecoveryRetryDelay = 100ms;
-
-// Look-ahead is priced only if it applies to every unit.
-ViewerXor GetViewerXor(const proto::Ticket& ticket, const proto::RenditionInfo& rendition) {
-  if (!ticket.has_prefix_xor()) return ViewerXor::kNone;
-  return ticket.has_look_ahead() && rendition.allows_look_ahead() ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
-}
 
 }  // namespace
 
@@ -51,10 +46,11 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
           .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
                       .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
                       .mirror_level = ticket.mirror_level(),
-                      .viewer_xor = GetViewerXor(ticket, rendition),
+                      .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
                       .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
-          .covered_replicas = std::move(covered_replicas)};
+          .covered_replicas = std::move(covered_replicas),
+          .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead()};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
@@ -133,13 +129,16 @@ void ReservationTracker::PollNextNode() {
 void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
   for (int index = 0; index < viewers.stream_ids_size(); ++index) {
     const StreamId id{viewers.stream_ids(index)};
-    const uint32_t state = static_cast<uint8_t>(viewers.states().at(index));
-    const Reservation* reservation = table_.RecordConnection(id, /*is_paused=*/state % 2 == 1);
+    const ViewerState state = ViewerState::Decode(viewers.states().at(index));
+    const Reservation* reservation = table_.RecordConnection(id, state.is_paused);
     if (reservation == nullptr) {
       unknown_ids_.insert(id);
       continue;
     }
-    if (state / 2 > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state / 2);
+    if (state.mirror_level > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state.mirror_level);
+    const ViewerXor viewer_xor = state.uses_look_ahead ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
+    if (reservation->allows_look_ahead && viewer_xor != reservation->profile.viewer_xor)
+      table_.SetViewerXor(id, viewer_xor);
     if (index < viewers.playheads_ms_size() && viewers.playheads_ms(index) > 0) {
       table_.SetPhase(id, context_.loop.GetWallTime() - std::chrono::milliseconds(viewers.playheads_ms(index)));
     }

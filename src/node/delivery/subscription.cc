@@ -201,6 +201,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                      .is_paused = schedule.state() == proto::Schedule::PAUSED,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
+                                     .uses_look_ahead = IsLookAheadEnabled(schedule),
                                      .new_phase = new_phase},
                                     std::move(on_durable));
 }

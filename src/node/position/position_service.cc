@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "node/position/position_replica.h"
+#include "protocol/viewer_state.h"
 
 namespace stripecast {
 namespace {
@@ -28,9 +29,8 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
   return true;
 }
 
-// Returns a byte of ViewerList.states.
-char EncodeViewerState(const proto::StreamRecord& record) {
-  return static_cast<char>((2 * record.ticket().mirror_level()) + (record.is_paused() ? 1 : 0));
+char EncodeViewerState(const proto::StreamRecord& record, bool uses_look_ahead = false) {
+  return ViewerState{record.is_paused(), uses_look_ahead, record.ticket().mirror_level()}.Encode();
 }
 
 class PositionServiceImpl final : public PositionService {
@@ -86,7 +86,7 @@ class PositionServiceImpl final : public PositionService {
       log_.MarkChanged(entry);
     }
     if (checked) replica_.ConfirmRecord(attachment.stream_id);
-    attachment.state = EncodeViewerState(record);
+    attachment.state = EncodeViewerState(record, report.uses_look_ahead);
     if (report.new_phase && checked) {
       attachment.phase = report.new_phase;
       attachment.reported_term.reset();
