@@ -57,6 +57,11 @@ Result<> File::Write(uint64_t offset, ByteSpan source) const {
   return {};
 }
 
+bool File::IsLinked() const {
+  struct stat status{};
+  return fstat(descriptor_, &status) == 0 && status.st_nlink > 0;
+}
+
 Result<> File::SyncAll() const {
   if (fsync(descriptor_) != 0) return MakeFileError("sync", path_);
   return {};

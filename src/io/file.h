@@ -9,7 +9,7 @@
 
 namespace stripecast {
 
-// An open file or directory. Its methods block, except for ReadCached. Thread-safe.
+// An open file or directory. Its methods block, except for ReadCached and IsLinked. Thread-safe.
 class File {
  public:
   // `flags` are those of open(2).
@@ -30,6 +30,8 @@ class File {
   // Also syncs all metadata, which includes the entries of a directory.
   [[nodiscard]] Result<> SyncAll() const;
 
+  // Returns false if the file has been removed or replaced, or its state is unknown. It needs no device access.
+  [[nodiscard]] bool IsLinked() const;
   [[nodiscard]] int descriptor() const { return descriptor_; }
 
  private:

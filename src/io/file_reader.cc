@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxWorkerCount = 64;
 constexpr size_t kMaxOpenFileCount = 2048;
 // Bounds the time for which a descriptor hides that another process has removed its file.
-constexpr Duration kMaxOpenTime = 60s;
+constexpr Duration kCloseInterval = 60s;
 // Each chunk is checksummed while it is still in the L2 cache.
 constexpr size_t kChunkLength = size_t{256} << 10;
 constexpr size_t kMaxInlineLength = size_t{8} << 20;
@@ -50,12 +50,15 @@ FileReader::FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::pat
     : loop_(loop),
       threads_(threads),
       directory_(std::move(directory)),
-      close_timer_(loop.CreateTimer([this] { open_files_.clear(); })),
+      close_timer_(loop.CreateTimer([this] { CloseStaleFiles(); })),
       workers_(kMaxWorkerCount) {}
 
 void FileReader::Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) {
   Request request{path, offset, {.data = {Buffer::Allocate(length)}, .was_cached = true}, invalidation_count_};
-  if (const auto entry = open_files_.find(path); entry != open_files_.end()) request.file = entry->second;
+  if (const auto entry = open_files_.find(path); entry != open_files_.end()) {
+    request.file = entry->second.file;
+    entry->second.is_used = true;
+  }
   if (!request.file || length > kMaxInlineLength) return ReadOnWorker(std::move(request), std::move(done));
   if (!threads_.TryRunInline([&] { request.ReadCachedChunks(); })) {
     return ReadOnIoThread(std::move(request), std::move(done));
@@ -106,12 +109,19 @@ Result<> FileReader::ReadBlocking(Request& request) const {
 
 void FileReader::CacheFile(const Request& request) {
   if (request.invalidation_count != invalidation_count_) return;
-  open_files_.try_emplace(request.path, request.file);
+  open_files_.try_emplace(request.path, OpenFile{request.file});
   if (open_files_.size() > kMaxOpenFileCount) {
     open_files_.erase(
         std::next(open_files_.begin(), static_cast<ptrdiff_t>(loop_.GenerateRandom() % open_files_.size())));
   }
-  if (!close_timer_->IsRunning()) close_timer_->StartAfter(kMaxOpenTime);
+  if (!close_timer_->IsRunning()) close_timer_->StartAfter(kCloseInterval);
+}
+
+void FileReader::CloseStaleFiles() {
+  absl::erase_if(open_files_, [](auto& entry) {
+    return !std::exchange(entry.second.is_used, false) || !entry.second.file->IsLinked();
+  });
+  if (!open_files_.empty()) close_timer_->StartAfter(kCloseInterval);
 }
 
 }  // namespace stripecast

@@ -21,15 +21,21 @@ class FileReader {
 
  private:
   struct Request;
+  struct OpenFile {
+    std::shared_ptr<const File> file;
+    bool is_used = true;  // Since the last CloseStaleFiles.
+  };
+
   void ReadOnIoThread(Request request, Completion<DiskRead> done);
   void ReadOnWorker(Request request, Completion<DiskRead> done);
   Result<> ReadBlocking(Request& request) const;
   void CacheFile(const Request& request);
+  void CloseStaleFiles();
 
   EventLoop& loop_;
   IoThreads& threads_;
   std::filesystem::path directory_;
-  absl::flat_hash_map<std::string, std::shared_ptr<const File>> open_files_;
+  absl::flat_hash_map<std::string, OpenFile> open_files_;
   uint64_t invalidation_count_ = 0;
   std::unique_ptr<Timer> close_timer_;
   Lifetime lifetime_;

@@ -43,16 +43,15 @@ void Channel::ReadFrames() {
     last_receive_time_ = loop_.Now();
     const size_t payload_count = std::min(*byte_count, destinations[0].size());
     payload_offset_ += payload_count;
-    input_.append(AsText(destinations[1].first(*byte_count - payload_count)));
-    if (!DispatchFrames()) return;
+    if (!DispatchFrames(destinations[1].first(*byte_count - payload_count))) return;
     if (*byte_count < destinations[0].size() + destinations[1].size()) break;
   }
   connection_->WaitReadable([this] { ReadFrames(); });
 }
 
-bool Channel::DispatchFrames() {
+bool Channel::DispatchFrames(ByteSpan new_input) {
   const auto token = lifetime_.GetToken();
-  ByteSpan input = AsBytes(input_);
+  ByteSpan input = input_.empty() ? new_input : AsBytes(input_.append(AsText(new_input)));
   while (input.size() >= kHeaderLength) {
     const uint32_t message_length = boost::endian::load_little_u32(input.data());
     const uint32_t payload_length = boost::endian::load_little_u32(input.subspan(4).data());

@@ -78,7 +78,7 @@ class Channel {
  private:
   void ReadFrames();
   // Returns false if the channel was closed or destroyed.
-  bool DispatchFrames();
+  bool DispatchFrames(ByteSpan new_input);
   void QueueFrame(const google::protobuf::MessageLite& message, Buffer payload);
   void FlushOutput();
   void Close(const Error& error);

@@ -49,6 +49,10 @@ std::vector<UnitPlan> UnitPlanner::ListPlans(UnitIndex unit) const {
 }
 
 std::optional<UnitPlan> UnitPlanner::FindPlan(UnitIndex unit, SlotIndex sender) const {
+  // Each report makes a node search for its next unit, and most units belong to other slots.
+  if (schedule_.requests().empty() && unit >= schedule_.exclusion_end_unit() && GetStoringSlot(unit) != sender) {
+    return std::nullopt;
+  }
   for (const UnitPlan& plan : ListPlans(unit)) {
     if (plan.sender == sender) return plan;
   }

@@ -17,7 +17,7 @@ double GetCostSeconds(const StreamBudgets::Request& request) { return ToSeconds(
 bool StreamBudgets::TryCharge(const Request& request, TimePoint now) {
   if (now >= next_cleanup_time_) {
     next_cleanup_time_ = now + FromSeconds(kBurstSeconds);
-    std::erase_if(media_seconds_, [now](const auto& entry) { return entry.second.GetBalance(now) >= kBurstSeconds; });
+    absl::erase_if(media_seconds_, [now](const auto& entry) { return entry.second.GetBalance(now) >= kBurstSeconds; });
   }
   TokenBucket& bucket =
       media_seconds_.try_emplace(request.stream, kMaxUnitsPerStripe / (request.group_size - 1), kBurstSeconds, now)

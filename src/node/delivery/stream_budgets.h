@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/ids.h"
 #include "base/token_bucket.h"
@@ -25,7 +25,7 @@ class StreamBudgets {
   void Refund(const Request& request, TimePoint now);
 
  private:
-  std::map<StreamId, TokenBucket> media_seconds_;
+  absl::flat_hash_map<StreamId, TokenBucket> media_seconds_;
   TimePoint next_cleanup_time_;
 };
 

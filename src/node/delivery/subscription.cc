@@ -15,6 +15,8 @@ constexpr Duration kLoadingNoticeInterval = 200ms;
 constexpr Duration kDeferral = 1s;
 constexpr double kMaxMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 500;
+// A position report is parsed within it, without an allocation.
+constexpr size_t kArenaBlockLength = 1024;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
 // The packets that open and close a connection, and the headers of the first reply.
 constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
@@ -62,13 +64,15 @@ void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
         {ErrorCode::kResourceExhausted,
          fmt::format("the viewer sends over {} messages a second or reads no replies", kMaxMessagesPerSecond)});
   }
-  proto::ViewerMessage message;
+  alignas(std::max_align_t) std::array<char, kArenaBlockLength> arena_block;  // NOLINT(*-member-init)
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto& message = *google::protobuf::Arena::CreateMessage<proto::ViewerMessage>(&arena);
   if (!ParseMessage(bytes, message)) return Reject({ErrorCode::kInvalidArgument, "malformed message"});
   idle_timer_->StartAt(now + kIdleTimeout);
   if (message.is_probe() && is_authenticated_) SendNotice();
   if (pusher_) return ApplyMessage(message);
 
-  deferred_message_ = std::move(message);
+  deferred_message_ = message;
   if (is_authenticated_) return;
   if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
   channel_.MarkAuthenticated();
@@ -164,12 +168,19 @@ void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
   if (schedule.state() == proto::Schedule::CLOSED) return End();
   if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
 
-  const uint32_t available_level = context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()});
+  const uint32_t available_level = GetAvailableMirrorLevel();
   if (ticket_.has_prefix_xor() && available_level > schedule.mirror_level()) {
     proto::NodeMessage notification;
     notification.set_available_mirror_level(available_level);
     channel_.Send(notification);
   }
+}
+
+uint32_t Subscription::GetAvailableMirrorLevel() {
+  if (std::exchange(marker_digest_, context_.store.marker_digest()) != context_.store.marker_digest()) {
+    available_mirror_level_ = context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()});
+  }
+  return available_mirror_level_;
 }
 
 void Subscription::RecordPosition(const proto::ViewerMessage& message) {
@@ -183,8 +194,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
       if (result) channel_.Send(acknowledgement);
     });
   }
-  const uint32_t stored_level =
-      std::max(ticket_.mirror_level(), context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()}));
+  const uint32_t stored_level = std::max(ticket_.mirror_level(), GetAvailableMirrorLevel());
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
   const bool is_reserved_rendition = ticket_.rendition() == signed_ticket_.rendition();

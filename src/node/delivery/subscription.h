@@ -45,6 +45,7 @@ class Subscription final : private Channel::Handler {
   void OnActivationTimerExpired();
   void SendNotice();
   void ApplyMessage(const proto::ViewerMessage& message);
+  uint32_t GetAvailableMirrorLevel();
   void RecordPosition(const proto::ViewerMessage& message);
   void End();
 
@@ -55,7 +56,9 @@ class Subscription final : private Channel::Handler {
   TokenBucket message_budget_;
   std::unique_ptr<Timer> idle_timer_;
 
-  uint64_t clock_epoch_ = 0;  // Of the last position report.
+  uint64_t clock_epoch_ = 0;    // Of the last position report.
+  uint64_t marker_digest_ = 0;  // When available_mirror_level_ was read.
+  uint32_t available_mirror_level_ = 0;
   bool is_authenticated_ = false;
   proto::Subscribe request_;
   proto::Ticket signed_ticket_;

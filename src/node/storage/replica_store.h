@@ -45,6 +45,8 @@ class ReplicaStore {
 
   // Returns the mirror level that the group's owner has confirmed to be on every slot; 0 for an unknown replica.
   [[nodiscard]] uint32_t GetMirrorLevel(ReplicaId id) const;
+  // The results of GetMirrorLevel are valid while this stays the same.
+  [[nodiscard]] uint64_t marker_digest() const { return marker_log_.digest(); }
 
   // Returns the layer files that are not empty, with their sizes.
   [[nodiscard]] std::vector<std::pair<ReplicaFile, uint64_t>> ListLayerFiles() const;
