@@ -6,37 +6,65 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "protocol/stream_record.h"
 
 namespace stripecast {
 namespace {
 
 constexpr uint32_t kMinFormatVersion = 1;
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kHeaderLength = kChecksumLength + 4;
 
-// Encodes `records` as the field PositionFrame.records, without copying them into a frame first.
-void AppendRecords(const std::vector<const proto::StreamRecord*>& records, std::string& bytes) {
-  constexpr uint32_t kLengthDelimitedWireType = 2;
+// Copies between a StreamRecord and a PositionUpdate.
+void CopyPosition(const auto& source, auto& target) {
+  target.set_generation(source.generation());
+  target.set_sequence(source.sequence());
+  target.set_position_us(source.position_us());
+  target.set_is_paused(source.is_paused());
+  target.set_update_unix_ms(source.update_unix_ms());
+}
+
+// Encodes the fields PositionFrame.records and PositionFrame.updates, without copying them into a frame first.
+void AppendRecords(const std::vector<const proto::StreamRecord*>& records,
+                   const std::vector<const proto::StreamRecord*>& updated_records, std::string& bytes) {
   google::protobuf::io::StringOutputStream stream(&bytes);
   google::protobuf::io::CodedOutputStream output(&stream);
-  for (const proto::StreamRecord* record : records) {
-    output.WriteTag((proto::PositionFrame::kRecordsFieldNumber << 3) | kLengthDelimitedWireType);
-    google::protobuf::util::SerializeDelimitedToCodedStream(*record, &output);
+  const auto append_field = [&output](uint32_t field_number, const google::protobuf::MessageLite& message) {
+    constexpr uint32_t kLengthDelimitedWireType = 2;
+    output.WriteTag((field_number << 3) | kLengthDelimitedWireType);
+    google::protobuf::util::SerializeDelimitedToCodedStream(message, &output);
+  };
+  for (const proto::StreamRecord* record : records) append_field(proto::PositionFrame::kRecordsFieldNumber, *record);
+  proto::PositionUpdate update;
+  for (const proto::StreamRecord* record : updated_records) {
+    update.set_stream_id(record->ticket().stream_id());
+    update.set_resume_epoch(record->ticket().resume_epoch());
+    CopyPosition(*record, update);
+    append_field(proto::PositionFrame::kUpdatesFieldNumber, update);
   }
 }
 
 }  // namespace
 
-std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records) {
+std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records,
+                                const std::vector<const proto::StreamRecord*>& updated_records) {
   frame.set_format_version(kFormatVersion);
   std::string bytes(kHeaderLength, '\0');
   frame.AppendToString(&bytes);
-  AppendRecords(records, bytes);
+  AppendRecords(records, updated_records, bytes);
   auto* const header = reinterpret_cast<unsigned char*>(bytes.data());
   boost::endian::store_little_u32(header + kChecksumLength, bytes.size() - kHeaderLength);
   boost::endian::store_little_u64(header, ComputeChecksum(AsBytes(bytes).subspan(kChecksumLength)));
   return bytes;
+}
+
+void ApplyPositionUpdate(const proto::PositionUpdate& update, proto::StreamRecord& record) {
+  // The file may still have a later state from before the record left memory.
+  if (update.resume_epoch() != record.ticket().resume_epoch()) return;
+  proto::StreamRecord updated_record = record;
+  CopyPosition(update, updated_record);
+  MergeStreamRecord(updated_record, record);
 }
 
 Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {

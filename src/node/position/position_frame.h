@@ -12,7 +12,11 @@ namespace stripecast {
 constexpr const char* kPositionDirectory = "positions";
 
 // Returns `frame` with `records` appended, and with its format version, length and checksum.
-std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records);
+// Of `updated_records`, only the fields of a PositionUpdate are encoded.
+std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records,
+                                const std::vector<const proto::StreamRecord*>& updated_records = {});
+
+void ApplyPositionUpdate(const proto::PositionUpdate& update, proto::StreamRecord& record);
 
 // Decodes the frame at the start of `bytes` and removes it from `bytes`. Fails with kDataLoss if it is torn or corrupt,
 // and with kFailedPrecondition if a later version wrote it.

@@ -63,6 +63,9 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
   for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
     for (const auto& record : frame->records())
       MergeStreamRecord(record, GetOrCreateEntry(entries_, GetStreamId(record))->record);
+    for (const auto& update : frame->updates()) {
+      if (const EntryHandle entry = FindEntry(StreamId{update.stream_id()})) ApplyPositionUpdate(update, entry->record);
+    }
     catch_up_mark_ = frame->catch_up_mark();
   }
   return {};
@@ -80,6 +83,11 @@ PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& rec
 }
 
 void PositionLog::MarkChanged(const EntryHandle& entry) {
+  entry->needs_whole_record = true;
+  MarkPositionChanged(entry);
+}
+
+void PositionLog::MarkPositionChanged(const EntryHandle& entry) {
   if (!std::exchange(entry->is_commit_pending, true)) changed_entries_.push_back(entry);
   ScheduleCommit();
 }
@@ -102,6 +110,24 @@ void PositionLog::ScheduleCommit() {
   if (!commit_timer_->IsRunning()) commit_timer_->StartAfter(kCommitInterval);
 }
 
+proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
+  proto::PositionFrame frame;
+  frame.set_checkpoint_number(checkpoint_number);
+  *frame.mutable_catch_up_mark() = catch_up_mark_;
+  return frame;
+}
+
+std::string PositionLog::TakeChanges() {
+  std::vector<const proto::StreamRecord*> records;
+  std::vector<const proto::StreamRecord*> updated_records;
+  const std::vector<EntryHandle> changed_entries = std::exchange(changed_entries_, {});
+  for (const EntryHandle& entry : changed_entries) {
+    entry->is_commit_pending = false;
+    (std::exchange(entry->needs_whole_record, false) ? records : updated_records).push_back(&entry->record);
+  }
+  return EncodePositionFrame(MakeFrame(checkpoint_number_), records, updated_records);
+}
+
 void PositionLog::StartCommit() {
   if (is_committing_) {
     is_commit_due_ = true;
@@ -110,27 +136,19 @@ void PositionLog::StartCommit() {
   is_committing_ = true;
   commit_timer_->Cancel();
 
-  proto::PositionFrame frame;
-  *frame.mutable_catch_up_mark() = catch_up_mark_;
-  // A frame is no longer than a checkpoint, which is at most a quarter of its file.
-  const bool is_checkpoint = needs_checkpoint_ || append_offset_ > file_sizes_[checkpoint_number_ % 2] * 3 / 4;
-  std::vector<const proto::StreamRecord*> records;
-  for (const EntryHandle& entry : changed_entries_) {
-    entry->is_commit_pending = false;
-    if (!is_checkpoint) records.push_back(&entry->record);
-  }
-  changed_entries_.clear();
-  if (is_checkpoint) {
-    for (const auto& [id, entry] : entries_) records.push_back(&entry->record);
-  }
+  std::string bytes = TakeChanges();
+  const bool is_checkpoint = needs_checkpoint_ || append_offset_ + bytes.size() > file_sizes_[checkpoint_number_ % 2];
   const uint64_t checkpoint_number = checkpoint_number_ + (is_checkpoint ? 1 : 0);
-  frame.set_checkpoint_number(checkpoint_number);
-  std::string bytes = EncodePositionFrame(std::move(frame), records);
+  if (is_checkpoint) {
+    std::vector<const proto::StreamRecord*> records;
+    for (const auto& [id, entry] : entries_) records.push_back(&entry->record);
+    bytes = EncodePositionFrame(MakeFrame(checkpoint_number), records);
+  }
 
   const size_t file_index = checkpoint_number % 2;
   const uint64_t offset = is_checkpoint ? 0 : append_offset_;
   const uint64_t end_offset = offset + bytes.size();
-  const size_t file_size = std::max(kMinFileSize, std::bit_ceil(4 * bytes.size()));
+  const size_t file_size = std::max(kMinFileSize, std::bit_ceil(3 * bytes.size() / 2));
   const bool must_grow = is_checkpoint && file_size > file_sizes_[file_index];
 
   WriteDurably(file_index, offset, Buffer::CopyFrom(AsBytes(bytes)), must_grow ? file_size : 0,

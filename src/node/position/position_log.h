@@ -14,12 +14,13 @@ namespace stripecast {
 // The records of recent streams in memory, and the write-ahead log that makes them durable.
 //
 // The log alternates between two preallocated files, so a sync needs no file system metadata and no free space. A file
-// starts with a checkpoint of all records, followed by one frame of changed records for each group commit. A torn
+// starts with a checkpoint of all records, followed by one frame of changes for each group commit. A torn
 // checkpoint leaves the other file in effect. Not thread-safe.
 class PositionLog {
  public:
   struct Entry {
     bool is_commit_pending = false;
+    bool needs_whole_record = false;  // In that commit.
     proto::StreamRecord record;
   };
   // Lets its holder change a record without a lookup, and keeps that record in memory.
@@ -38,6 +39,8 @@ class PositionLog {
   EntryHandle MergeRecord(const proto::StreamRecord& record);
   // Commits a record that the caller has changed in place, as MergeRecord does.
   void MarkChanged(const EntryHandle& entry);
+  // Like MarkChanged, but only the fields of a proto::PositionUpdate have changed.
+  void MarkPositionChanged(const EntryHandle& entry);
   // Does nothing while the record has a handle or a pending commit. The record may reappear after a restart, until the
   // next checkpoint.
   void EraseRecord(StreamId id);
@@ -55,6 +58,9 @@ class PositionLog {
   void SyncRecoveredFile(size_t file_index, Completion<> done);
   Result<> ReplayFile(size_t file_index, ByteSpan bytes);
   void ScheduleCommit();
+  // Returns a frame with the pending changes, and clears them.
+  std::string TakeChanges();
+  [[nodiscard]] proto::PositionFrame MakeFrame(uint64_t checkpoint_number) const;
   void StartCommit();
   // Writes `data` and then zeros up to `min_file_size`, in pieces, so that a large file takes no memory.
   void WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size, Completion<> done);

@@ -82,8 +82,9 @@ class PositionServiceImpl final : public PositionService {
     proto::StreamRecord& record = entry->record;
     const Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
+    const uint32_t mirror_level = record.ticket().mirror_level();
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
-      log_.MarkChanged(entry);
+      record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
     }
     if (checked) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record, report.uses_look_ahead);

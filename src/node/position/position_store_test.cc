@@ -117,6 +117,50 @@ TEST_F(PositionStoreTest, SyncedRecordsSurvivePowerLossDuringAnyCommit) {
   EXPECT_LE(GetUsedBytes(), 512 << 10);
 }
 
+TEST_F(PositionStoreTest, PositionUpdatesAndTheirRecordsSurvivePowerLossDuringAnyCommit) {
+  constexpr uint64_t kStreamCount = 500;
+  int64_t sequence = 0;
+  for (int round = 0; round < 50; ++round) {
+    int64_t synced_sequence = 0;
+    for (auto commit_count = world.random().DrawInteger(2, 30); commit_count > 0; --commit_count) {
+      ASSERT_TRUE(SyncLog());
+      synced_sequence = sequence++;
+      for (uint64_t index = 0; index < kStreamCount; ++index) {
+        PositionLog::EntryHandle entry = store->log().FindEntry(MakeId(index));
+        if (!entry) entry = store->log().MergeRecord(MakeReservedRecord(MakeId(index), 0));
+        entry->record.set_sequence(sequence);
+        entry->record.set_position_us(sequence);
+        store->log().MarkPositionChanged(entry);
+      }
+    }
+    store->log().Sync([](const Result<>&) {});
+    world.RunFor(world.random().DrawDuration(0ms, 3ms));
+    CyclePower();
+    for (uint64_t index = 0; index < kStreamCount; ++index) {
+      ASSERT_GE(*ReadPosition(MakeId(index)), synced_sequence);
+      ASSERT_EQ(store->log().FindEntry(MakeId(index))->record.ticket().account().size(), 100);
+    }
+  }
+  EXPECT_LE(GetUsedBytes(), 512 << 10);
+}
+
+TEST_F(PositionStoreTest, AnUpdateOfAnEarlierEpochDoesNotChangeARecordThatLeftMemory) {
+  world.RunFor(1s);
+  proto::StreamRecord resumed = MakeRecord(MakeId(0), 5);
+  resumed.mutable_ticket()->set_resume_epoch(2);
+  store->log().MergeRecord(resumed);
+  ASSERT_TRUE(SyncLog());
+  store->log().EraseRecord(MakeId(0));
+  const PositionLog::EntryHandle entry = store->log().MergeRecord(MakeRecord(MakeId(0), 1));
+  ASSERT_TRUE(SyncLog());
+  entry->record.set_sequence(9);
+  entry->record.set_position_us(9);
+  store->log().MarkPositionChanged(entry);
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  EXPECT_EQ(ReadPosition(MakeId(0)), 5);
+}
+
 TEST_F(PositionStoreTest, CommitsWithinHalfASecondWithoutASync) {
   world.RunFor(5s);
   WriteRecord(MakeId(0), 5);
