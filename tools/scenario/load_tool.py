@@ -24,6 +24,7 @@ VIEWERS_PER_SHARD = 400
 DOWNLINK_COST_FACTOR = 2  # An emulated downlink reads in small pieces.
 # Resident memory for each viewer, in seconds of its media: a prefix XOR, a share of the units in flight, fragmentation.
 RESERVED_MEDIA_S, RESERVED_MEDIA_WITHOUT_PREFIX_S = 2.8, 0.6
+SESSION_MIB = 0.04  # The state of a viewer and its connections. Reserved memory has huge pages.
 
 
 @dataclass(frozen=True)
@@ -81,7 +82,8 @@ class LoadTool:
         self._log_indexes = count()
         self._viewer_processes: list[LoadProcess] = []
         reserved_s = RESERVED_MEDIA_WITHOUT_PREFIX_S if scenario.cluster.reconstruction else RESERVED_MEDIA_S
-        self._reserved_mib = round(estimate_peak_mbit(scenario) / 8 * reserved_s / len(self._hosts))
+        reserved_mib = estimate_peak_mbit(scenario) / 8 * reserved_s + scenario.viewer_count * SESSION_MIB
+        self._reserved_mib = round(reserved_mib / len(self._hosts))
         self._thread_count = min(max(4, 4 * len(self._hosts)), 16, os.cpu_count() or 1)
         self._titles_per_thread = max(3, math.ceil(3 * scenario.cluster.groups / self._thread_count))
 
