@@ -9,7 +9,7 @@ namespace stripecast {
 // The [catalog] table of a head-end's configuration. See docs/catalog.md.
 struct CatalogOptions {
   // The budget for extra replicas and mirror layers: all stored bytes over title bytes.
-  double max_storage_overhead = 1.385;
+  double max_storage_overhead = 1.38;
   // "graded" gives each title the number of layers that saves the most traffic per byte. "full" gives the hottest
   // titles every layer and others none; it builds a fifth as many mirrors but admits about 3% fewer viewers, so it is
   // only a baseline. "off" saves the storage where links are never the limit. See journal/demand-policy.md.
