@@ -10,8 +10,6 @@ namespace {
 constexpr double kMinBacklogSeconds = 1;
 // Below what retransmissions to congested viewers leave of a healthy link.
 constexpr double kMaxCapacityShare = 0.75;
-// While a peer reaches no viewer, they may have to exclude that one, so a moderately slow node keeps serving.
-constexpr double kMaxCapacityShareWithIdlePeer = 0.5;
 constexpr double kMaxPeerBacklogRatio = 0.25;
 // Lets the abandoned transfers drain and the viewers reconnect.
 constexpr Duration kProbeDelay = 1s;
@@ -31,11 +29,9 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
   const auto healthy_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
     return peer.capacity_share() >= kMinCapacityShare && peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
   });
-  const bool has_idle_peer = std::ranges::count(conditions.peer_loads, 0U, &proto::NodeLoad::reachable_slot_mask) > 0;
-  const double max_share = has_idle_peer ? kMaxCapacityShareWithIdlePeer : kMaxCapacityShare;
-  is_lagging_ = load.backlog_s() > kMinBacklogSeconds && load.capacity_share() < max_share &&
+  is_lagging_ = load.backlog_s() > kMinBacklogSeconds && load.capacity_share() < kMaxCapacityShare &&
                 2 * healthy_peer_count > std::ssize(conditions.peer_loads) && !conditions.is_peer_suspected;
-  if (is_lagging_ || (conditions.is_suspected)) probe_time_ = now + kProbeDelay;
+  if (is_lagging_ || conditions.is_suspected) probe_time_ = now + kProbeDelay;
 }
 
 }  // namespace stripecast

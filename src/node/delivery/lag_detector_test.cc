@@ -11,7 +11,6 @@ proto::NodeLoad MakeLoad(float capacity_share, float backlog_s) {
   proto::NodeLoad load;
   load.set_capacity_share(capacity_share);
   load.set_backlog_s(backlog_s);
-  load.set_reachable_slot_mask(1);
   return load;
 }
 
@@ -45,14 +44,6 @@ TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainABacklog) {
     detector_.Update(conditions, kNow);
     EXPECT_FALSE(detector_.is_lagging());
   }
-}
-
-TEST_F(LagDetectorTest, OnlyAVerySlowNodeLagsWhileAPeerReachesNoViewer) {
-  healthy_loads_[0].clear_reachable_slot_mask();
-  detector_.Update({MakeLoad(0.625, 2), healthy_loads_}, kNow);
-  EXPECT_FALSE(detector_.is_lagging());
-  detector_.Update({MakeLoad(0.25, 2), healthy_loads_}, kNow);
-  EXPECT_TRUE(detector_.is_lagging());
 }
 
 TEST_F(LagDetectorTest, ASuspectedNodeLagsAfterTwoFailedProbes) {

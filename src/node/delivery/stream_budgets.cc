@@ -10,8 +10,6 @@ constexpr double kBurstSeconds = 16;
 // A longer unit is a single frame.
 constexpr Duration kMaxCost = 3s;
 
-double GetCostSeconds(const StreamBudgets::Request& request) { return ToSeconds(std::min(request.cost, kMaxCost)); }
-
 }  // namespace
 
 bool StreamBudgets::TryCharge(const Request& request, TimePoint now) {
@@ -23,14 +21,8 @@ bool StreamBudgets::TryCharge(const Request& request, TimePoint now) {
       media_seconds_.try_emplace(request.stream, kMaxUnitsPerStripe / (request.group_size - 1), kBurstSeconds, now)
           .first->second;
   if (bucket.GetBalance(now) < (request.has_deadline ? -kBurstSeconds : 0)) return false;
-  bucket.Consume(GetCostSeconds(request), now);
+  bucket.Consume(ToSeconds(std::min(request.cost, kMaxCost)), now);
   return true;
-}
-
-void StreamBudgets::Refund(const Request& request, TimePoint now) {
-  if (const auto entry = media_seconds_.find(request.stream); entry != media_seconds_.end()) {
-    entry->second.Consume(-GetCostSeconds(request), now);
-  }
 }
 
 }  // namespace stripecast

@@ -21,8 +21,6 @@ class StreamBudgets {
 
   // Charges the unit and returns true, or returns false if it exceeds the reservation.
   bool TryCharge(const Request& request, TimePoint now);
-  // Undoes the charge for a unit that could not be reconstructed, which the viewer will request again.
-  void Refund(const Request& request, TimePoint now);
 
  private:
   absl::flat_hash_map<StreamId, TokenBucket> media_seconds_;

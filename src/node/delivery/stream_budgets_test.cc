@@ -29,13 +29,5 @@ TEST(StreamBudgetsTest, AFalsePlayheadGetsTwoUnitsOfEachStripeAndOneBurst) {
   EXPECT_NEAR(CountCharges(table, kPlayback, 100 * 14s), 216, 1);
 }
 
-TEST(StreamBudgetsTest, FailedReconstructionsCostNothing) {
-  StreamBudgets table;
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    ASSERT_TRUE(table.TryCharge(kSeek, kStart));
-    table.Refund(kSeek, kStart);
-  }
-}
-
 }  // namespace
 }  // namespace stripecast

@@ -117,10 +117,6 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
         message.mutable_unit_failure()->set_epoch(push_.plan.epoch);
         EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
         stream_.channel.Send(message);
-        if (is_reserved_) {
-          stream_.context.reservations.Refund(MakeReservationRequest(push_.priority.work_class),
-                                              stream_.context.node.runtime.loop.Now());
-        }
         Finish();
       }));
 }
