@@ -52,7 +52,8 @@ the reconstructions of one *slot*. Heartbeats therefore say whether a node reach
 | Excess | 2.69 to 2.97 | -2.3, -2.2, 0.42, 1.25 |
 | **That of seeks**, which still serves a viewer with one broken path | 1.22 to 1.46 | -1.8, 0.32, 0.97, 1.35 |
 
-Retransmissions are not charged to their stream. Its budget is twice its rate, so that would act only above 50% loss.
+Retransmitted bytes are not charged to their stream's budget. It is twice the stream's rate, so that would act only above 50% loss. The stream is charged the
+*time* instead; see [congestion-recovery.md](congestion-recovery.md).
 
 ## Each rule disabled in turn
 
@@ -80,7 +81,7 @@ Stalled viewers in one seed each, with silent drops, on `effe34e`. Differences o
 | A full buffer for starts while a peer is late | 619 | 108 | 4 | 133 | No effect |
 | Deadlines for a start's later units after 1 s | 606 | 90 | 4 | 112 | No effect |
 
-The last four are candidates for deletion, after a run with crowds and more seeds.
+[rule-ablation.md](rule-ablation.md) continues this table, and says which rules were deleted.
 
 `src/node/scheduling` and `src/node/delivery` had 91 named constants and have 75, so the aim of half is missed. Gone are the socket backlog and its
 deficit, the catch-up burst, the deferral on late timers, sampled confirmations and their vetoes, the exclusion counter, the retry and idle buckets, and announcements.
@@ -96,8 +97,8 @@ deficit, the catch-up burst, the deferral on late timers, sampled confirmations 
 
 With TLS, `link_shortfall.json` stalled 130 viewers at an efficiency of 0.583, and `cpu_shortfall.json` passed, in one run each.
 
-## Open
+## Open at that point
 
 `intermittent_congestion_and_partition.json` passes four simulated seeds, but the final code stalled 0, 1, 1 and 3 viewers in four real runs on a busy host.
 `congested_viewers_and_partition.json` stalls three in one of four seeds. The likely cause is that the units which a congested path has delayed keep their
-early deadlines when it recovers. Giving them the class of seeks was not tried.
+early deadlines when it recovers. That was one of three causes; see [congestion-recovery.md](congestion-recovery.md).

@@ -56,7 +56,31 @@ but only the path check has a measurement: without it, one seed of `intermittent
 The viewer has 27 named constants instead of 34, which misses the aim of half. Six causes of an exclusion became three. Announcements, uncertain
 exclusions, the nodes' exclusion counter, resend messages, the history of recent slack and the test for an old schedule are gone.
 
-## Left
+## The downlink in deadline order
+
+Seven real runs of `downlink_6_mbit.json` on `5ca6596` stalled no one, but kept only 0.02 to 0.55 s of slack. In the traces of the worst units, the next unit was released
+during the failover and took half of the downlink for up to 2 s.
+
+| Option | Result |
+|---|---|
+| Stop reading the next unit's connection | Not built. It would block that node's answers, and a socket buffer holds much of a unit |
+| Return to the window of the first buffer | Not built. It changes the plans of look-ahead, and needs a second message to end |
+| **Postpone one release to a playhead, 0.3 s before the late unit's predicted end** | It expires by itself. Real: 0.59 to 0.78 s on five seeds. Simulated with seeks, five seeds: 0.63 to 0.91 s; without it and without the moved deadlines, 0.09 to 0.72 s and two stalled viewers |
+
+The start no longer counts that sharing either. Seed 24, whose popular titles begin with large units, had a median start of 2.63 s against the bound of 2.5 s,
+and now has 2.41 s with 0.86 s of slack. Lowering the start's margin by 0.2 s as well gave 2.17 s with 0.51 s, and was not kept.
+
+Traces showed five more faults. Their fixes were measured only together with the above.
+
+| Fault | Change |
+|---|---|
+| A hedged request won in its first round, and its transfer then starved in the class of seeks | Only the chain has that class |
+| It also won on the bytes of another unit from the same node, before it had sent any of its own | It must have begun |
+| Replacing a fenced connection restarted another unit on it from byte 0 | Such a connection stays |
+| Each attempt to connect to a partitioned node restarted its silence timer, so one hedged request came 2 s late | The first attempt counts |
+| A viewer started on one unit although the second unit's sender had never answered, and the failover then had 1.45 s | It waits for that unit |
+
+## Left before that
 
 - The same scenario at the admitted limit (300 viewers offered) stalled 29, 37, 0 and 49 viewers in four seeds. The group fell about 1.5 s behind during the
   partition, which a 6 Mbit/s downlink cannot absorb. Up to 43 hedged requests a second against answering senders added to that, because
