@@ -108,6 +108,11 @@ WorkClass WorkQueue::GetEffectiveClass(const Priority& priority) const {
   return priority.admission_time > cutoff_ ? std::max(priority.work_class, WorkClass::kDeferred) : priority.work_class;
 }
 
+WorkQueue::JobKey WorkQueue::GetKey(const Job& job) const {
+  const bool is_deferred = GetEffectiveClass(job.priority) == WorkClass::kDeferred;
+  return {is_deferred ? job.priority.admission_time : 0, job.priority.deadline, job.sequence};
+}
+
 const WorkQueue::ClassQueue& WorkQueue::GetQueue(WorkClass work_class) const {
   return queues_[std::to_underlying(work_class)];
 }

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <map>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -14,7 +14,7 @@ namespace stripecast {
 //
 // The classes are served in the order of WorkClass, with one exception: while all scheduled jobs, served back to back,
 // would still finish `slack_guard` before their deadlines, startup jobs go first, and then rebuild up to its reserved
-// share. Each class runs earliest deadline first.
+// share. Deferred jobs run oldest admission first, and all others earliest deadline first.
 //
 // Scheduled bytes are also summed in bins of deadlines, so no method but the two for the cutoff visits every job.
 // Not thread-safe.
@@ -54,7 +54,7 @@ class WorkQueue {
   [[nodiscard]] bool IsBehindSchedule(Duration slack, TimePoint now) const;
 
  private:
-  using JobKey = std::pair<TimePoint, uint64_t>;
+  using JobKey = std::tuple<AdmissionTime, TimePoint, uint64_t>;
 
   struct ClassQueue {
     std::map<JobKey, Job*> jobs;
@@ -62,7 +62,7 @@ class WorkQueue {
   };
 
   [[nodiscard]] WorkClass GetEffectiveClass(const Priority& priority) const;
-  [[nodiscard]] static JobKey GetKey(const Job& job) { return {job.priority.deadline, job.sequence}; }
+  [[nodiscard]] JobKey GetKey(const Job& job) const;
   [[nodiscard]] const ClassQueue& GetQueue(WorkClass work_class) const;
   [[nodiscard]] ClassQueue& GetQueue(const Job& job);
   [[nodiscard]] Job* GetFirstJob(WorkClass work_class) const;

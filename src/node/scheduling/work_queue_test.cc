@@ -53,13 +53,13 @@ TEST_F(WorkQueueTest, SetPriorityReordersAQueuedJobAndQueuesNoOther) {
   EXPECT_EQ(queue_.SelectJob(kNow), nullptr);
 }
 
-TEST_F(WorkQueueTest, SpareCapacityGoesToDeferredStreamsAndThenToExcess) {
+TEST_F(WorkQueueTest, SpareCapacityGoesToTheOldestDeferredStreamAndThenToExcess) {
   WorkQueue::Job excess{{WorkClass::kExcess, kNow - 9s, 1}, 10};
-  WorkQueue::Job earlier{{WorkClass::kDeferred, kNow - 5s, 3}, 10};
-  WorkQueue::Job later{{WorkClass::kDeferred, kNow, 2}, 10};
+  WorkQueue::Job newer{{WorkClass::kDeferred, kNow - 5s, 3}, 10};
+  WorkQueue::Job older{{WorkClass::kDeferred, kNow, 2}, 10};
   WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s, 4}, 10};
-  for (auto* job : {&excess, &later, &earlier, &scheduled}) queue_.Insert(*job);
-  for (auto* expected : {&scheduled, &earlier, &later, &excess}) {
+  for (auto* job : {&excess, &newer, &older, &scheduled}) queue_.Insert(*job);
+  for (auto* expected : {&scheduled, &older, &newer, &excess}) {
     ASSERT_EQ(queue_.SelectJob(kNow), expected);
     queue_.Remove(*expected);
   }
