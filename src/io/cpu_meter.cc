@@ -19,6 +19,7 @@
 #include "base/checksum.h"
 #include "base/hash.h"
 #include "io/io_threads.h"
+#include "io/thread_cpu_time.h"
 
 namespace stripecast {
 namespace {
@@ -32,11 +33,7 @@ constexpr size_t kMessageLength = 64;
 constexpr double kTransferFactor = 2;
 constexpr double kConnectionFactor = 20;
 
-double GetThreadSeconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + (1e-9 * static_cast<double>(time.tv_nsec));
-}
+double GetThreadSeconds() { return std::chrono::duration<double>(GetThreadCpuTime()).count(); }
 
 // Returns the mean CPU time of `operation` in the fastest of several rounds.
 double MeasureOperation(size_t operation_count, const auto& operation) {

@@ -1,5 +1,7 @@
 #include "io/system_loop.h"
 
+#include "io/thread_cpu_time.h"
+
 namespace stripecast {
 namespace {
 
@@ -69,8 +71,11 @@ void SystemLoop::Run() {
     if (!PollEvents(EVRUN_NOWAIT)) {
       const TimePoint start_time = Now();
       WaitForWork();
-      io_threads_->RecordIdleTime(start_time, Now());
+      const TimePoint end_time = Now();
+      accounted_time_ -= end_time - start_time;
+      io_threads_->RecordIdleTime(start_time, end_time);
     }
+    RecordPreemptedTime();
     ev_invoke_pending(events_);
   }
   const std::scoped_lock lock(mutex_);  // Waits until Stop has returned, so that the caller may destroy the loop.
@@ -87,6 +92,16 @@ bool SystemLoop::PollEvents(int poll_flags) {
   events_.run(poll_flags);
   is_waiting_ = false;
   return ev_pending_count(events_) > 0;
+}
+
+void SystemLoop::RecordPreemptedTime() {
+  constexpr Duration kSampleInterval = 10ms;
+  const TimePoint now = Now();
+  if (now - cpu_sample_time_ < kSampleInterval) return;
+  const auto cpu_time = std::chrono::duration_cast<Duration>(GetThreadCpuTime());
+  const Duration elapsed = now - std::exchange(cpu_sample_time_, now);
+  const Duration preempted_time = elapsed - (cpu_time - std::exchange(accounted_time_, cpu_time));
+  if (preempted_time > Duration::zero()) io_threads_->RecordIdleTime(now - preempted_time, now);
 }
 
 void SystemLoop::RunTasks() {

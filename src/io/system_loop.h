@@ -56,6 +56,8 @@ class SystemLoop final : public EventLoop {
   bool PollEvents(int poll_flags);
   void RunTasks();
   void WaitForWork();
+  // Reports time without a core as idle time, because moving work to other threads would then only cost more CPU.
+  void RecordPreemptedTime();
   // Requires mutex_.
   void EndWait();
 
@@ -67,6 +69,8 @@ class SystemLoop final : public EventLoop {
   TokenBucket wakeups_;
 
   TimePoint wakeup_time_ = TimePoint::max();
+  TimePoint cpu_sample_time_;
+  Duration accounted_time_{};  // The thread's CPU time at cpu_sample_time_, less its waits since.
   TimerQueue timers_;
   std::mt19937_64 random_;
 
