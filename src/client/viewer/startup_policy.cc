@@ -6,7 +6,7 @@ namespace stripecast {
 namespace {
 
 // Covers a slower chain and errors of the downlink estimate.
-constexpr Duration kSlackAfterFailover = 650ms;
+constexpr Duration kSlackAfterFailover = 525ms;
 
 }  // namespace
 
