@@ -76,8 +76,27 @@ the suite now adds a core for each 500 handshakes a second of a scenario's large
 | `crowd_resumes_in_phase.json`: stalled viewers | 56, 61 | 14, 26 | 0, 0 |
 | `everyone_seeks_at_capacity.json`: runs with a first frame after 10 s | 5 of 7 | 0 of 2 | 0 of 3 |
 
+`flash_crowd.json` later admitted 736 viewers instead of 950 on two cores, and 996 on five, so flash crowds count too.
+
+## The suite, and a CPU shortfall
+
+On `71c93b7`, with TLS, all 61 files of `scenarios/faults` passed, and `intermittent_congestion_and_partition.json` 12 of 12 with 1.37 to 1.71 s of slack. So did five seeds of
+`downlink_6_mbit.json` and `link_shortfall.json`. One seed of `downlink_8_mbit.json` had a median start of 1.80 s against 1.7 s, so the start's margin is now 525 ms instead of 650 ms.
+
+But `cpu_shortfall.json` stalled 1,071 to 1,597 viewers in all five seeds, against its bound of 1,000. Twenty minutes earlier it had been 0, 707 and 761. I first suspected a
+rule that I had deleted, and wasted 24 runs by putting two on each machine, where admission refused viewers for lack of CPU.
+
+The cause was in the I/O threads. Time under the quota counted as the loop's busy time, so a throttled node moved its work to other threads, and each byte cost more.
+
+| One run on each machine, ended 20 to 28 s into the shortfall | Stalled viewers | Units played each second, of 1,000 |
+|---|---|---|
+| Unchanged | 937, 1,458, 1,611 | 862, 471, 327 |
+| All work inline | 651, 691 | 723, 885 |
+| **Time without a core counts as idle** | 0, 0, 590, 779, 831 | 887, 903, 882, 805, 725 |
+
 ## Open
 
-- In the simulator, `slow_disk_during_seeks.json` stalls up to 20 viewers in some seeds. Simulated reads keep the rate of their start, so a fault of 4 s lasted 10 s in the seed that I traced. The node got
-  a spare, and the next fault was a second one. Why its probes failed for 5 s more is not known. The real runs passed.
+- In the simulator, `slow_disk_during_seeks.json` stalls up to 88 viewers in some seeds. Simulated reads keep the rate of their start, and those of a throughput probe are not scaled, so a fault of 4 s
+  blocked the next probe for 20 s in one seed. The node got a spare, and the next fault was a second one. The real runs passed.
+- Seed 1432 was the only one of 2,000 to fail on `29454c5`. Bytes from an excluded node with a slow link arrived 6.9 s after its exclusion, where the simulator allows 5 s. The viewer had kept that connection.
 - Shedding overshoots. With one dead node in a group of six and links at 60%, 216 to 248 of about 335 viewers stalled at some time, half of them within the same 4 s, while other nodes then had idle time.

@@ -68,7 +68,7 @@ during the failover and took half of the downlink for up to 2 s.
 | **Postpone one release to a playhead, 0.3 s before the late unit's predicted end** | It expires by itself. Real: 0.59 to 0.78 s on five seeds. Simulated with seeks, five seeds: 0.63 to 0.91 s; without it and without the moved deadlines, 0.09 to 0.72 s and two stalled viewers |
 
 The start no longer counts that sharing either. Seed 24, whose popular titles begin with large units, had a median start of 2.63 s against the bound of 2.5 s,
-and now has 2.41 s with 0.86 s of slack. Lowering the start's margin by 0.2 s as well gave 2.17 s with 0.51 s, and was not kept.
+and now has 2.41 s with 0.86 s of slack. Lowering the start's margin by 0.2 s as well gave 2.17 s with 0.51 s, and was not kept; it later fell by 0.125 s for another seed.
 
 Traces showed five more faults. Their fixes were measured only together with the above.
 
