@@ -69,9 +69,19 @@ def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_r
     grants = fill_cluster(backend)
     assert 10 <= len(unmirrored_grants) < len(grants) <= 50
 
+    def wait_for_utilization() -> float:
+        def read_full_group() -> Any:
+            group = cluster.get_status()["groups"][0]
+            return group if group["admitted_viewers"] == len(grants) else None
+
+        full_group: Any = wait_until(read_full_group, "all reservations are counted")
+        return float(full_group["utilization"])
+
+    utilization = wait_for_utilization()
     cluster.kill_all("headends")
     cluster.up()
-    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == len(grants), "all are recovered")
+    # Without its mirror level, each reservation would cost 18% more.
+    assert wait_for_utilization() == pytest.approx(utilization, rel=0.05)
     for grant in grants:
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
 

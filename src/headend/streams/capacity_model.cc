@@ -22,6 +22,9 @@ constexpr std::array kNodeResources{Resource::kLink, Resource::kDisk, Resource::
 constexpr double kStreamOverheadBitsPerSecond = 10'000;
 // The margin that `utilization` leaves covers the overhead up to this share of the bitrate.
 constexpr double kCoveredOverheadShare = 0.01;
+// That margin also covers discarded units up to this share of a node's rate.
+constexpr double kCoveredDiscardShare = 0.03;
+constexpr double kMaxDiscardShare = 0.5;
 constexpr uint32_t kMaxStreamCount = 1'000'000;
 
 DegradedCost GetProfileCost(uint32_t group_size, const StreamProfile& profile) {
@@ -31,6 +34,12 @@ DegradedCost GetProfileCost(uint32_t group_size, const StreamProfile& profile) {
 }
 
 double GetSurvivorCount(const GroupResources& resources) { return resources.group_size - 1; }
+
+double GetRawNodeRate(const GroupResources& resources, Resource resource) {
+  if (resource == Resource::kDisk) return resources.disk_mib_s * (8 << 20);
+  if (resource != Resource::kCpu) return GetLinkGoodput(resources.link_mbit);
+  return resources.cpu_mbit > 0 ? 1e6 * resources.cpu_mbit : std::numeric_limits<double>::infinity();
+}
 
 double GetStreamShare(const GroupResources& resources, Resource resource) {
   // A rebuild yields to viewers when CPU time is short.
@@ -93,9 +102,10 @@ StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile) {
 }
 
 double GetNodeRate(const GroupResources& resources, Resource resource) {
-  if (resource == Resource::kDisk) return resources.disk_mib_s * (8 << 20);
-  if (resource != Resource::kCpu) return GetLinkGoodput(resources.link_mbit);
-  return resources.cpu_mbit > 0 ? 1e6 * resources.cpu_mbit : std::numeric_limits<double>::infinity();
+  const double rate = GetRawNodeRate(resources, resource);
+  if (rate <= 0) return 0;
+  const double discard_share = resources.discard_rate / (GetSurvivorCount(resources) * rate);
+  return rate * (1 - std::clamp(discard_share - kCoveredDiscardShare, 0.0, kMaxDiscardShare));
 }
 
 Resource GetSlowestResource(const GroupResources& resources) {

@@ -17,6 +17,7 @@ struct GroupResources {
   double cache_bytes = 0;         // For kept reconstructions.
   double cpu_mbit = 0;            // What a node sends with all of its CPU time; 0 if that is not known.
   double cpu_stream_mbit = 0;     // The traffic that takes as much CPU time as one stream's control messages.
+  double discard_rate = 0;        // The bits per second that the group sends for units that seeks and closes discard.
 };
 
 struct StreamProfile {
@@ -45,7 +46,7 @@ StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile);
 // Returns the part of PriceStream that a stream saves if the nodes have kept its reconstructions.
 StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile);
 
-// Returns the bits that one node's link, disk or CPU can deliver in a second.
+// Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.
 double GetNodeRate(const GroupResources& resources, Resource resource);
 Resource GetSlowestResource(const GroupResources& resources);
 // Returns the sum of the survivors' rates of the slowest resource.

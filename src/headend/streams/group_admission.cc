@@ -38,7 +38,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
     : context_(context),
       group_(quorum.fence().group()),
       quorum_(quorum),
-      table_(GetResources().group_size),
+      table_(context.cluster.FindGroup(group_)->config.slots_size()),
       tracker_(context, quorum, table_),
       forecast_(table_, std::bind_front(&GroupAdmission::FetchManifest, this)),
       cpu_timer_(context.loop.CreateTimer([this] { UpdateCpuCapacity(); })) {
@@ -59,7 +59,8 @@ GroupResources GroupAdmission::GetResources() const {
                            .utilization = context_.options.utilization,
                            .cache_bytes = context_.options.IsBaseline() ? 0 : std::numeric_limits<double>::max(),
                            .cpu_mbit = cpu_capacity_.node_mbit,
-                           .cpu_stream_mbit = cpu_capacity_.stream_mbit};
+                           .cpu_stream_mbit = cpu_capacity_.stream_mbit,
+                           .discard_rate = table_.discard_rate()};
   for (const SlotView& slot : view.slots) {
     resources.link_mbit = std::min(resources.link_mbit, slot.properties.link_mbit());
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());

@@ -1,8 +1,16 @@
 #include "headend/streams/reservation_table.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace stripecast {
+namespace {
+
+// A viewer's buffer holds 4 to 6 s.
+constexpr Duration kMeanBuffer = 5s;
+constexpr double kDiscardAveragingSeconds = 30;
+
+}  // namespace
 
 uint32_t ReplicaUsage::GetPinnedMirrorLevel() const {
   auto level = static_cast<uint32_t>(counts_by_mirror_level.size() - 1);
@@ -52,8 +60,23 @@ void ReservationTable::SetViewerXor(StreamId id, ViewerXor viewer_xor) {
 void ReservationTable::SetPhase(StreamId id, WallTime phase) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
+  if (entry.has_playhead && std::chrono::abs(phase - entry.reservation.phase) > kMeanBuffer)
+    RecordDiscard(entry, kMeanBuffer);
   entry.reservation.phase = phase;
+  entry.has_playhead = true;
   AccountEntry(entry, 1);
+}
+
+void ReservationTable::RecordClose(StreamId id, WallTime now) {
+  Entry& entry = entries_.at(id);
+  const Duration remaining_duration = entry.reservation.phase + entry.reservation.replica.duration - now;
+  if (entry.has_playhead) RecordDiscard(entry, std::clamp(remaining_duration, Duration::zero(), kMeanBuffer));
+}
+
+// A viewer that keeps seeking gets only spare capacity for it, so it counts as at most one more stream.
+void ReservationTable::RecordDiscard(Entry& entry, Duration unplayed_duration) {
+  const Duration elapsed = clock_ - std::exchange(entry.discard_time, clock_);
+  discard_rate_ += entry.load.link_rate * ToSeconds(std::min(unplayed_duration, elapsed)) / kDiscardAveragingSeconds;
 }
 
 const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_paused) {
@@ -61,6 +84,7 @@ const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_pause
   if (entry == entries_.end()) return nullptr;
   entry->second.connection_time = clock_;
   if (!is_paused) entry->second.playing_time = clock_;
+  entry->second.has_playhead &= !is_paused;
   if (is_paused != entry->second.is_paused) {
     AccountEntry(entry->second, -1);
     entry->second.is_paused = is_paused;
@@ -71,9 +95,12 @@ const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_pause
 
 std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration reconnect_grace, Duration max_pause) {
   clock_ += elapsed;
+  discard_rate_ *= std::exp(-ToSeconds(elapsed) / kDiscardAveragingSeconds);
   std::vector<StreamId> expired_ids;
   for (const auto& [id, entry] : entries_) {
-    if (clock_ - entry.connection_time > reconnect_grace || entry.connection_time - entry.playing_time > max_pause) {
+    const Duration connection_time =
+        entry.is_paused && entry.reservation.pauses_without_connection ? clock_ : entry.connection_time;
+    if (clock_ - connection_time > reconnect_grace || connection_time - entry.playing_time > max_pause) {
       expired_ids.push_back(id);
     }
   }

@@ -32,6 +32,8 @@ struct Reservation {
   std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
   // Look-ahead would apply to every unit, so `profile` counts it while the viewer reports that it uses it.
   bool allows_look_ahead = false;
+  // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
+  bool pauses_without_connection = false;
 };
 
 struct ReplicaUsage {
@@ -53,6 +55,8 @@ class ReservationTable {
   [[nodiscard]] uint32_t group_size() const { return group_size_; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
+  // See GroupResources::discard_rate.
+  [[nodiscard]] double discard_rate() const { return discard_rate_; }
   [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
   // Returns the number of reservations that have `replica` among their covered_replicas.
   [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
@@ -64,7 +68,10 @@ class ReservationTable {
   void EraseReservation(StreamId id);
   void SetMirrorLevel(StreamId id, uint32_t mirror_level);
   void SetViewerXor(StreamId id, ViewerXor viewer_xor);
+  // Counts the viewer's buffer as discarded if `phase` is that of a seek.
   void SetPhase(StreamId id, WallTime phase);
+  // Counts the viewer's buffer as discarded, as far as the title continues after `now`.
+  void RecordClose(StreamId id, WallTime now);
 
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
   const Reservation* RecordConnection(StreamId id, bool is_paused);
@@ -80,9 +87,13 @@ class ReservationTable {
     Duration connection_time{};
     Duration playing_time{};
     bool is_paused = false;
+    bool has_playhead = false;  // The viewer has reported its phase, and has not paused since.
+    Duration discard_time = connection_time;
   };
 
   void UpdateProfile(StreamId id, const auto& update);
+  void RecordDiscard(Entry& entry, Duration unplayed_duration);
+
   // `sign` is 1 or -1.
   void AccountEntry(const Entry& entry, int sign);
 
@@ -92,6 +103,7 @@ class ReservationTable {
   std::map<ReplicaId, ReplicaUsage> replicas_;
   std::map<ReplicaId, size_t> covering_counts_;
   StreamLoad load_;
+  double discard_rate_ = 0;
 };
 
 }  // namespace stripecast

@@ -49,5 +49,38 @@ TEST(ReservationTableTest, ExpiresDisconnectedAndPausedStreams) {
   EXPECT_THAT(advance_second(), ElementsAre(StreamId{1}, StreamId{2}));
 }
 
+TEST(ReservationTableTest, PausedPlayerOutlivesItsGateway) {
+  ReservationTable table(8);
+  for (const uint64_t index : {0, 1, 2}) {
+    table.PutReservation(StreamId{index}, {.pauses_without_connection = index > 0});
+    table.RecordConnection(StreamId{index}, /*is_paused=*/index < 2);
+  }
+  EXPECT_THAT(table.AdvanceClock(60s, 30s, 60s), ElementsAre(StreamId{0}, StreamId{2}));
+  EXPECT_THAT(table.AdvanceClock(1s, 30s, 60s), ElementsAre(StreamId{0}, StreamId{1}, StreamId{2}));
+}
+
+TEST(ReservationTableTest, AveragesTheBuffersThatSeeksAndEarlyClosesDiscard) {
+  constexpr WallTime kPhase(24h);
+  constexpr double kBufferRate = 6e6 * 5 / 30;
+  ReservationTable table(8);
+  for (const uint64_t index : {0, 1, 2, 3}) {
+    table.PutReservation(StreamId{index},
+                         {.replica = {.duration = 100s}, .profile = {.bits_per_second = 6e6, .mirror_level = 6}});
+    table.SetPhase(StreamId{index}, kPhase);
+  }
+  std::ignore = table.AdvanceClock(10s, 1h, 1h);
+  table.RecordClose(StreamId{0}, kPhase + 100s);
+  table.RecordConnection(StreamId{1}, /*is_paused=*/true);
+  table.SetPhase(StreamId{1}, kPhase + 10s);
+  EXPECT_EQ(table.discard_rate(), 0);
+
+  table.RecordClose(StreamId{2}, kPhase + 50s);
+  EXPECT_NEAR(table.discard_rate(), kBufferRate, 1);
+  for (int seek = 1; seek <= 10; ++seek) table.SetPhase(StreamId{3}, kPhase + (seek * 10s));
+  EXPECT_NEAR(table.discard_rate(), 2 * kBufferRate, 1);
+  std::ignore = table.AdvanceClock(5min, 1h, 1h);
+  EXPECT_LT(table.discard_rate(), 1e-3 * kBufferRate);
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -50,7 +50,8 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
                       .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
-          .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead()};
+          .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead(),
+          .pauses_without_connection = ticket.link_id() != 0};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
@@ -95,6 +96,7 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
         quorum_.WriteRecord(*record);
       } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
         table_.PutReservation(id, MakeReservation(*record, ticket, *rendition, group_size_));
+        table_.RecordConnection(id, record->is_paused());
       }
     }
     done({});
@@ -108,6 +110,7 @@ void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
   record.mutable_ticket()->set_stream_id(std::to_underlying(id));
   record.set_released_epoch(reservation->resume_epoch);
   quorum_.WriteRecord(record);
+  table_.RecordClose(id, context_.loop.GetWallTime());
   table_.EraseReservation(id);
 }
 
