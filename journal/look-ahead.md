@@ -39,7 +39,35 @@ I expected stalls in the seek burst. There were none: only reconstructed units a
 and earliest-deadline-first serves them before the backlog. Look-ahead still stays off. It halves the delay in a viewer's
 network or a node's CPU that a degraded stream survives, and continuity outranks 6% of capacity.
 
-The budget stays at 1.37, because 1.39 took `capacity.json` past 1.4 ([mirror-layers.md](mirror-layers.md)).
+The budget stayed at 1.37 at that time, because 1.39 took `capacity.json` past 1.4 ([mirror-layers.md](mirror-layers.md)).
 
 Not built: caching reconstructed units on the survivors. In this benchmark each lost unit is requested every few seconds, but a
 library of feature films has almost no such reuse, and the cache is empty at the moment of the failure, for which admission reserves.
+
+## Only on fast paths
+
+`film_capacity.json` cannot reach 0.74 without look-ahead ([chain-padding.md](chain-padding.md)), so I tried to make it safe enough
+for the default. A viewer now decides for itself. Of the 2 s that a unit has, nodes may use all but their slack guard of 1.5 s, so it
+looks ahead only while a handshake plus the transfer of its longest unit takes at most 0.5 s. A change applies from the first unit
+that is not released. Admission charges the full price until the nodes report that the viewer looks ahead, and again when it stops.
+Placement and preparation always assume the full price, and gateways never look ahead.
+
+I did not use the measured lateness of units as the criterion. It rises when a node fails in a full group, so all viewers would
+stop looking ahead just when the group depends on it.
+
+| `film_capacity.json` with TLS, all rates at 35% | `link_efficiency` | Least slack, s |
+|---|---|---|
+| Off | 0.723 | 2.9 |
+| For every viewer | 0.762 | 1.9 |
+| On fast paths | 0.755 | 1.9 |
+
+With it on, 100 seeds of the whole-system simulator passed, and 34 of the 36 fault scenarios that the load simulator completed before
+I stopped it. I repeated the two failures after other changes to delivery, with and without look-ahead:
+
+| Scenario | First run, on | Second run, on | Second run, off |
+|---|---|---|---|
+| `partitioned_and_throttled_node` | 1 unexcused stall, 3 viewers never continued | 14 unexcused stalls | Passed |
+| `overload_group_size_12` | `final_slack_p10_s` 1.49, below 1.5 | Passed; start wait 4.2 s at p99 | Passed; 0.14 s |
+
+The path is not the whole problem. Units with an earlier deadline also use up the slack from which starts and seeks are served in a
+full group. Look-ahead stays off.
