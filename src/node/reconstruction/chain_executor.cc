@@ -195,7 +195,7 @@ void ChainExecutor::StartForwardingHop(Hop& hop, const proto::ChainMessage& mess
   hop.transfer.emplace(egress_,
                        EgressScheduler::TransferOptions{
                            .priority = hop.priority,
-                           .flow = &links_.GetFlow(task.downstream_slot()),
+                           .flow = &links_.GetFlow(task.downstream_slot(), hop.id),
                            .max_slice_length = task.slice_length(),
                            .send_slice = [this, &hop](size_t offset, size_t length) { SendSlice(hop, offset, length); },
                        });

@@ -1,6 +1,7 @@
 #include "node/reconstruction/peer_links.h"
 
 #include "layout/manifest.h"
+#include "layout/stripe_map.h"
 #include "protocol/slot_target.h"
 
 namespace stripecast {
@@ -13,6 +14,14 @@ constexpr int kMaxSilentTickCount = 4;
 // Longer than any reconstruction may take.
 constexpr Duration kIdleTimeout = 120s;
 constexpr int kProbedPeerCount = 3;
+
+// TCP divides a saturated link among connections, and loss or reordering limits each to a small window. A fast link
+// therefore needs several for each peer, or the viewers' starve them. See journal/encrypted-data-path.md.
+size_t GetLinkCountPerPeer(double link_mbit, int group_size) {
+  constexpr double kMbitPerLink = 400;
+  constexpr double kMaxLinkCount = 32;
+  return static_cast<size_t>(std::clamp(link_mbit / std::max(1, group_size - 1) / kMbitPerLink, 1.0, kMaxLinkCount));
+}
 
 }  // namespace
 
@@ -49,21 +58,22 @@ PeerLinks::PeerLinks(const NodeContext& context, const Membership& membership, E
                                        [this](std::unique_ptr<Channel> channel) { AddLink(std::move(channel)); });
 }
 
-PeerLinks::Link& PeerLinks::GetOutgoingLink(SlotIndex slot) {
-  Link*& link = outgoing_links_[slot];
+PeerLinks::Link& PeerLinks::GetOutgoingLink(SlotIndex slot, uint64_t chain_id) {
+  const size_t link_count = GetLinkCountPerPeer(context_.options.link_mbit, membership_.GetGroupConfig().slots_size());
+  Link*& link = outgoing_links_[{slot, chain_id % link_count}];
   if (link == nullptr) {
     const std::string& address = membership_.GetGroupConfig().slots(static_cast<int>(slot)).internal_address();
     link = &AddLink(context_.rpc_client.OpenChannel(address, kServiceName));
     link->slot = slot;
     link->address = address;
   }
-  link->last_use_time = context_.runtime.loop.Now();
+  last_use_times_[slot] = context_.runtime.loop.Now();
   return *link;
 }
 
 void PeerLinks::Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload) {
   message.set_sender_slot(membership_.GetSlot().value_or(0));
-  Link& link = GetOutgoingLink(slot);
+  Link& link = GetOutgoingLink(slot, message.chain_id());
   if (std::string& address = link.sender_address; address.empty()) {
     address = GetSlotAddress(membership_.GetGroupConfig(), message.sender_slot());
     message.set_sender_address(address);
@@ -79,7 +89,7 @@ void PeerLinks::ProbePeers() {
     last_probed_slot_ = (last_probed_slot_ + 1) % group_size;
     if (last_probed_slot_ == own_slot || HasSlot(membership_.GetSuspectedSlots(), last_probed_slot_)) continue;
     ++probe_count;
-    Link& link = GetOutgoingLink(last_probed_slot_);
+    Link& link = GetOutgoingLink(last_probed_slot_, /*chain_id=*/0);
     if (!link.flow.is_idle()) continue;
     link.flow.RecordProbe(padding.size());
     link.channel->Send(proto::ChainMessage(), padding);
@@ -87,7 +97,10 @@ void PeerLinks::ProbePeers() {
 }
 
 void PeerLinks::DropStaleLinks() {
-  for (const auto& [slot, link] : std::map(outgoing_links_)) {
+  for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
+    const auto entry = outgoing_links_.lower_bound({slot, 0});
+    if (entry == outgoing_links_.end() || entry->first.first != slot) continue;
+    Link* const link = entry->second;
     const auto& slots = membership_.GetGroupConfig().slots();
     if (!membership_.GetSlot() || std::cmp_greater_equal(slot, slots.size()) ||
         slots[static_cast<int>(slot)].internal_address() != link->address) {
@@ -102,14 +115,22 @@ PeerLinks::Link& PeerLinks::AddLink(std::unique_ptr<Channel> channel) {
 }
 
 void PeerLinks::CloseLink(Link& link, std::string_view cause) {
+  // The outgoing links to one slot end together, so that the resulting failure messages use new connections.
+  std::list<Link> closed_links;
+  for (auto next = links_.begin(); next != links_.end();) {
+    const auto other = next++;
+    if (&*other == &link || (!link.address.empty() && !other->address.empty() && other->slot == link.slot)) {
+      closed_links.splice(closed_links.end(), links_, other);
+    }
+  }
   if (link.slot) {
-    if (!link.address.empty()) outgoing_links_.erase(*link.slot);
+    if (!link.address.empty())
+      std::erase_if(outgoing_links_, [&](const auto& entry) { return entry.first.first == link.slot; });
     observer_.OnPeerFailure(*link.slot, {ErrorCode::kUnavailable,
                                          fmt::format("the connection with slot {} failed: {}", *link.slot, cause)});
   }
-  // Otherwise the peer could see this connection end much later, and fail the hops of its successor.
-  link.channel->EnableResetOnClose();
-  links_.remove_if([&link](const Link& candidate) { return &candidate == &link; });
+  // Otherwise the peer could see a connection end much later, and fail the hops of its successor.
+  for (Link& closed_link : closed_links) closed_link.channel->EnableResetOnClose();
 }
 
 void PeerLinks::CloseIncomingLinks(SlotMask slots) {
@@ -120,17 +141,20 @@ void PeerLinks::CloseIncomingLinks(SlotMask slots) {
 }
 
 void PeerLinks::CheckLinks() {
+  const TimePoint now = context_.runtime.loop.Now();
+  const auto is_silent = [](const Link& link) { return link.silent_tick_count > kMaxSilentTickCount; };
+  const auto has_expired = [&](const Link& link) {
+    return is_silent(link) || (!link.address.empty() && link.slot && now - last_use_times_[*link.slot] > kIdleTimeout);
+  };
+  for (Link& link : links_) ++link.silent_tick_count;
   SlotMask unreached_slots = 0;
-  for (auto next = links_.begin(); next != links_.end();) {
-    Link& link = *next++;
-    if (++link.silent_tick_count > kMaxSilentTickCount) {
-      if (!link.address.empty()) unreached_slots |= link.slot.transform(GetSlotBit).value_or(0);
-      CloseLink(link, "no keepalive");
-    } else if (!link.address.empty() && context_.runtime.loop.Now() - link.last_use_time > kIdleTimeout) {
-      CloseLink(link, "idle");
-    } else if (!link.channel->IsBlocked()) {
-      link.channel->Send(proto::ChainMessage());
-    }
+  for (auto link = std::ranges::find_if(links_, has_expired); link != links_.end();
+       link = std::ranges::find_if(links_, has_expired)) {
+    if (is_silent(*link) && !link->address.empty()) unreached_slots |= link->slot.transform(GetSlotBit).value_or(0);
+    CloseLink(*link, is_silent(*link) ? "no keepalive" : "idle");
+  }
+  for (Link& link : links_) {
+    if (!link.channel->IsBlocked()) link.channel->Send(proto::ChainMessage());
   }
   // Those peers may never have accepted the connection, and would wait for hops whose failure it was to report.
   CloseIncomingLinks(unreached_slots);

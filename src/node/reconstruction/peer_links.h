@@ -10,9 +10,9 @@
 
 namespace stripecast {
 
-// The connections that carry partial XORs between the nodes of a group: one in each direction for each pair, opened on
-// demand. Both ends send keepalives, so a cut between just two nodes is noticed in under a second, as is a connection
-// that TCP's retransmission backoff has stopped in one direction. Not thread-safe.
+// The connections that carry partial XORs between the nodes of a group: one in each direction for each pair, or several
+// on a fast link, opened on demand. Both ends send keepalives, so a cut between just two nodes is noticed in under a
+// second, as is a connection that TCP's retransmission backoff has stopped in one direction. Not thread-safe.
 class PeerLinks {
  public:
   class Observer {
@@ -25,8 +25,9 @@ class PeerLinks {
 
   PeerLinks(const NodeContext& context, const Membership& membership, EgressScheduler& egress, Observer& observer);
 
-  // Both require that this node holds a slot, and that `slot` is one of its group.
-  EgressScheduler::Flow& GetFlow(SlotIndex slot) { return GetOutgoingLink(slot).flow; }
+  // Both require that this node holds a slot, and that `slot` is one of its group. The messages of one chain keep their
+  // order.
+  EgressScheduler::Flow& GetFlow(SlotIndex slot, uint64_t chain_id) { return GetOutgoingLink(slot, chain_id).flow; }
   void Send(SlotIndex slot, proto::ChainMessage& message, Buffer payload = {});
 
   // Fails the links to nodes that no longer hold their slot, and all links if this node holds none.
@@ -45,10 +46,12 @@ class PeerLinks {
     std::string address;            // Empty for an incoming link.
     std::string sender_address;     // Of the node that opened the link; empty before its first message.
     int silent_tick_count = 0;
-    TimePoint last_use_time;
   };
 
-  Link& GetOutgoingLink(SlotIndex slot);
+  // A slot, and the index of one of the connections to it.
+  using LinkKey = std::pair<SlotIndex, size_t>;
+
+  Link& GetOutgoingLink(SlotIndex slot, uint64_t chain_id);
   // Sends a slice of padding to a few peers; see LinkRateEstimator.
   void ProbePeers();
   Link& AddLink(std::unique_ptr<Channel> channel);
@@ -61,7 +64,8 @@ class PeerLinks {
   EgressScheduler& egress_;
   Observer& observer_;
   std::list<Link> links_;
-  std::map<SlotIndex, Link*> outgoing_links_;
+  std::map<LinkKey, Link*> outgoing_links_;
+  std::map<SlotIndex, TimePoint> last_use_times_;
   SlotIndex last_probed_slot_ = 0;
   std::unique_ptr<Timer> keepalive_timer_;
 };

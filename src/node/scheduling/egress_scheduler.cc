@@ -19,10 +19,6 @@ constexpr size_t kMinSliceLength = 8192;
 constexpr size_t kMaxProbeLength = size_t{64} << 10;
 // A slice's framing and short last packet, and the acknowledgements of a slice that arrives from a peer.
 constexpr double kSliceOverheadBytes = 200;
-// A channel is also blocked while another thread writes to it. On a fast link, one slice for each iteration of the loop
-// is too little for a peer, so its channel may queue more.
-constexpr double kPeerQueueSeconds = 0.002;
-constexpr size_t kMinPeerQueueLength = size_t{1} << 20;
 constexpr Duration kStallTimeout = 1s;
 
 }  // namespace
@@ -44,15 +40,10 @@ void EgressScheduler::Flow::RecordProbe(size_t length) {
 
 bool EgressScheduler::Flow::IsStalled() const { return window_.GetStallDuration() >= kStallTimeout; }
 
-size_t EgressScheduler::Flow::GetMaxQueuedBytes() const {
-  const auto length = static_cast<size_t>(scheduler_.estimator_.bytes_per_second() * kPeerQueueSeconds);
-  return is_peer_ && length >= kMinPeerQueueLength ? length : 0;
-}
-
 bool EgressScheduler::Flow::CanSend() {
   if (channel_.IsBlocked()) {
     channel_.WaitUnblocked(lifetime_.Bind([this] { ResumeTransfers(); }));
-    if (!waiting_transfers_.empty() || channel_.queued_byte_count() >= GetMaxQueuedBytes()) return false;
+    return false;
   }
   if (window_.IsFull() && waiting_transfers_.empty()) window_.Refresh(channel_.GetSendStatistics());
   return !window_.IsFull();

@@ -47,7 +47,6 @@ class EgressScheduler {
    private:
     friend class EgressScheduler;
 
-    [[nodiscard]] size_t GetMaxQueuedBytes() const;
     [[nodiscard]] bool CanSend();
     void Poll(TimePoint now);
     void ResumeTransfers();
