@@ -87,6 +87,7 @@ class Scenario:
     cluster: ClusterShape
     title_count: int
     mean_bitrate_mbit: float
+    prepared_viewer_count: int  # The audience for which each title is prepared, or 0.
     viewer_count: int
     events: list[Event]  # In time order, with repetitions expanded.
     expectation: Expectation
@@ -249,7 +250,9 @@ def parse_scenario(document: Any) -> Scenario:
         ["measure_from_s", "events", "expect"],
     )
     cluster = parse_cluster(root)
-    library = root.get_section("library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"], ["scene_s"])
+    library = root.get_section(
+        "library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"], ["scene_s", "prepared_viewers"]
+    )
     library.get_number("scene_s", MIN_POSITIVE)
     library.get_range("duration_s")
     library.get_number("vbr_peak_ratio", 1)
@@ -273,6 +276,7 @@ def parse_scenario(document: Any) -> Scenario:
         cluster=cluster,
         title_count=title_count,
         mean_bitrate_mbit=sum(library.get_range("bitrate_mbit")) / 2,
+        prepared_viewer_count=library.get_integer("prepared_viewers"),
         viewer_count=viewer_count,
         events=sorted(events, key=lambda event: event.at_s),
         expectation=parse_expectation(root),

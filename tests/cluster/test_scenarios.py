@@ -50,6 +50,12 @@ def test_node_loss_with_tls_passes(tmp_path: Path) -> None:
     assert report["tls"] and report["reconstructed_units"] > 0
 
 
+def test_prepared_title_is_copied_before_its_viewers_arrive(tmp_path: Path) -> None:
+    settings = ["cluster.groups=2", "library.titles=1", "library.bitrate_mbit=[1,1]", "library.prepared_viewers=400"]
+    flags = [f"--set=scenario.{setting}" for setting in (*settings, "events=[]")]
+    assert run_scenario(tmp_path, "small_node_loss", *SHORT_RUN_FLAGS, *flags)["storage_overhead"] > 2
+
+
 def test_two_dead_nodes_fail_the_run_with_stalls_but_no_wrong_unit(tmp_path: Path) -> None:
     kills = ", ".join(f'{{at_s=2, action="kill", target="node:0.{slot}"}}' for slot in (1, 2))
     flags = [f"--set=scenario.events=[{kills}]", *SHORT_RUN_FLAGS]

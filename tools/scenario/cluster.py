@@ -8,7 +8,7 @@ from typing import Any
 from tools.scenario.configuration import Configurator
 from tools.scenario.control_group import ControlGroup
 from tools.scenario.http_client import HttpClient
-from tools.scenario.processes import read_log_tail, wait_until
+from tools.scenario.processes import Command, read_log_tail, run_command, wait_until
 from tools.scenario.server import Server
 from tools.scenario.testbed import Testbed
 from tools.scenario_file import ScenarioError
@@ -36,6 +36,7 @@ class Cluster:
         configurator = Configurator(shape, testbed.options, testbed.workspace / "configuration")
         self.http = HttpClient(configurator.token_file.read_text(), configurator.ca_file)
         self.client_flags = configurator.list_client_flags(self.headends)
+        self._cli_path = testbed.options.program_directory / "stripecast"
         for member in self.members:
             member.command = configurator.configure_etcd(member, self.members)
         for headend in self.headends:
@@ -80,6 +81,12 @@ class Cluster:
                     self._leader = self._servers_by_name.get(group["owner"], self._leader)
                 return True
         return False
+
+    def prepare_titles(self, viewer_count: int) -> None:
+        """Blocks until every title has the copies and mirror layers for `viewer_count` viewers."""
+        command: Command = [self._cli_path, *self.client_flags, "titles"]
+        for title in json.loads(run_command([*command, "--json"])):
+            run_command([*command, "prepare", title["name"], f"--viewers={viewer_count}"])
 
     async def resolve_target(self, target: str) -> list[Server]:
         role, _, selector = target.partition(":")

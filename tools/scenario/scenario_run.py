@@ -50,6 +50,9 @@ class ScenarioRun:
             await asyncio.gather(self._cluster.start_servers(), self._load.write_checksums())
         with time_phase("ingest"):
             await self._ingest_library()
+        if self._scenario.prepared_viewer_count:
+            with time_phase("prepare titles"):
+                await asyncio.to_thread(self._cluster.prepare_titles, self._scenario.prepared_viewer_count)
         with time_phase("prepare viewers"):
             await self._load.prepare_viewers()
         with time_phase("viewers"):
