@@ -8,7 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr double kMaxProbeRateShare = 0.7;
-constexpr int kMaxFailureSurplus = 8;
+constexpr size_t kMaxFailureSurplus = 8;
 // An excluded node has no reads that could fail. This exceeds the default spare_delay_s.
 constexpr Duration kDiskFaultDuration = 20s;
 constexpr int kMinStalledFlowCount = 8;
@@ -26,10 +26,14 @@ HealthMonitor::HealthMonitor(const NodeContext& context, Membership& membership,
       max_bytes_per_second_(data_path.disk_scheduler().max_bytes_per_second()),
       probe_(context, membership, store, data_path) {}
 
-void HealthMonitor::RecordRead(bool has_failed) {
-  failure_surplus_ = std::max(0, failure_surplus_ + (has_failed ? 1 : -1));
-  if (failure_surplus_ < kMaxFailureSurplus) return;
-  failure_surplus_ = 0;
+void HealthMonitor::RecordRead(ReplicaId replica, UnitIndex unit, bool has_failed) {
+  if (has_failed) {
+    failed_units_.emplace(replica, unit);
+  } else if (!failed_units_.empty()) {
+    failed_units_.erase(failed_units_.begin());
+  }
+  if (failed_units_.size() < kMaxFailureSurplus) return;
+  failed_units_.clear();
   disk_fault_end_time_ = loop_.Now() + kDiskFaultDuration;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/delivery/lag_detector.h"
 #include "node/delivery/throughput_probe.h"
 
@@ -17,7 +19,7 @@ class HealthMonitor {
                 Callback<> on_partitioned);
 
   // Called for each read of a unit for a viewer.
-  void RecordRead(bool has_failed);
+  void RecordRead(ReplicaId replica, UnitIndex unit, bool has_failed);
   // Call after each measurement of this node's `load`.
   void Update(const proto::NodeLoad& load);
 
@@ -33,7 +35,8 @@ class HealthMonitor {
   LagDetector detector_;
   ThroughputProbe probe_;
   TimePoint update_time_ = loop_.Now();
-  int failure_surplus_ = 0;  // Failed reads minus successful ones, and at least 0.
+  // Each successful read removes one. A viewer's retries of one lost unit count once.
+  std::set<std::pair<ReplicaId, UnitIndex>> failed_units_;
   TimePoint disk_fault_end_time_;
   int handled_stall_count_ = 0;
   TimePoint partition_end_time_;

@@ -79,16 +79,21 @@ TEST_F(HealthMonitorTest, ViewersThatNoPeerReachesAreNoPartition) {
 }
 
 TEST_F(HealthMonitorTest, LagsOnlyIfMostReadsFail) {
-  for (int index = 0; index < 100; ++index) monitor_.RecordRead(/*has_failed=*/index % 2 == 0);
+  for (int index = 0; index < 100; ++index) monitor_.RecordRead(ReplicaId{1}, index, /*has_failed=*/index % 2 == 0);
   EXPECT_FALSE(LagsWithin(1s));
-  for (int index = 0; index < 8; ++index) monitor_.RecordRead(/*has_failed=*/true);
+  for (int index = 0; index < 8; ++index) monitor_.RecordRead(ReplicaId{1}, index, /*has_failed=*/true);
   EXPECT_TRUE(LagsWithin(1s));
   world_.RunFor(21s);
   EXPECT_FALSE(membership_.is_lagging);
 }
 
+TEST_F(HealthMonitorTest, RetriesOfOneLostUnitAreNoDiskFault) {
+  for (int index = 0; index < 100; ++index) monitor_.RecordRead(ReplicaId{1}, 5, /*has_failed=*/true);
+  EXPECT_FALSE(LagsWithin(1s));
+}
+
 TEST_F(HealthMonitorTest, ANodeThatWasReplacedForItsDiskKeepsLagging) {
-  for (int index = 0; index < 8; ++index) monitor_.RecordRead(/*has_failed=*/true);
+  for (int index = 0; index < 8; ++index) monitor_.RecordRead(ReplicaId{1}, index, /*has_failed=*/true);
   world_.RunFor(1s);
   membership_.own_slot.reset();
   world_.RunFor(1min);

@@ -70,13 +70,13 @@ void UnitDelivery::Start() {
   is_running_ = true;
   const uint32_t mirror_level = stream_.schedule.planner().GetMirrorLevel(push_.unit);
   if (push_.plan.is_reconstructed) return Reconstruct(mirror_level);
-  read_id_ =
-      stream_.context.data_path.piece_reader().Read({stream_.replica, PieceId::ForUnit(push_.unit), push_.priority},
-                                                    lifetime_, [this, mirror_level](Result<ChecksummedBuffer> data) {
-                                                      stream_.context.health_monitor.RecordRead(/*has_failed=*/!data);
-                                                      if (!data) return Reconstruct(mirror_level);
-                                                      StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
-                                                    });
+  read_id_ = stream_.context.data_path.piece_reader().Read(
+      {stream_.replica, PieceId::ForUnit(push_.unit), push_.priority}, lifetime_,
+      [this, mirror_level](Result<ChecksummedBuffer> data) {
+        stream_.context.health_monitor.RecordRead(stream_.replica->id, push_.unit, /*has_failed=*/!data);
+        if (!data) return Reconstruct(mirror_level);
+        StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
+      });
 }
 
 void UnitDelivery::Stop() {
