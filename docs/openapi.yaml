@@ -5,7 +5,7 @@ info:
   description: |
     Any head-end answers any call and forwards it to a group's owner where needed. Retry a call that fails with the code
     `unavailable` or `timeout`, preferably on another head-end. Ids are 16 hexadecimal digits. A request body is a JSON
-    object of at most 8 MiB and 32 levels.
+    object of at most 1 MiB and 32 levels.
 servers:
   - url: http://127.0.0.1:7401
 security:

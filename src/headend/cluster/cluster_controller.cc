@@ -30,7 +30,8 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
 
 void ClusterController::StartRound() {
   round_start_time_ = loop_.Now();
-  store_.ReadChanges([this](const Result<>& read) {
+  store_.ReadChanges([this, waiters = std::exchange(state_waiters_, {})](const Result<>& read) mutable {
+    for (Completion<>& waiter : waiters) PostResult(loop_, Completion<>(lifetime_.Bind(std::move(waiter))), read);
     if (!read) return FinishRound(read);
     if (state_.records.read_count == 1) headend_poller_.PollHeadends();
     PropagateRecords();

@@ -33,6 +33,9 @@ class ClusterController {
     state_.get_catalog_stamp = std::move(get_stamp);
   }
 
+  // Runs `done` once state() includes every change that any head-end has committed before this call.
+  void AwaitCurrentState(Completion<> done) { state_waiters_.push_back(std::move(done)); }
+
   // Each writes to etcd and then sends any new configuration to the nodes.
   void CommitChange(const GroupChange& change, Completion<> done);
   void CommitUpdate(const ClusterUpdate& update, Completion<> done);
@@ -58,6 +61,7 @@ class ClusterController {
   GroupGuards group_guards_;
 
   std::unique_ptr<Timer> round_timer_;
+  std::vector<Completion<>> state_waiters_;
   TimePoint round_start_time_;
   uint64_t consecutive_round_count_ = 0;
   bool has_written_heartbeat_ = false;

@@ -152,10 +152,13 @@ void ClusterRoutes::FormMissingGroups(const ApiCall& call, uint32_t target_count
 }
 
 void ClusterRoutes::RetireNode(const ApiCall& call) {
-  const std::string name = call.GetParameter("name");
-  const auto update = PlanNodeRetirement(controller_.state(), name);
-  if (!update) return call.Fail(ForwardError(update));
-  controller_.CommitUpdate(*update, MakeCommitResponder(call, name + " is retired"));
+  controller_.AwaitCurrentState([this, call](const Result<>& read) {
+    if (!read) return call.Fail(ForwardError(read));
+    const std::string name = call.GetParameter("name");
+    const auto update = PlanNodeRetirement(controller_.state(), name);
+    if (!update) return call.Fail(ForwardError(update));
+    controller_.CommitUpdate(*update, MakeCommitResponder(call, name + " is retired"));
+  });
 }
 
 void ClusterRoutes::RetireHeadend(const ApiCall& call) {
