@@ -176,6 +176,24 @@ def test_takeover_frees_the_previous_gateway(start_cluster: StartCluster, make_f
     wait_until(lambda: client.send_request(url).status == 200, "the first gateway frees the playback", timeout_s=15)
 
 
+def test_reported_pause_keeps_the_reservation_without_the_gateway(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 1}, group_size=3)
+    url = ingest_film(cluster, make_film())
+    stream_ids = {}
+    for state in ("playing", "paused"):
+        client = HlsClient(cluster, url)
+        if state == "paused":  # The download's clock keeps running after this request.
+            client.fetch_body("0/0/0.m4s")
+        stream_ids[state] = client.report_position(1, state)
+        assert look_up_stream(cluster, stream_ids[state])["state"] == state
+    cluster.kill_all("gateways")
+    wait_until(lambda: count_reservations(cluster) != [2], "the playing stream's reservation expires")
+    time.sleep(5)
+    assert [look_up_stream(cluster, stream_id)["state"] for stream_id in stream_ids.values()] == ["stopped", "paused"]
+
+
 def test_second_gateway_on_the_same_port_is_refused(cluster: LocalCluster) -> None:
     config_file = cluster.directory / "config" / "gateway-0.toml"
     assert "already in use" in run_program("--config", config_file, program="stripecast-gateway", check=False).stderr

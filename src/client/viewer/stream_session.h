@@ -85,6 +85,9 @@ class StreamSession {
   virtual void Prefetch(UnitIndex end_unit) = 0;
   // Makes this session's later positions win over those of the stream's sessions that have claimed a lower `term`.
   virtual void ClaimPosition(uint32_t term) = 0;
+  // For a session that downloads ahead of a separate player. Later positions carry `is_paused` in place of the state
+  // given to SetPlayback.
+  virtual void SetPlayerPaused(bool is_paused) = 0;
   // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
   virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
 

@@ -145,9 +145,10 @@ void Playback::RecordViewingState(ViewingState state, Duration presentation_time
 void Playback::StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
   Connection& connection = *connection_;
   const std::optional<Duration> previous = std::exchange(connection.stored_position, presentation_time);
+  if (state != PlayerState::kPlaying) connection.stored_position.reset();  // Makes the unpause durable too.
   const bool has_played_on = state == PlayerState::kPlaying && connection.position_waiters.empty() && previous &&
                              presentation_time >= *previous && presentation_time < *previous + kMaxReportInterval;
-  connection.pool.StorePosition(presentation_time, /*is_durable=*/!has_played_on);
+  connection.pool.StorePosition(presentation_time, state == PlayerState::kPaused, /*is_durable=*/!has_played_on);
   if (has_played_on) return done({});
   if (connection.position_waiters.empty()) connection.position_deadline = loop_.Now() + kPositionTimeout;
   AddWaiter(connection.position_waiters, std::move(done));

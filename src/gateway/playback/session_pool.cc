@@ -123,13 +123,14 @@ void SessionPool::CloseIdleSessions(TimePoint now) {
   });
 }
 
-void SessionPool::StorePosition(Duration presentation_time, bool is_durable) {
+void SessionPool::StorePosition(Duration presentation_time, bool is_paused, bool is_durable) {
   unwritten_position_ = presentation_time;
+  is_player_paused_ = is_paused;
   is_position_durable_ = is_durable;
   WritePosition();
 }
 
-// The latest session writes, because the nodes take the stream's pause state from the writer's schedule.
+// The latest session writes, so that older ones can be closed.
 void SessionPool::WritePosition() {
   Session* session = FindLatestSession(admission_.group.group());
   if (!unwritten_position_ || session == nullptr) return;
@@ -139,6 +140,7 @@ void SessionPool::WritePosition() {
   const RenditionIndex rendition = std::ranges::count(listed, session->rendition) > 0 ? session->rendition : listed[0];
   // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
   const Duration media_time = presentation_.renditions[rendition]->ConvertToMediaTime(*unwritten_position_) + 1ms;
+  session->stream->SetPlayerPaused(is_player_paused_);
   session->stream->SetPosition(session->stream->GetTimeline().FindUnit(media_time), is_position_durable_);
   unwritten_position_.reset();
 }

@@ -63,7 +63,7 @@ class SessionPool {
   void CloseIdleSessions(TimePoint now);
   // Stores the position as soon as a session is open. With `is_durable`, OnPositionDurable follows; until then, later
   // calls must set it too. Requires a presentation.
-  void StorePosition(Duration presentation_time, bool is_durable);
+  void StorePosition(Duration presentation_time, bool is_paused, bool is_durable);
   // `admission` has the same resume epoch and renditions as the present one.
   void CompleteRenewal(const Result<Admission>& admission);
   // Ends the reservations.
@@ -88,6 +88,7 @@ class SessionPool {
   std::vector<std::pair<RenditionIndex, Completion<StreamGrant>>> renewals_;
 
   std::optional<Duration> unwritten_position_;
+  bool is_player_paused_ = false;
   bool is_position_durable_ = false;
   Session* position_writer_ = nullptr;  // It stays open.
   uint32_t position_term_ = 0;

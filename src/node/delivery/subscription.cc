@@ -198,6 +198,8 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
   const uint32_t used_level =
       schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
   const bool is_reserved_rendition = ticket_.rendition() == signed_ticket_.rendition();
+  const bool is_paused =
+      position.has_is_player_paused() ? position.is_player_paused() : schedule.state() == proto::Schedule::PAUSED;
   std::optional<TimePoint> new_phase;
   if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
       schedule.state() == proto::Schedule::PLAYING) {
@@ -208,7 +210,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
                                      .media_time = pusher_->timeline().GetStartTime(position.unit()),
-                                     .is_paused = schedule.state() == proto::Schedule::PAUSED,
+                                     .is_paused = is_paused,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
                                      .uses_look_ahead = IsLookAheadEnabled(schedule),

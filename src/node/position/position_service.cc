@@ -11,7 +11,7 @@ namespace stripecast {
 namespace {
 
 // Longer than the owner's polling interval.
-constexpr Duration kCloseRetention = 2s;
+constexpr Duration kEventRetention = 2s;
 
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
@@ -64,8 +64,13 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void DetachViewer(AttachmentId id) override {
-    ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
+    Attachment attachment = std::exchange(GetAttachment(id), {});
+    ids_by_stream_.erase({attachment.stream_id, id});
     free_ids_.push_back(id);
+    ExpireEvents();
+    if (attachment.entry && attachment.entry->record.is_paused()) {
+      detached_pauses_.push_back({attachment.stream_id, std::move(attachment.entry), loop_.Now()});
+    }
   }
 
   void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
@@ -108,6 +113,13 @@ class PositionServiceImpl final : public PositionService {
     TimePoint time;
   };
 
+  // The owner must learn of a pause even if its connection has ended before the next poll.
+  struct DetachedPause {
+    StreamId id{};
+    PositionLog::EntryHandle entry;
+    TimePoint time;
+  };
+
   struct Attachment {
     StreamId stream_id{};  // 0 if the attachment's id is free.
     uint64_t resume_epoch = 0;
@@ -141,13 +153,15 @@ class PositionServiceImpl final : public PositionService {
   void RecordClose(const Attachment& attachment) {
     attachment.entry->record.set_released_epoch(attachment.resume_epoch);
     log_.MarkChanged(attachment.entry);
-    ExpireCloses();
+    ExpireEvents();
     closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now()});
     EvictFencedViewers(attachment.stream_id);
   }
 
-  void ExpireCloses() {
-    while (!closes_.empty() && loop_.Now() - closes_.front().time > kCloseRetention) closes_.pop_front();
+  void ExpireEvents() {
+    const TimePoint oldest_time = loop_.Now() - kEventRetention;
+    while (!closes_.empty() && closes_.front().time < oldest_time) closes_.pop_front();
+    while (!detached_pauses_.empty() && detached_pauses_.front().time < oldest_time) detached_pauses_.pop_front();
   }
 
   void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
@@ -163,7 +177,14 @@ class PositionServiceImpl final : public PositionService {
           std::exchange(attachment.reported_term, request.fence().term()) == request.fence().term();
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
-    ExpireCloses();
+    ExpireEvents();
+    for (const DetachedPause& pause : detached_pauses_) {
+      const proto::StreamRecord& record = pause.entry->record;
+      if (!CheckTicketEpoch(record, record.ticket().resume_epoch())) continue;
+      viewers.add_stream_ids(std::to_underlying(pause.id));
+      viewers.mutable_states()->push_back(EncodeViewerState(record));
+      viewers.add_playheads_ms(0);
+    }
     for (const Close& close : closes_) {
       viewers.add_closed_stream_ids(std::to_underlying(close.id));
       viewers.add_closed_epochs(close.resume_epoch);
@@ -178,6 +199,7 @@ class PositionServiceImpl final : public PositionService {
   std::vector<AttachmentId> free_ids_;
   std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
   std::deque<Close> closes_;
+  std::deque<DetachedPause> detached_pauses_;
   Callback<StreamId, uint64_t, Error> evict_;
   Lifetime lifetime_;
 };
