@@ -6,7 +6,7 @@
 
 namespace stripecast {
 
-// A rate limiter that starts full and may go into debt. Not thread-safe.
+// A rate limiter that starts full and may go into deficit. Not thread-safe.
 class TokenBucket {
  public:
   TokenBucket(double tokens_per_second, double capacity, TimePoint now)

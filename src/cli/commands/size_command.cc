@@ -67,11 +67,11 @@ class SizeCommand {
                                 .stripe_bits_per_second_deviation = 1e6 * bitrate_mbit_ * deviation_share_,
                                 .mirror_level = mirror_level_,
                                 .viewer_xor = ViewerXor::kPrefix};
-    const uint32_t capacity = ComputeMaxStreamCount(resources_, PriceStream(resources_.group_size, profile));
+    const uint32_t capacity = ComputeMaxStreamCount(resources_, ComputeStreamLoad(resources_.group_size, profile));
     if (capacity == 0)
       ThrowError("such nodes admit no stream of {} Mbit/s; raise --link-mbit or --disk-mib-s", bitrate_mbit_);
     StreamLoad load;
-    load.Add(PriceStream(resources_.group_size, profile), capacity);
+    load.Add(ComputeStreamLoad(resources_.group_size, profile), capacity);
     return {capacity, ComputeLoadShare(resources_, load).resource};
   }
 

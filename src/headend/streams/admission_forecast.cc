@@ -105,7 +105,7 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
   StreamLoad saved_load = saved_load_;
   if (is_follower) saved_load.Add(PriceChains(resources.group_size, candidate.profile), 1);
-  StreamLoad load = PriceStream(resources.group_size, candidate.profile);
+  StreamLoad load = ComputeStreamLoad(resources.group_size, candidate.profile);
   load.Add(table_.load(), 1);
   load.Add(saved_load, -1);
   if (const LoadShare share = ComputeLoadShare(resources, load); share.value > 1) return share.resource;
@@ -136,7 +136,7 @@ bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_foll
     return backlog_.ComputeMaxBacklog(ComputeNodeShare(resources, other_load), end_s) <= kMaxBacklogSeconds;
   };
   if (!popular_replicas_.contains(candidate.replica.id)) {
-    StreamLoad other_load = PriceStream(resources.group_size, candidate.profile);
+    StreamLoad other_load = ComputeStreamLoad(resources.group_size, candidate.profile);
     other_load.Add(other_load_, 1);
     if (!has_capacity(other_load)) return false;
     other_load_ = other_load;

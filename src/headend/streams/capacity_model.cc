@@ -82,7 +82,7 @@ void StreamLoad::Add(const StreamLoad& other, double weight) {
   stream_count += weight * other.stream_count;
 }
 
-StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile) {
+StreamLoad ComputeStreamLoad(uint32_t group_size, const StreamProfile& profile) {
   const DegradedCost cost = GetProfileCost(group_size, profile);
   const double rate = profile.bits_per_second;
   const double stripe_variance = std::pow(profile.stripe_bits_per_second_deviation, 2);

@@ -41,9 +41,9 @@ struct StreamLoad {
   double stream_count = 0;
 };
 
-StreamLoad PriceStream(uint32_t group_size, const StreamProfile& profile);
+StreamLoad ComputeStreamLoad(uint32_t group_size, const StreamProfile& profile);
 
-// Returns the part of PriceStream that a stream saves if the nodes have kept its reconstructions.
+// Returns the part of ComputeStreamLoad that a stream saves if the nodes have kept its reconstructions.
 StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile);
 
 // Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.

@@ -15,7 +15,7 @@ GroupResources MakeResources(double link_mbit, double disk_mib_s = 1000, bool re
 }
 
 uint32_t CountStreams(const GroupResources& resources, const StreamProfile& profile) {
-  return ComputeMaxStreamCount(resources, PriceStream(resources.group_size, profile));
+  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.group_size, profile));
 }
 
 double ComputeLinkEfficiency(double link_mbit, const StreamProfile& profile) {

@@ -204,8 +204,8 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupReso
                                                                  const StreamLoad& load) const {
   StreamLoad mean_load;
   if (table_.size() == 0) {
-    mean_load = PriceStream(resources.group_size,
-                            {.bits_per_second = kTypicalBitsPerSecond, .viewer_xor = context_.options.GetViewerXor()});
+    mean_load = ComputeStreamLoad(resources.group_size, {.bits_per_second = kTypicalBitsPerSecond,
+                                                         .viewer_xor = context_.options.GetViewerXor()});
   } else {
     mean_load.Add(load, 1 / static_cast<double>(table_.size()));
   }

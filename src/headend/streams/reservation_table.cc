@@ -28,7 +28,7 @@ size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
 }
 
 void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
-  const Entry entry{reservation, PriceStream(group_size_, reservation.profile), clock_, clock_};
+  const Entry entry{reservation, ComputeStreamLoad(group_size_, reservation.profile), clock_, clock_};
   EraseReservation(id);
   entries_.emplace(id, entry);
   AccountEntry(entry, 1);
@@ -45,7 +45,7 @@ void ReservationTable::UpdateProfile(StreamId id, const auto& update) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
   update(entry.reservation.profile);
-  entry.load = PriceStream(group_size_, entry.reservation.profile);
+  entry.load = ComputeStreamLoad(group_size_, entry.reservation.profile);
   AccountEntry(entry, 1);
 }
 
