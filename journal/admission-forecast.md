@@ -41,3 +41,8 @@ film with film-like lengths, on links of 100 Mbit/s with a node dead, played to 
 
 `film_capacity.json` reached only 0.645 in the simulator, and the forecast was the suspect. But the simulator scales streams down to a
 rate at which admission charges for their control packets. Real processes reached 0.705 with a storage budget of 1.39.
+
+## Kept reconstructions, later
+
+A later comparison found no gain from kept reconstructions in `premiere.json`, probably because its title gets several mirror
+layers. They remain for a crowd that arrives before its layers; that case was not measured by itself.

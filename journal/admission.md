@@ -120,3 +120,17 @@ A reservation kept the phase of its admission. When a premiere's crowd sought aw
 that was judged. The least slack fell from 2.3 to 1.5 s, and the start wait at p99 rose from 0.5 to at most 2.3 s, because the group is fuller when every viewer seeks.
 
 A paused stream keeps its old phase. Counting it at its stopped playhead would let viewers who paused at the beginning of a title block that title for 30 minutes.
+
+## Discarded buffers
+
+A close or a seek discards about 5 s of media, which no reservation covered. With sessions of 60 s that is a tenth of a full group's links. The margin had
+hidden it until [shorter chains](chain-padding.md) let more viewers in: `short_sessions_at_capacity.json` then failed four of five seeds, with starts of up to 10 s.
+
+A fixed allowance would cost feature films the same tenth, so a group measures that traffic and reserves what exceeds 3%. The five seeds then passed.
+
+## A paused player
+
+A player whose gateway died during a pause was refused its unpause after 30 s. The first fix kept the reservation of a paused stream without a connection. Its unit test
+passed, and the independent check still had five refusals of five. Nodes took the pause from the gateway's *download*, whose clock runs while a paused player fills its buffer,
+and stops while one plays from a long buffer. A position now carries the player's own state. Nodes also list a paused stream for 2 s after its connection ends, because the
+owner learns of a pause only by polling. Reading the record when a reservation expires would have raced with a renewal.

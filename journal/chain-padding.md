@@ -47,7 +47,7 @@ The scenarios allow 1.4, and the budget covers neither position logs, nor file s
 |---|---|---|---|---|
 | `capacity.json` at a tenth of the link rate, 4,667 viewers at 1.2 Mbit/s | 1.38 | 1.383 | 1.388 | 0.739 |
 | `capacity.json`, on a host without idle CPU time | 1.385 | 1.403 | 1.410 | 0.689 |
-| The same, with [shorter logs](idle-cost.md) | 1.38 | 1.407 | 1.409 | 0.556 |
+| The same, with [shorter logs](positions.md#short-updates) | 1.38 | 1.407 | 1.409 | 0.556 |
 
 The last two runs failed both bounds. Other work took the cores, so admission stopped on CPU. I suspect that the groups' unequal
 capacities then caused urgent copies, which may exceed any budget; those runs kept no logs. The default is 1.38. By the model, 1.395 would add 0.004.

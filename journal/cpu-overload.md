@@ -45,3 +45,13 @@ objection in the first table.
 
 `cpu_limited.json` with TLS, one run: 2,468 viewers on 2 cores, 71% of them used, no stall through a kill and a seek burst. Starts waited
 2.7 s at the 99th percentile. The simulator at first stalled 6,478 viewers: its nodes had calibrated before their costs were set, so that run had no CPU limit.
+
+## Starts
+
+That one run was lucky: on machines of 8 cores, four of five seeds of `cpu_limited.json` stalled. A start costs as much as 8 s or more of playback, and a step of a
+quarter of the capacity saturated the nodes for up to 14 s. Starts are now paced by the idle CPU time, in place of the steps, and all five seeds passed.
+
+With 13,000 refused viewers retrying every second, a head-end left requests unanswered for 24 s. A refusal's delay therefore grows with the number of viewers that wait.
+
+The calibration is taken once, so it depends on the host's load at that moment. With 48 nodes started while a linter kept all 32 cores busy, `titles prepare`
+found room for 11,632 of 12,000 viewers. Without the linter, they all fitted.

@@ -91,3 +91,8 @@ The error is `unavailable`, which clients retry, and the reservation's clock sto
 
 At 12,000 viewers, reports took about 4% of all CPU time: three tree lookups, a copy of the ticket, and a copy of each
 record for the commit. An attachment now holds its record, which a report changes in place and a commit serializes in place.
+
+## Short updates
+
+A soak of 0.2 found the nodes' disk use growing by 3.8 MiB, against a bound of 1. Each report had logged its stream's whole record.
+Format 3 logs only the fields of the report, a fifth of the bytes, and its log files are less than half as large.

@@ -30,3 +30,8 @@ function answers the API on any head-end.
 Its two margins are estimates, not measurements: 85% of a group's capacity, for a crowd's uneven load on the links, and one standard
 deviation of the stripes' bitrates, for a crowd that passes through the largest scenes together. They have not been compared with
 admission by forecast.
+
+## At full size
+
+In `premiere_full_size.json` with TLS, the preparation took 9 s, with the nodes' data in memory. All 12,000 viewers played by the end of their 60 s of arrivals, with a node dead in every
+group, and none stalled in 10 minutes; the least slack was 3.6 s. The film took 11.5 times its size.

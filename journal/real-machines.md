@@ -197,3 +197,15 @@ each pair of nodes, and a longer keepalive timeout on connections between nodes.
 The viewer's part of that stall has since been [changed](last-resort.md): it no longer closes the connection of a late sender, which
 would have had until the deadline. Against the second guess, mirror traffic was higher after the loss had ended than during it. No run on real machines has
 tested that change or any later one.
+
+## 0.2: two runs without a report
+
+Neither run is evidence for 0.2. Their histories and reports were kept on a machine that was lost, and no machine time remained to repeat them.
+
+| Run | What is known |
+|---|---|
+| 48 nodes on `56909bc` | The CPU estimate refused about 26,000 requests, and the cold connections of the ramp cut the links' estimates. Both were changed afterwards ([CPU](cpu-overload.md), [links](congestion-recovery.md)). The number of stalls is unknown |
+| 1,000 node processes, on 231 machines with those of the viewers | It was started. Nothing else is known |
+
+No result exists for 0.2 at an MTU of 1,500 with a round trip of 150 ms, or for a power loss on real disks. The simulator covers both.
+The mistake was to write the journal after the last run instead of committing each report as it arrived.
