@@ -63,9 +63,14 @@ export const attachHls: Engine = (options) => {
     if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;
     hls.startLoad(options.startSeconds);
   });
-  hls.once(Hls.Events.FRAG_BUFFERED, () => {
+  const startVideo = (): void => {
     // hls.js skips to a late first keyframe only while playing. If the browser refuses, the viewer presses Play.
     if (video.autoplay) video.play().catch(() => undefined);
+  };
+  hls.once(Hls.Events.FRAG_BUFFERED, () => {
+    // If playback starts before the metadata has loaded, Chromium counts everything before the start position as played.
+    if (video.readyState >= HTMLMediaElement.HAVE_METADATA) startVideo();
+    else video.addEventListener("loadedmetadata", startVideo, { once: true, signal });
   });
   hls.on(Hls.Events.ERROR, (_event, data) => {
     const isUnsupported = data.details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
