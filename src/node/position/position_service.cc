@@ -1,6 +1,7 @@
 #include "node/position/position_service.h"
 
 #include <deque>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -11,7 +12,7 @@ namespace stripecast {
 namespace {
 
 // Longer than the owner's polling interval.
-constexpr Duration kEventRetention = 2s;
+constexpr Duration kCloseRetention = 2s;
 
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
@@ -67,9 +68,8 @@ class PositionServiceImpl final : public PositionService {
     Attachment attachment = std::exchange(GetAttachment(id), {});
     ids_by_stream_.erase({attachment.stream_id, id});
     free_ids_.push_back(id);
-    ExpireEvents();
     if (attachment.entry && attachment.entry->record.is_paused()) {
-      detached_pauses_.push_back({attachment.stream_id, std::move(attachment.entry), loop_.Now()});
+      detached_pauses_[attachment.stream_id] = {std::move(attachment.entry)};
     }
   }
 
@@ -115,9 +115,8 @@ class PositionServiceImpl final : public PositionService {
 
   // The owner must learn of a pause even if its connection has ended before the next poll.
   struct DetachedPause {
-    StreamId id{};
     PositionLog::EntryHandle entry;
-    TimePoint time;
+    int remaining_poll_count = 2;  // A reply may be lost.
   };
 
   struct Attachment {
@@ -153,15 +152,13 @@ class PositionServiceImpl final : public PositionService {
   void RecordClose(const Attachment& attachment) {
     attachment.entry->record.set_released_epoch(attachment.resume_epoch);
     log_.MarkChanged(attachment.entry);
-    ExpireEvents();
+    ExpireCloses();
     closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now()});
     EvictFencedViewers(attachment.stream_id);
   }
 
-  void ExpireEvents() {
-    const TimePoint oldest_time = loop_.Now() - kEventRetention;
-    while (!closes_.empty() && closes_.front().time < oldest_time) closes_.pop_front();
-    while (!detached_pauses_.empty() && detached_pauses_.front().time < oldest_time) detached_pauses_.pop_front();
+  void ExpireCloses() {
+    while (!closes_.empty() && loop_.Now() - closes_.front().time > kCloseRetention) closes_.pop_front();
   }
 
   void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
@@ -177,14 +174,16 @@ class PositionServiceImpl final : public PositionService {
           std::exchange(attachment.reported_term, request.fence().term()) == request.fence().term();
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
-    ExpireEvents();
-    for (const DetachedPause& pause : detached_pauses_) {
+    ExpireCloses();
+    for (auto& [id, pause] : detached_pauses_) {
+      --pause.remaining_poll_count;
       const proto::StreamRecord& record = pause.entry->record;
       if (!CheckTicketEpoch(record, record.ticket().resume_epoch())) continue;
-      viewers.add_stream_ids(std::to_underlying(pause.id));
+      viewers.add_stream_ids(std::to_underlying(id));
       viewers.mutable_states()->push_back(EncodeViewerState(record));
       viewers.add_playheads_ms(0);
     }
+    std::erase_if(detached_pauses_, [](const auto& entry) { return entry.second.remaining_poll_count == 0; });
     for (const Close& close : closes_) {
       viewers.add_closed_stream_ids(std::to_underlying(close.id));
       viewers.add_closed_epochs(close.resume_epoch);
@@ -199,7 +198,7 @@ class PositionServiceImpl final : public PositionService {
   std::vector<AttachmentId> free_ids_;
   std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
   std::deque<Close> closes_;
-  std::deque<DetachedPause> detached_pauses_;
+  std::map<StreamId, DetachedPause> detached_pauses_;
   Callback<StreamId, uint64_t, Error> evict_;
   Lifetime lifetime_;
 };
