@@ -127,10 +127,11 @@ A close or a seek discards about 5 s of media, which no reservation covered. Wit
 hidden it until [shorter chains](chain-padding.md) let more viewers in: `short_sessions_at_capacity.json` then failed four of five seeds, with starts of up to 10 s.
 
 A fixed allowance would cost feature films the same tenth, so a group measures that traffic and reserves what exceeds 3%. The five seeds then passed.
+Counting every seek let viewers that seek in a loop cause others' refusal, so seeks less than 5 s apart count once.
 
 ## A paused player
 
 A player whose gateway died during a pause was refused its unpause after 30 s. The first fix kept the reservation of a paused stream without a connection. Its unit test
 passed, and the independent check still had five refusals of five. Nodes took the pause from the gateway's *download*, whose clock runs while a paused player fills its buffer,
-and stops while one plays from a long buffer. A position now carries the player's own state. Nodes also list a paused stream for 2 s after its connection ends, because the
-owner learns of a pause only by polling. Reading the record when a reservation expires would have raced with a renewal.
+and stops while one plays from a long buffer. A position now carries the player's own state. Nodes also list a paused stream in two more polls after its connection ends, because the
+owner learns of a pause only by polling. A period of 2 s instead lost the pause when the owner was stopped for longer. Reading the record when a reservation expires would have raced with a renewal.
