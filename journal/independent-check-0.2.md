@@ -1,8 +1,24 @@
 # Independent check of 0.2
 
-Commit 24ad98f was checked on local clusters with TLS, under light load. Later commits were not checked.
+## Third check: 4c99a22
 
-## Findings
+Finding d remains: the nodes take a gateway stream's pause state from its download, not from the player's reports. The other
+results are pending.
+
+## Second check: 5ca6596
+
+| Finding | Observation |
+|---|---|
+| a | In the 30-minute soak, node memory grew by 8.0 MiB (bound 3) and node disks by 3.8 MiB (bound 1) |
+| b | After a group-wide link shortfall with a node dead, stalls lasted up to 23 s beyond the return of capacity, while new streams were admitted. 62% of the viewers stalled where 40% did not fit |
+| c | With sessions of 60 s, a group admitted too many viewers, and starts waited up to 10 s |
+| d | A paused HLS player whose gateway had died was refused its unpause on a full group after 30 s |
+
+## First check: 24ad98f
+
+Commit 24ad98f was checked on local clusters with TLS, under light load.
+
+### Findings
 
 1. **`cluster up` did not return within 90 s in one run; the cause is unknown.** Two groups of three nodes, no spare.
    With title changes before each step: kill all nodes and restore an old etcd snapshot; wipe etcd and one node's disk;
@@ -14,7 +30,7 @@ Commit 24ad98f was checked on local clusters with TLS, under light load. Later c
 3. `PlaybackChecker::OnUnitHedged` excuses duplicates of any unit for 5 s, and the checker does not bound hedges.
    That is weaker than before, when exclusions were at least 8 s apart.
 
-## Promises
+### Promises
 
 | Promise | Result |
 |---|---|
@@ -28,7 +44,7 @@ Commit 24ad98f was checked on local clusters with TLS, under light load. Later c
 
 FFmpeg decoded the same 200 frames from HLS, DASH and the source.
 
-## Changed tests
+### Changed tests
 
 No existing scenario changed, and the scenario checker is stricter. The catalog wipe test expects a new epoch and is as
 strict. The gateway tests drop pacing and a playback's expiry with its link, both documented changes. The push schedule
@@ -36,7 +52,7 @@ tests are as strict. The lag detector's slow link test and the bound on the join
 test replacement. The arrival monitor, overload limit and reservation tests were compared by name only, and the
 simulator's runtime was not read.
 
-## TLS
+### TLS
 
 Reading found no error in nonces, key derivation or key updates, and no race in `Channel`'s use of threaded writes.
 `ThreadedConnection::Write` ignores `is_writing`, so callers must not mix it with `WriteBuffers`. Deviations from RFC 8446:
