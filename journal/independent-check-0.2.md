@@ -2,8 +2,77 @@
 
 ## Third check: 4c99a22
 
-Finding d remains: the nodes take a gateway stream's pause state from its download, not from the player's reports. The other
-results are pending.
+Fourteen new scenarios and scripted checks of local clusters ran with TLS, beside other work on a 32-core host. Timers of the load
+processes were at most 0.16 s late. The first pass and the soak used 4c99a22. The second pass used new seeds and a build of the
+fixes e0e6e15, 6785ee4 and 68d86ad, made shortly before they were committed. Two figures are those of the two passes.
+
+### Open findings
+
+1. **The soak still exceeds its bound on node memory (finding a).** The growth was 3.8 MiB against 3; the largest node went from 33.6 MiB
+   at 600 s to 36.7, in steps at seek bursts, partitions and a rebuild (1.3 MiB). That suggests a high-water mark, but one run does not
+   exclude a leak. Disk growth was -0.2 MiB, and every other bound held. No viewer of
+   624 stalled in 144 events. `scenarios/open/soak_memory_growth.json` is the run.
+2. **A shortfall stalls too many viewers for too long (finding b).** One node was dead, and the other links were throttled for 30 s.
+   No stall began after capacity had returned. `scenarios/open/shortfall_films.json` is the first run of the last row, with an added
+   bound of half the viewers, 214, against the report's 240. No report key bounds the end of a stall.
+
+   | Links | Stalled | Played in the last 20 s of the throttle | Last stall ends after the return | Admitted before that |
+   |---|---|---|---|---|
+   | 50%, sessions of 120 s | 55%, 51% | 45%, 45% | 4.4 s, 11.6 s | 0, 130 |
+   | 60% | 52%, 47% | 54%, 55% | 11.4 s, 10.0 s | 0, 25 |
+   | 60%, feature films | 53%, 54% | 58%, 57% | 16.8 s, 13.8 s | 0, 0 |
+
+3. **A paused player can lose its reservation if its gateway dies while the group's owner is paused.** With the fixes, the only head-end
+   was stopped for 4 s around the gateway's death. The unpause on a full group, 50 s later, was refused in 6 of 6 runs for a player that
+   had paused during that stop, and in 5 of 6 for one that had paused earlier without fetching a segment. The likely cause is that nodes
+   report a detached pause for only 2 s, and the owner releases a stream without reading its record. Scenarios have no gateways.
+
+### Findings that were fixed
+
+| Finding on 4c99a22 | Cause | With the fix |
+|---|---|---|
+| Finding d remained: 9 of 10 paused players were refused after their gateway's death | Nodes took the pause state from the download, not from the player's reports | 68d86ad: none of 25 |
+| A playing player that had downloaded its whole title counted as paused, and was refused after `max_pause_s` | The same | All states are right with buffers of 6 to 200 s |
+| One viewer that waited for a lost unit made a node lag. A spare replaced it; without one, the repairing ingest was refused | Each retry counted as a failed read | e0e6e15: no suspicion, and the ingest succeeds |
+| `nodes retire` was refused directly after `groups remove`, in 2 of 2 runs | The other head-end's cached state | 6785ee4: it succeeds |
+
+Of the earlier findings, c is fixed: with sessions of 60 s, no start or seek in four runs waited over 0.33 s. Finding 1 of the first check did
+not recur in nine repetitions of its sequence, where `cluster up` took at most 2.7 s. Its finding 2 is fixed, and 7ff79e9 closes 3, judged by reading.
+
+### Promises
+
+| Promise | Evidence |
+|---|---|
+| Continuity | No stall in the soak, in a feature film's premiere with a kill and a skip, or beside congested paths. None on downlinks just above the minimum through four kinds of fault, with 0.56 and 0.83 s of slack. No buffer exceeded 6 s |
+| Integrity | No wrong unit with corruption, failed reads and three faulty slots; every stalled viewer continued. With two corrupt pieces of a stripe, export failed, the gateway answered 503 and `play` stalled |
+| Position | No violation in 189 and 198 resumes through kills of all head-ends and all servers, or in the soak's 1,027. After 12 power losses, all 120 CLI and 12 HLS resumes were at `p` or `p - 1` |
+| Durability | Titles matched a model of saves, replacements and deletions after those power losses and 27 further wipes or restores of etcd, many with an empty or stale disk |
+| Admission | Refusals were explicit, and no reconnect was refused. With sessions of 60 s, the surviving links were 86% busy. Open finding 3 |
+| Pipelining | A node received at most 1.0 units for a reconstruction, in groups of 4, 5, 8 and 16 |
+| One sender | Four pauses of 4 s stalled no viewer with a sufficient downlink. Of 3,154 exclusions, none was repeated within a pause or outside one. Duplicates were at most 0.05% |
+| Rebuild | Feature films were rebuilt in a full group at 18 and 16 Mbit/s of 100, through seek bursts and a restart of the head-ends, without a stall |
+| Shortfall | Open finding 2; every stalled viewer continued |
+| Access | 78 pairs of credential and route were right. Six kinds of revocation gave 403 in both renditions, on two gateways, and after a restore of an older snapshot. A removed key gave 401 |
+
+A power loss was a copy of the cluster's loop device image, without the file system's unsynced writes; a control file was lost each time.
+
+| Interface | Evidence |
+|---|---|
+| Viewer library | A separate player made 11 seeks through node faults, with 45 exact units and no stall |
+| CLI | `play` was exact and had no stall through node faults, also near the end of a 2 h title, and through a key rotation |
+| HLS and DASH | On a full group, 1,680 segments were exact and on time for a 6 s buffer, through seeks, rendition changes, and the loss of nodes, head-ends, etcd and a gateway. FFmpeg decoded the source's 360 frames from each protocol |
+| HTTP API | Invalid requests got 400 or 404, and eight concurrent requests with one idempotency key got one stream |
+| Runbooks | Node and disk replacement, a rolling restart, an etcd wipe, and adding, draining and removing a group stalled none of 110 viewers. A backup restored a title of an abandoned group |
+
+Not checked: browsers, CPU and disk shortfalls, links above 200 Mbit/s, a pause of 30 minutes, and the 30 days for which positions are kept.
+
+Two verdicts of the first pass were errors of the check. It allowed six sender switches where four pauses need eight; it now also allows each
+viewer only one exclusion for each pause. And it had not declared an outage of the head-ends, so nine new viewers' waits counted as stalls.
+
+### Changed tests
+
+The changes from 71c93b7 to 5d331e9 are as strict as before, or stricter. 44f6fc7 had removed the bound on `viewers_mean` from
+`premiere_long_film.json` without a reason, and 5d331e9 restores it. That scenario was not run.
 
 ## Second check: 5ca6596
 
