@@ -133,5 +133,6 @@ Counting every seek let viewers that seek in a loop cause others' refusal, so se
 
 A player whose gateway died during a pause was refused its unpause after 30 s. The first fix kept the reservation of a paused stream without a connection. Its unit test
 passed, and the independent check still had five refusals of five. Nodes took the pause from the gateway's *download*, whose clock runs while a paused player fills its buffer,
-and stops while one plays from a long buffer. A position now carries the player's own state. Nodes also list a paused stream in two more polls after its connection ends, because the
-owner learns of a pause only by polling. A period of 2 s instead lost the pause when the owner was stopped for longer. Reading the record when a reservation expires would have raced with a renewal.
+and stops while one plays from a long buffer. A position now carries the player's own state. The owner learns of it only by polling, so I first made nodes list a
+paused stream for 2 s after its connection had ended. That lost the pause when the owner was stopped for longer. The owner now reads the stream's record before it
+releases such a reservation, and leaves the release to its next round, so that it cannot race with a renewal.

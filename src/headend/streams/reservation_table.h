@@ -75,6 +75,7 @@ class ReservationTable {
 
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
   const Reservation* RecordConnection(StreamId id, bool is_paused);
+  [[nodiscard]] bool IsPaused(StreamId id) const { return entries_.at(id).is_paused; }
 
   // Advances the table's clock, which the caller stops while it cannot observe connections. Returns, in ascending
   // order, the streams that have had no connection for `reconnect_grace`, or only paused ones for `max_pause`.

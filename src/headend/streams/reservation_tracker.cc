@@ -167,10 +167,26 @@ void ReservationTracker::FinishPollRound() {
   // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
   if (std::cmp_less(std::popcount(std::exchange(answered_slots_, 0)), GetReadQuorum(group_size_))) return;
   const AdmissionOptions& options = context_.options;
+  const std::set<StreamId> unpaused_ids = std::exchange(unpaused_ids_, {});
   for (const StreamId id :
        table_.AdvanceClock(kPollRound, options.reconnect_grace + kExpirySlack, options.max_pause + kExpirySlack)) {
-    ReleaseStream(id, std::numeric_limits<uint64_t>::max());
+    if (table_.FindReservation(id)->pauses_without_connection && !table_.IsPaused(id) && !unpaused_ids.contains(id)) {
+      ReadPauseState(id);
+    } else {
+      ReleaseStream(id, std::numeric_limits<uint64_t>::max());
+    }
   }
+}
+
+void ReservationTracker::ReadPauseState(StreamId id) {
+  quorum_.ReadRecord(id, [this, id](const Result<proto::StreamRecord>& record) {
+    if (!record) return;
+    if (record->is_paused() && HasReservation(*record, group_)) {
+      table_.RecordConnection(id, /*is_paused=*/true);
+    } else {
+      unpaused_ids_.insert(id);
+    }
+  });
 }
 
 }  // namespace stripecast

@@ -36,6 +36,8 @@ class ReservationTracker {
   void HandleViewers(const proto::ViewerList& viewers);
   void RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level);
   void FinishPollRound();
+  // The polls may have missed a pause just before its gateway died.
+  void ReadPauseState(StreamId id);
 
   StreamContext context_;
   PositionQuorum& quorum_;
@@ -50,8 +52,9 @@ class ReservationTracker {
 
   std::unique_ptr<Timer> poll_timer_;
   SlotIndex next_slot_ = 0;
-  SlotMask answered_slots_ = 0;     // In this round.
-  std::set<StreamId> unknown_ids_;  // Connected in this round, but not in the table.
+  SlotMask answered_slots_ = 0;      // In this round.
+  std::set<StreamId> unknown_ids_;   // Connected in this round, but not in the table.
+  std::set<StreamId> unpaused_ids_;  // The next round releases those that have not been renewed by then.
   Lifetime lifetime_;
 };
 

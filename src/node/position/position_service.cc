@@ -1,7 +1,6 @@
 #include "node/position/position_service.h"
 
 #include <deque>
-#include <map>
 #include <set>
 #include <tuple>
 
@@ -65,12 +64,8 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void DetachViewer(AttachmentId id) override {
-    Attachment attachment = std::exchange(GetAttachment(id), {});
-    ids_by_stream_.erase({attachment.stream_id, id});
+    ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
     free_ids_.push_back(id);
-    if (attachment.entry && attachment.entry->record.is_paused()) {
-      detached_pauses_[attachment.stream_id] = {std::move(attachment.entry)};
-    }
   }
 
   void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
@@ -111,12 +106,6 @@ class PositionServiceImpl final : public PositionService {
     StreamId id{};
     uint64_t resume_epoch = 0;
     TimePoint time;
-  };
-
-  // The owner must learn of a pause even if its connection has ended before the next poll.
-  struct DetachedPause {
-    PositionLog::EntryHandle entry;
-    int remaining_poll_count = 2;  // A reply may be lost.
   };
 
   struct Attachment {
@@ -175,15 +164,6 @@ class PositionServiceImpl final : public PositionService {
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
     ExpireCloses();
-    for (auto& [id, pause] : detached_pauses_) {
-      --pause.remaining_poll_count;
-      const proto::StreamRecord& record = pause.entry->record;
-      if (!CheckTicketEpoch(record, record.ticket().resume_epoch())) continue;
-      viewers.add_stream_ids(std::to_underlying(id));
-      viewers.mutable_states()->push_back(EncodeViewerState(record));
-      viewers.add_playheads_ms(0);
-    }
-    std::erase_if(detached_pauses_, [](const auto& entry) { return entry.second.remaining_poll_count == 0; });
     for (const Close& close : closes_) {
       viewers.add_closed_stream_ids(std::to_underlying(close.id));
       viewers.add_closed_epochs(close.resume_epoch);
@@ -198,7 +178,6 @@ class PositionServiceImpl final : public PositionService {
   std::vector<AttachmentId> free_ids_;
   std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
   std::deque<Close> closes_;
-  std::map<StreamId, DetachedPause> detached_pauses_;
   Callback<StreamId, uint64_t, Error> evict_;
   Lifetime lifetime_;
 };
