@@ -127,7 +127,7 @@ A close or a seek discards about 5 s of media, which no reservation covered. Wit
 hidden it until [shorter chains](chain-padding.md) let more viewers in: `short_sessions_at_capacity.json` then failed four of five seeds, with starts of up to 10 s.
 
 A fixed allowance would cost feature films the same tenth, so a group measures that traffic and reserves what exceeds 3%. The five seeds then passed.
-Counting every seek let viewers that seek in a loop cause others' refusal, so seeks less than 5 s apart count once.
+I blamed it for refusals beside viewers that seek in a loop, and counted quick seeks once. That changed nothing, and was reverted.
 
 ## A paused player
 

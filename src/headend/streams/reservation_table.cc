@@ -60,10 +60,8 @@ void ReservationTable::SetViewerXor(StreamId id, ViewerXor viewer_xor) {
 void ReservationTable::SetPhase(StreamId id, WallTime phase) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
-  if (entry.has_playhead && std::chrono::abs(phase - entry.reservation.phase) > kMeanBuffer) {
-    // A series of seeks counts once. It gets only spare capacity, and must not cause other viewers' refusal.
-    RecordDiscard(entry, clock_ - entry.discard_time < kMeanBuffer ? Duration::zero() : kMeanBuffer);
-  }
+  if (entry.has_playhead && std::chrono::abs(phase - entry.reservation.phase) > kMeanBuffer)
+    RecordDiscard(entry, kMeanBuffer);
   entry.reservation.phase = phase;
   entry.has_playhead = true;
   AccountEntry(entry, 1);
@@ -75,6 +73,7 @@ void ReservationTable::RecordClose(StreamId id, WallTime now) {
   if (entry.has_playhead) RecordDiscard(entry, std::clamp(remaining_duration, Duration::zero(), kMeanBuffer));
 }
 
+// A viewer that keeps seeking gets only spare capacity for it, so it counts as at most one more stream.
 void ReservationTable::RecordDiscard(Entry& entry, Duration unplayed_duration) {
   const Duration elapsed = clock_ - std::exchange(entry.discard_time, clock_);
   discard_rate_ += entry.load.link_rate * ToSeconds(std::min(unplayed_duration, elapsed)) / kDiscardAveragingSeconds;
