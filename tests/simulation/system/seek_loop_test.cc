@@ -29,14 +29,19 @@ TEST_F(SeekLoopTest, ViewersThatSeekInALoopDoNotDelayAnotherViewersSeek) {
   viewer->Pause();
   process_.host().link_mbit = 10'000;
   constexpr Duration kReadDuration = 20ms;
-  std::deque<LoopingViewer> looping_viewers;
-  while (looping_viewers.size() < 24 * cluster_.ListSlotHolders(0).size()) {
-    LoopingViewer& looping = looping_viewers.emplace_back(process_.loop());
+  // All are admitted first, because a group refuses new viewers once seeks have been queued for 2 s.
+  std::vector<StreamGrant> grants;
+  for (size_t index = 0; index < 24 * cluster_.ListSlotHolders(0).size(); ++index) {
     StreamApi(*headends_).AdmitStream({.title = "film"}, [&](const AdmissionResult& grant) {
       ASSERT_TRUE(grant) << grant.error().message;
-      looping.viewer =
-          Viewer::Start(process_.runtime(), *grant, StreamApi(*headends_).CreateGrantRenewer(), {}, looping);
+      grants.push_back(*grant);
     });
+    ASSERT_TRUE(world_.RunUntil([&] { return grants.size() > index; }));
+  }
+  std::deque<LoopingViewer> looping_viewers;
+  for (const StreamGrant& grant : grants) {
+    LoopingViewer& looping = looping_viewers.emplace_back(process_.loop());
+    looping.viewer = Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, looping);
     world_.RunFor(20ms);
   }
   for (const SimulatedServer* node : cluster_.ListServers("node")) {
