@@ -1,5 +1,63 @@
 # Independent check of 0.2
 
+## Fourth check: 09e16de
+
+The third check's 14 scenarios and 14 scripted checks ran once more, with TLS and new seeds, on six cores of a busy 32-core host. Timers of the
+scenarios' load processes were at most 0.16 s late. Of 154 verdicts, one failed: a shortfall's last stall ended more than 10 s after
+capacity had returned. One of four added runs failed too, with seek loops. This pass does not include the soak (finding a).
+
+**Finding d is fixed**, including the third check's finding 3. In four runs that stopped the only head-end for 4 s around a gateway's death,
+all 20 paused players could unpause on a full group. So could the 20 of the other four variants.
+
+### Open findings of this pass
+
+1. **Stalls still outlast a shortfall (finding b).** The stalled share was 3 to 8 points above the missing share of the links, and no stall
+   began after capacity had returned. In two runs, new viewers were admitted while admitted ones were still stalled. No change addressed this.
+
+   | Links | Stalled | Played in the last 20 s of the throttle | Last stall ends after the return | Admitted before that |
+   |---|---|---|---|---|
+   | 50%, sessions of 120 s | 53% | 43% | 8.7 s | 80 |
+   | 60% | 44% | 53% | 12.1 s | 69 |
+   | 60%, feature films | 48% | 60% | 9.0 s | 0 |
+
+2. **Viewers that seek in a loop can cause the refusal of new viewers (finding e).** That follows the documented
+   [admission rule](../docs/admission.md) on seeks that are queued for 2 s, but contradicts the promise that a misbehaving viewer harms only
+   itself. Eight nodes had links of 30 Mbit/s, and a new stream was requested about once a second. No admitted viewer stalled. Each row is one run.
+
+   | Viewers | Seeks a minute, each | Refused of 40 | Note |
+   |---|---|---|---|
+   | 48 | 0.3 | 0 | The group reported a capacity of 139 at the end |
+   | 48 | 600 | 3, the first ones | The group reported a capacity of 103 at the end |
+   | 24 | 600 | 0 | Inconclusive: the requests were slow, and the last ones followed the end of the load |
+
+### Promises in this pass
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| Continuity | Held | With one faulty node in a group, no viewer with a sufficient downlink stalled. Just above the minimum downlink, the slack was 0.59 s. No buffer exceeded 6 s |
+| Integrity | Held | No wrong or misordered unit. With two corrupt pieces of a stripe, export failed, the gateway answered 503 and `play` stalled |
+| Position | Held | No violation in 273 resumes. After four power losses, all 40 CLI and four HLS resumes were at `p` or `p - 1` |
+| Durability | Held | Titles matched the model after those power losses and nine further wipes or restores of etcd |
+| Admission | Finding e | Refusals were explicit, and no admitted viewer was refused. With sessions of 60 s, no start or seek waited over 0.39 s |
+| Pipelining | Held | A node received at most 1.0 units for a reconstruction, in groups of 4, 5, 8 and 16 |
+| One sender | Held | Of 1,440 exclusions in four pauses, none was repeated or outside a pause. Duplicates were 0.06% |
+| Rebuild | Held | Feature films were rebuilt in a full group at 18 Mbit/s of 100, through seek bursts, without a stall |
+| Shortfall | Finding b | Every stalled viewer continued |
+| Access | Held | 78 pairs of credential and route were right, and six kinds of revocation gave 403 |
+
+The viewer library, CLI, HLS, DASH, HTTP API and runbooks passed the same checks as in the third check. An added run configured four nodes
+for 5 Gbit/s, which selects four connections to each peer. None of its 60 viewers stalled through a pause, a partition, a kill and a
+rebuild. Its links were under 1% busy, so saturated fast links remain unchecked, as does the rest of the third check's list.
+
+### Changes since 4c99a22, judged by reading
+
+- 09e16de admits all looping viewers of `seek_loop_test.cc` before any starts. Their count and spacing, the disk rate and the bound on
+  another viewer's seek are unchanged, so the test is as strict about seek latency. The old setup also asserted that new viewers are admitted
+  beside running seek loops. That assertion conflicts with the admission rule and is gone; see finding e. No other test became weaker.
+- 8dd4d42 adds no test, so the stopped owner of finding d has no regression test in the repository.
+- 8dd4d42 reads the stored record only for a stream that the owner considers playing. If the polls miss an *unpause* before the gateway dies,
+  and the player never returns, its reservation lasts until `max_pause_s` instead of `reconnect_grace_s`. This was not run.
+
 ## Third check: 4c99a22
 
 Fourteen new scenarios and scripted checks of local clusters ran with TLS, beside other work on a 32-core host. Timers of the load
