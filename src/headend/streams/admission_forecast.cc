@@ -59,7 +59,7 @@ StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const
   StreamLoad load = table_.load();
   for (const auto& [plan, rate] : follower_rates) {
     const auto [mirror_level, viewer_xor, partial_saving] = plan;
-    load.Add(PriceChains(resources.group_size, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
+    load.Add(ComputeChainLoad(resources.group_size, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
   }
   return load;
 }
@@ -104,7 +104,7 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   const CohortKey key = candidate.GetCohortKey();
   const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
   StreamLoad saved_load = saved_load_;
-  if (is_follower) saved_load.Add(PriceChains(resources.group_size, candidate.profile), 1);
+  if (is_follower) saved_load.Add(ComputeChainLoad(resources.group_size, candidate.profile), 1);
   StreamLoad load = ComputeStreamLoad(resources.group_size, candidate.profile);
   load.Add(table_.load(), 1);
   load.Add(saved_load, -1);

@@ -95,7 +95,7 @@ StreamLoad ComputeStreamLoad(uint32_t group_size, const StreamProfile& profile) 
           .stream_count = 1};
 }
 
-StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile) {
+StreamLoad ComputeChainLoad(uint32_t group_size, const StreamProfile& profile) {
   const DegradedCost cost = GetProfileCost(group_size, profile);
   return {.link_rate = profile.bits_per_second * (cost.transfer_count - 1),
           .disk_rate = profile.bits_per_second * (cost.read_count - 1)};

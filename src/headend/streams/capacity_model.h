@@ -44,7 +44,7 @@ struct StreamLoad {
 StreamLoad ComputeStreamLoad(uint32_t group_size, const StreamProfile& profile);
 
 // Returns the part of ComputeStreamLoad that a stream saves if the nodes have kept its reconstructions.
-StreamLoad PriceChains(uint32_t group_size, const StreamProfile& profile);
+StreamLoad ComputeChainLoad(uint32_t group_size, const StreamProfile& profile);
 
 // Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.
 double GetNodeRate(const GroupResources& resources, Resource resource);
