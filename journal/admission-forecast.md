@@ -46,3 +46,18 @@ rate at which admission charges for their control packets. Real processes reache
 
 A later comparison found no gain from kept reconstructions in `premiere.json`, probably because its title gets several mirror
 layers. They remain for a crowd that arrives before its layers; that case was not measured by itself.
+
+## The forecast starts from an empty queue
+
+`overload_group_size_9.json` and `overload_group_size_11.json` failed in a run of the suite: after a kill and a seek burst, slack stayed at 1.3 s, and one start waited
+for 11.7 s. Their titles last 30 to 90 s, so the forecast's streams soon end, and an overloaded node accumulates less than 1 s in it. Each request was checked against
+an empty queue again, so new streams kept that node overloaded.
+
+A node now closes admission while its real backlog leaves less than 2 s of slack. Starting each forecast from the nodes' backlogs would be more exact, but was not built.
+
+| Ten simulated seeds of each of the two files | Worst start wait at p99 | Worst seek wait at p99 | Seeds with a start p99 over 1 s |
+|---|---|---|---|
+| Before | 7.1 s | 6.5 s | 5 |
+| After | 0.96 s | 3.1 s | 0 |
+
+It cost those seeds up to 3.8% of their viewers, and `flash_crowd.json` none.

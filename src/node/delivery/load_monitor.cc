@@ -22,6 +22,8 @@ constexpr Duration kMaxOvertakenBacklog = 700ms;
 // Makes a viewer fill its buffer before the first frame, so that its next units too wait for their nodes' slack.
 constexpr Duration kOverloadBacklog = 1s;
 constexpr Duration kMinStartupBacklogDuration = 2s;
+// The admission forecast starts from an empty queue, so it holds only while the units keep this much slack.
+constexpr Duration kMinAdmissionSlack = 2s;
 constexpr Duration kMaxDeliveryGap = 500ms;
 // Covers the viewers' hold-down, and the units that are released during it.
 constexpr Duration kFaultMemory = 20s;
@@ -51,7 +53,8 @@ Duration LoadMonitor::EstimateStartupBacklog() const {
 }
 
 bool LoadMonitor::HasStartupBacklog() const {
-  return update_time_ < shortfall_end_time_ || update_time_ - empty_queue_time_ >= kMinStartupBacklogDuration;
+  return update_time_ < shortfall_end_time_ || update_time_ - empty_queue_time_ >= kMinStartupBacklogDuration ||
+         data_path_.disk_scheduler().queue().IsBehindSchedule(kMinAdmissionSlack, loop_.Now());
 }
 
 void LoadMonitor::Update() {

@@ -20,7 +20,7 @@ class LoadMonitor {
   [[nodiscard]] bool WasFaulty(SlotIndex slot) const;
   // See proto::UnitSlice::backlog_ms.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
-  // See proto::DeliveryStatus::has_startup_backlog.
+  // See proto::DeliveryStatus::has_startup_backlog. A backlog of playing streams counts too, since starts wait for it.
   [[nodiscard]] bool HasStartupBacklog() const;
 
  private:

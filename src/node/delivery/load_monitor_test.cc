@@ -64,6 +64,15 @@ TEST_F(LoadMonitorTest, OnlyALastingQueueOfStartsStopsAdmissions) {
   EXPECT_FALSE(monitor_.HasStartupBacklog());
 }
 
+TEST_F(LoadMonitorTest, ABacklogThatTakesHalfOfTheSlackStopsAdmissions) {
+  QueueReads(1500ms, {WorkClass::kScheduled, node_.loop().Now() + 4s});
+  EXPECT_FALSE(monitor_.HasStartupBacklog());
+  QueueReads(1500ms, {WorkClass::kScheduled, node_.loop().Now() + 4s});
+  EXPECT_TRUE(monitor_.HasStartupBacklog());
+  world_.RunFor(4s);
+  EXPECT_FALSE(monitor_.HasStartupBacklog());
+}
+
 TEST_F(LoadMonitorTest, AShortfallOfTheGroupStopsAdmissions) {
   membership_.peer_loads[0].set_capacity_share(0.5);
   world_.RunFor(1s);
