@@ -35,3 +35,9 @@ admission by forecast.
 
 In `premiere_full_size.json` with TLS, the preparation took 9 s, with the nodes' data in memory. All 12,000 viewers played by the end of their 60 s of arrivals, with a node dead in every
 group, and none stalled in 10 minutes; the least slack was 3.6 s. The film took 11.5 times its size.
+
+## A paused node now has something to catch up
+
+`evening_peak.json` reported a slowest rebuild of 125 and 149 Mbit/s, against a bound of 200, although its spares received about 900. Layers and copies now complete without a
+paused node, which recreates them when it wakes: 13 to 58 MB in the second run. The rebuild metrics counted that, and so short a job measures waits, not a rate.
+They now count only a slot that needs its rebuild, and a catch-up has its own counter. That changes the figure, not the speed, and no scenario bounds a catch-up's rate.

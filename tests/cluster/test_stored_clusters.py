@@ -53,7 +53,8 @@ def test_stored_cluster_opens(
     deleted_replica = {"replica_id": expected.deleted_replica_id}
     wait_until(lambda: count_replica_files(cluster, deleted_replica) == 0, "the tombstone has reached every node")
     assert not any(report["repaired_piece_count"] for report in cluster.run_json("verify"))
-    assert not any(read_node_metric(node, "rebuild_bytes_total") for node in cluster.get_status()["nodes"])
+    for name in ("rebuild_bytes_total", "catch_up_bytes_total"):
+        assert not any(read_node_metric(node, name) for node in cluster.get_status()["nodes"])
 
     def hash_exports() -> dict[str, str]:
         return {name: hashlib.sha256(cluster.export_title(name)).hexdigest() for name in expected.sha256_by_title}

@@ -21,6 +21,8 @@ Rebuilder::Rebuilder(const StorageContext& context, Scrubber& scrubber)
       rebuild_bytes_(GetCounter(context.node.runtime.metrics, "rebuild_bytes_total", "Bytes rebuilt onto this node.")),
       rebuild_seconds_(GetCounter(context.node.runtime.metrics, "rebuild_seconds_total",
                                   "Time from the start of each rebuild to its latest progress.")),
+      catch_up_bytes_(GetCounter(context.node.runtime.metrics, "catch_up_bytes_total",
+                                 "Bytes that this node missed while it kept its slot, and has recreated.")),
       builder_(context, BackgroundClass::kRebuild, [this](size_t length) { RecordProgress(length); }),
       restorer_(context, builder_, scrubber) {}
 
@@ -94,8 +96,13 @@ void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
 void Rebuilder::RecordProgress(size_t length) {
   const TimePoint now = context_.loop.Now();
   done_bytes_ += length;
+  const Duration elapsed = now - std::exchange(progress_time_, now);
+  const std::optional<SlotIndex> slot = context_.membership.GetSlot();
+  if (slot && !context_.membership.GetGroupConfig().slots(static_cast<int>(*slot)).needs_rebuild()) {
+    return catch_up_bytes_.Increment(static_cast<double>(length));
+  }
   rebuild_bytes_.Increment(static_cast<double>(length));
-  rebuild_seconds_.Increment(ToSeconds(now - std::exchange(progress_time_, now)));
+  rebuild_seconds_.Increment(ToSeconds(elapsed));
 }
 
 void Rebuilder::FillStatus(proto::StorageStatus& status) const {

@@ -33,6 +33,7 @@ class Rebuilder {
   const StorageContext& context_;
   prometheus::Counter& rebuild_bytes_;
   prometheus::Counter& rebuild_seconds_;
+  prometheus::Counter& catch_up_bytes_;
   LayerBuilder builder_;
   ReplicaRestorer restorer_;
   RebuildQueue queue_;
