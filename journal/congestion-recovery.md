@@ -100,3 +100,14 @@ The cause was in the I/O threads. Time under the quota counted as the loop's bus
   blocked the next probe for 20 s in one seed. The node got a spare, and the next fault was a second one. The real runs passed.
 - Seed 1432 was the only one of 2,000 to fail on `29454c5`. Bytes from an excluded node with a slow link arrived 6.9 s after its exclusion, where the simulator allows 5 s. The viewer had kept that connection.
 - Shedding overshoots. With one dead node in a group of six and links at 60%, 216 to 248 of about 335 viewers stalled at some time, half of them within the same 4 s, while other nodes then had idle time.
+
+## The release's runs
+
+On one 32-core host with TLS, `09e16de` passed five seeds of both downlink files and of `link_shortfall.json`, but `cpu_shortfall.json` stalled 715, 771, 895, 953 and **1,185** viewers.
+In that run nearly all stalls began within 5 s, so it is the overshoot above. Its suite was stopped after 37 files for [two failures of admission](admission-forecast.md#the-forecast-starts-from-an-empty-queue).
+
+`b900afa` then passed 59 of 61 files, and `intermittent_congestion_and_partition.json` 12 of 12. The last stall began at 42.1 s against 40 in `dead_and_throttled_node.json`, which had passed
+in the first suite, and at 39.15 s against 39 in `dead_and_deeply_throttled_node.json`. Other scenarios ran beside them. The cause was not examined.
+
+In the second of three runs of `evening_peak.json`, the hypervisor withheld 6 to 19 cores from 56 to 86 s, which included the pause of a node in every group. 188 viewers stalled, and the run also
+missed its bounds on viewers, slack and waits. The later kills stalled no one.

@@ -80,3 +80,16 @@ The estimator doubles a single step, as in the 12.4. Over the whole runs, the la
 
 An admission with an idempotency key, even a refused one, looks its id up on every node. Once buckets exist, that decodes a
 whole bucket, as it did before these changes. No run was long enough to measure it with 30 days of records.
+
+## 0.2
+
+Two soaks with TLS and one seed exceeded the bound on a node's memory, with 3.8 and 3.2 MiB. Resident memory cannot tell a leak from a new peak, because nodes
+keep what they free. The second run therefore preloaded a library that logged `mallinfo2` every 10 s.
+
+| The 150 s from | 150 s | 450 s | 750 s | 1,050 s | 1,350 s | 1,650 s |
+|---|---|---|---|---|---|---|
+| Median live heap of the nodes, MiB | 4.98 | 5.36 | 5.01 | 5.06 | 5.21 | 5.07 |
+| Largest, MiB | 8.0 | 8.4 | 8.0 | 9.4 | 8.1 | 8.4 |
+
+That shows no leak of that size, so I attribute the steps to new peaks. The soak restarts nodes; in the seven serving ones that ran for 25 minutes or more, the median changed by -0.3 to 0.8 MiB
+after their first five minutes. The second run also gave 4.4 MiB for the head-ends, whose memory went from 25 MiB through a dip of 22 at 600 s back to 25. The bounds are unchanged, and missed.
