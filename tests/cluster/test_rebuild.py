@@ -138,7 +138,8 @@ def test_stale_disk_catches_up(cluster: LocalCluster, make_film: MakeFilm, tmp_p
     destroy_node(cluster, 0, 4)
     (tmp_path / "snapshot").rename(node["data_directory"])
     cluster.up()
-    wait_until(lambda: list_replica_files(node) == expected_files, "the node has only the added title")
+    wait_until(lambda: list_replica_files(node) == expected_files, "the node has only the added title", timeout_s=10)
+    assert read_node_metric(cluster.get_node(0, 4), "catch_up_bytes_total") > 0
     cluster.kill_node(0, 0)
     assert cluster.export_title("added") == film.read_bytes()
 
