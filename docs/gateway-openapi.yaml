@@ -102,6 +102,12 @@ paths:
               properties:
                 position_s: {type: number, minimum: 0}
                 state: {enum: [playing, seeking, stalled, paused, stopped], default: playing}
+                sequence:
+                  type: integer
+                  minimum: 0
+                  description: >-
+                    Higher in each later report to this URL. Send it in all of them or in none. A report never
+                    replaces the position of one with a higher number, however late and on whichever gateway it arrives.
       responses:
         "200":
           description: The playback's stream.

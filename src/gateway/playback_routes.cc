@@ -64,7 +64,7 @@ void ReportPosition(const PlayerCall& call, Playback& playback) {
       {"stalled", {PlayerState::kPlaying, ViewingState::kStalled}},
       {"paused", {PlayerState::kPaused, ViewingState::kPaused}},
       {"stopped", {PlayerState::kStopped, ViewingState::kEnded}}};
-  const Result<Json> body = call.ParseBody({"position_s", "state"});
+  const Result<Json> body = call.ParseBody({"position_s", "state", "sequence"});
   if (!body) return call.Fail(ForwardError(body));
   const auto position_s = GetJsonField<double>(*body, "position_s");
   const auto state = GetJsonField<std::string>(*body, "state", "playing");
@@ -76,13 +76,27 @@ void ReportPosition(const PlayerCall& call, Playback& playback) {
     return call.Fail(MakeError(ErrorCode::kInvalidArgument,
                                "the field \"state\" must be playing, seeking, stalled, paused or stopped"));
   }
+  std::optional<uint64_t> sequence;
+  if (!body->value("sequence", Json()).is_null()) {
+    const auto field = GetJsonField<int64_t>(*body, "sequence");
+    if (!field || *field < 0) {
+      return call.Fail(
+          MakeError(ErrorCode::kInvalidArgument, "the field \"sequence\" must be an integer from 0 to {}", INT64_MAX));
+    }
+    sequence = *field;
+  }
   const auto send_stream_id = [call, id = StreamId{playback.claims().stream_id()}](const Retryable<>& stored) {
     if (!stored) return call.Fail(stored.error());
     call.ReplyJson({{"stream_id", FormatId(id)}});
   };
   const auto [player_state, viewing_state] = kStates.at(*state);
-  playback.RecordViewingState(viewing_state, FromSeconds(*position_s));
-  playback.ReportPosition(FromSeconds(*position_s), player_state, send_stream_id);
+  playback.ReportPosition({.presentation_time = FromSeconds(*position_s),
+                           .state = player_state,
+                           .viewing_state = viewing_state,
+                           .sequence = sequence,
+                           .receive_time = call.GetReceiveTime(),
+                           .is_aborted = call.GetAbortFlag()},
+                          send_stream_id);
 }
 
 }  // namespace
@@ -96,6 +110,8 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
       context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
         Playback& playback = shard.playbacks.GetPlayback(claims);
         if (call.IsHeadRequest() && !playback.has_reservation()) return call.Reply("application/octet-stream", {});
+        // A takeover for a player that has left would evict the gateway that serves it now.
+        if (*call.GetAbortFlag() && !playback.has_reservation()) return call.Fail(MakeAbortError().error());
         handler(call, playback);
       });
     };

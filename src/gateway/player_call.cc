@@ -29,6 +29,8 @@ Result<Json> PlayerCall::ParseBody(const std::vector<std::string>& known_fields)
 
 bool PlayerCall::IsHeadRequest() const { return state_->request.method == "HEAD"; }
 
+TimePoint PlayerCall::GetReceiveTime() const { return state_->request.receive_time; }
+
 std::shared_ptr<const std::atomic<bool>> PlayerCall::GetAbortFlag() const { return state_->request.is_aborted; }
 
 void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {

@@ -24,7 +24,8 @@ class PlayerCall {
   // See ParseJsonObject.
   [[nodiscard]] Result<Json> ParseBody(const std::vector<std::string>& known_fields) const;
   [[nodiscard]] bool IsHeadRequest() const;
-  // See HttpRequest::is_aborted.
+  // See HttpRequest::receive_time and is_aborted.
+  [[nodiscard]] TimePoint GetReceiveTime() const;
   [[nodiscard]] std::shared_ptr<const std::atomic<bool>> GetAbortFlag() const;
 
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;

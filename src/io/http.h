@@ -34,6 +34,8 @@ struct HttpRequest {
   StringMap parameters;  // Set by the server: the route's {placeholders} and the query parameters, decoded.
   // Set by the server: becomes true if the connection ends before the response. Any thread may read it.
   std::shared_ptr<const std::atomic<bool>> is_aborted;
+  // Set by the server. Unless `is_aborted` is true at dispatch, the connection was still open at this time.
+  TimePoint receive_time;
 };
 
 struct HttpResponse {

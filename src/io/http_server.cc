@@ -109,10 +109,16 @@ class ServerSession {
     is_head_request_ = message.method() == http::verb::head;
     close_timer_->StartAfter(kHttpHandlerTimeout);
     is_aborted_ = std::make_shared<std::atomic<bool>>(false);
-    WaitForInput(&ServerSession::DetectAbort);
-    router_.Dispatch(
-        {message.method_string(), message.target(), ToHeaderMap(message), std::move(message.body()), {}, is_aborted_},
-        lifetime_.Bind([this](HttpResponse response) { SendResponse(std::move(response)); }));
+    const TimePoint receive_time = loop_.Now();
+    DetectAbort();  // After a pause of this process, the end of the connection may already follow the request.
+    router_.Dispatch({message.method_string(),
+                      message.target(),
+                      ToHeaderMap(message),
+                      std::move(message.body()),
+                      {},
+                      is_aborted_,
+                      receive_time},
+                     lifetime_.Bind([this](HttpResponse response) { SendResponse(std::move(response)); }));
   }
 
   void SendResponse(HttpResponse response) {

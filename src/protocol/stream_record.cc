@@ -10,9 +10,17 @@ namespace stripecast {
 namespace {
 
 auto GetVersion(const proto::StreamRecord& record) {
-  // The last three only break ties, which a repeated write of one resume epoch can cause.
-  return std::tuple(record.ticket().resume_epoch(), record.generation(), record.sequence(), record.position_us(),
+  // The last two only break ties, which a repeated write of one resume epoch can cause.
+  return std::tuple(record.ticket().resume_epoch(), record.generation(), record.sequence(),
                     record.ticket().replica_id(), record.ticket().mirror_level());
+}
+
+PositionVersion GetDefaultPositionVersion(const proto::StreamRecord& record) {
+  return {record.ticket().resume_epoch(), record.generation(), record.sequence()};
+}
+
+auto GetVersionedPosition(const proto::StreamRecord& record) {
+  return std::pair(GetPositionVersion(record), record.position_us());
 }
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
@@ -21,6 +29,26 @@ auto GetMonotonicFields(const proto::StreamRecord& record) {
 }
 
 }  // namespace
+
+PositionVersion PositionVersion::FromProto(const proto::PositionVersion& message) {
+  return {message.epoch(), message.generation(), message.sequence()};
+}
+
+void PositionVersion::ToProto(proto::PositionVersion& message) const {
+  message.set_epoch(epoch);
+  message.set_generation(generation);
+  message.set_sequence(sequence);
+}
+
+PositionVersion GetPositionVersion(const proto::StreamRecord& record) {
+  return record.has_position_version() ? PositionVersion::FromProto(record.position_version())
+                                       : GetDefaultPositionVersion(record);
+}
+
+void SetPositionVersion(PositionVersion version, proto::StreamRecord& record) {
+  if (version == GetDefaultPositionVersion(record)) return record.clear_position_version();
+  version.ToProto(*record.mutable_position_version());
+}
 
 uint32_t HashAccount(std::string_view account) { return static_cast<uint32_t>(ComputeChecksum(AsBytes(account))); }
 
@@ -38,21 +66,24 @@ bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
 }
 
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
+  const auto previous_position = GetVersionedPosition(target);
+  const auto position = std::max(previous_position, GetVersionedPosition(source));
   const bool is_newer = !target.has_ticket() || GetVersion(source) > GetVersion(target);
   if (is_newer) {
     *target.mutable_ticket() = source.ticket();
     target.set_generation(source.generation());
     target.set_sequence(source.sequence());
-    target.set_position_us(source.position_us());
     target.set_is_paused(source.is_paused());
   }
+  SetPositionVersion(position.first, target);
+  target.set_position_us(position.second);
   const auto previous_fields = GetMonotonicFields(target);
   target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
   target.set_released_epoch(std::max(target.released_epoch(), source.released_epoch()));
   target.set_is_revoked(target.is_revoked() || source.is_revoked());
   target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));
   target.set_link_revocation_unix_ms(std::max(target.link_revocation_unix_ms(), source.link_revocation_unix_ms()));
-  return is_newer || GetMonotonicFields(target) != previous_fields;
+  return is_newer || position != previous_position || GetMonotonicFields(target) != previous_fields;
 }
 
 Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <map>
 
 #include "base/ids.h"
@@ -14,6 +15,21 @@ constexpr Duration kPositionRetention = std::chrono::days(32);
 constexpr Duration kClockSkewMargin = 30min;
 
 using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
+
+// See proto::PositionVersion.
+struct PositionVersion {
+  static PositionVersion FromProto(const proto::PositionVersion& message);
+  void ToProto(proto::PositionVersion& message) const;
+  auto operator<=>(const PositionVersion&) const = default;
+
+  uint64_t epoch = 0;
+  uint64_t generation = 0;
+  uint64_t sequence = 0;
+};
+
+PositionVersion GetPositionVersion(const proto::StreamRecord& record);
+// Call it after a change of the record's resume epoch, generation or sequence, from which the default version derives.
+void SetPositionVersion(PositionVersion version, proto::StreamRecord& record);
 
 inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId{record.ticket().stream_id()}; }
 inline bool IsLinkRevocation(const proto::StreamRecord& record) { return record.link_revocation_unix_ms() != 0; }

@@ -34,6 +34,23 @@ TEST(StreamRecordTest, LatestVersionWinsInEveryMergeOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(StreamRecordTest, CopyInALaterTicketLosesToAPositionThatWasStoredMeanwhile) {
+  std::vector records{MakeRecord(1, 4, 4, 900), MakeRecord(1, 5, 5, 20), MakeRecord(2, 0, 0, 900),
+                      MakeRecord(2, 0, 1, 900)};
+  SetPositionVersion(GetPositionVersion(records[0]), records[2]);
+  SetPositionVersion({}, records[3]);
+  std::vector<size_t> order{0, 1, 2, 3};
+  do {
+    proto::StreamRecord merged;
+    for (const size_t index : order) MergeStreamRecord(records[index], merged);
+    EXPECT_EQ(merged.position_us(), 20);
+    EXPECT_EQ(merged.ticket().resume_epoch(), 2);
+    for (const auto& record : records) EXPECT_FALSE(MergeStreamRecord(record, merged));
+    MergeStreamRecord(MakeRecord(2, 1, 2, 30), merged);
+    EXPECT_EQ(merged.position_us(), 30);
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(StreamRecordTest, DistinguishesAnotherViewerFromARenewedTicket) {
   proto::StreamRecord record = MakeRecord(7, 0, 0, 0);
   record.set_viewer_epoch(5);

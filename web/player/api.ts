@@ -75,6 +75,8 @@ export async function checkPlayback(playback: Playback): Promise<void> {
   await sendRequest(new URL("master.m3u8", playback.url));
 }
 
+let lastReportSequence = 0;
+
 export async function reportPosition(playback: Playback, seconds: number, state: PlayerState): Promise<void> {
-  await requestJson(new URL("position", playback.url), { position_s: seconds, state });
+  await requestJson(new URL("position", playback.url), { position_s: seconds, state, sequence: ++lastReportSequence });
 }

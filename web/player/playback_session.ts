@@ -10,6 +10,7 @@ import { MessageBox } from "./message_box.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
 const MAX_SEGMENT_SECONDS = 12;
+const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
 const MIN_UNDERRUN_TIMEOUT_SECONDS = 8;
 const MAX_UNDERRUN_TIMEOUT_SECONDS = 32;
@@ -24,10 +25,15 @@ export class PlaybackSession {
   private engineLifetime = new AbortController();
   /** Null until the engine has loaded a frame. Only then is the video element's state the viewer's. */
   private getMenus: MenuSource | null = null;
+  private renderedMenus: ReturnType<MenuSource> = {};
   private positionSeconds: number;
+  /** The sum of the relative seeks that wait for the engine's first frame. */
+  private pendingSeekSeconds = 0;
   private savedPositionSeconds: number | null = null;
   private isPaused = false;
   private reportedState: PlayerState = "seeking";
+  private reportCount = 0;
+  private hasLastReportFailed = false;
   /** The buffer may hold media of earlier choices up to this position. */
   private outdatedUntilSeconds = 0;
   private underrunSeconds = 0;
@@ -62,6 +68,7 @@ export class PlaybackSession {
     addListener(this.video, ["canplay", "timeupdate", "resize"], () => this.renderMenus());
     addListener(this.video.textTracks, ["change"], () => this.renderMenus());
     addListener(this.video, ["error"], () => void this.recoverFrom(this.video.error));
+    this.video.addEventListener("keydown", (event) => this.deferSeek(event), { signal, capture: true });
     addListener(this.format, ["change"], () => this.restartEngine());
     addListener(window, ["pagehide"], () => this.reportState("stopped"));
     for (const id of MENU_IDS) {
@@ -105,13 +112,27 @@ export class PlaybackSession {
       signal,
       onError: (error) => void this.recoverFrom(error),
     });
-    this.video.addEventListener("loadeddata", () => (this.getMenus = getMenus), { signal });
+    const handleFirstFrame = (): void => {
+      this.getMenus = getMenus;
+      if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
+      this.pendingSeekSeconds = 0;
+    };
+    this.video.addEventListener("loadeddata", handleFirstFrame, { signal });
+  }
+
+  /** Before the first frame, the browser's controls would seek relative to time 0 instead of the viewer's position. */
+  private deferSeek(event: KeyboardEvent): void {
+    const seconds = SEEK_SECONDS_BY_KEY[event.key];
+    if (this.getMenus !== null || seconds === undefined || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    event.stopPropagation();
+    this.pendingSeekSeconds += seconds;
   }
 
   private handleTick(): void {
     this.readVideoState();
+    if (!this.isPaused || this.hasLastReportFailed) this.reportState();
     if (this.isPaused) return;
-    this.reportState();
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
@@ -151,11 +172,12 @@ export class PlaybackSession {
   }
 
   private chooseItem(id: MenuId, index: number): void {
-    const menu = this.getMenus?.()[id];
+    const menu = (this.getMenus?.() ?? this.renderedMenus)[id];
     if (menu === undefined) return;
-    menu.selectItem(index);
     this.choices[id] = menu.items[index].key;
     this.saveEntry();
+    if (this.getMenus === null) return this.restartEngine(); // A starting engine may have read the choices already.
+    menu.selectItem(index);
     const { buffered } = this.video;
     if (id !== "subtitles" && buffered.length > 0) {
       this.outdatedUntilSeconds = buffered.end(buffered.length - 1) + MAX_SEGMENT_SECONDS;
@@ -163,8 +185,9 @@ export class PlaybackSession {
   }
 
   private renderMenus(): void {
-    const menus = this.getMenus?.();
-    if (menus) for (const id of MENU_IDS) renderMenu(id, menus[id]);
+    if (this.getMenus === null) return;
+    this.renderedMenus = this.getMenus();
+    for (const id of MENU_IDS) renderMenu(id, this.renderedMenus[id]);
   }
 
   private saveEntry(): void {
@@ -195,8 +218,11 @@ export class PlaybackSession {
 
   private sendReport(state: PlayerState): void {
     this.reportedState = state;
-    // A failed report needs no retry, because the next one replaces it.
+    this.hasLastReportFailed = false;
+    const reportNumber = ++this.reportCount;
     reportPosition(this.playback, this.positionSeconds, state).catch((error: unknown) => {
+      // A paused player sends no later report that would replace this one.
+      if (reportNumber === this.reportCount) this.hasLastReportFailed = isTransient(error);
       if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.onFailure(error);
     });
   }

@@ -8,6 +8,7 @@
 #include "client/viewer/stream_grant.h"
 #include "io/runtime.h"
 #include "layout/timeline.h"
+#include "protocol/stream_record.h"
 
 namespace stripecast {
 
@@ -88,6 +89,9 @@ class StreamSession {
   // For a session that downloads ahead of a separate player. Later positions carry `is_paused` in place of the state
   // given to SetPlayback.
   virtual void SetPlayerPaused(bool is_paused) = 0;
+  // Orders the following positions by `version`, across tickets and sessions, instead of by the order of the calls.
+  // Epoch 0 loses to every stored position. It may precede OnOpened, and then applies to the granted position.
+  virtual void SetPositionVersion(std::optional<PositionVersion> version) = 0;
   // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
   virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
 

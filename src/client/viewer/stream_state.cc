@@ -70,6 +70,10 @@ void StreamState::PostponeRelease(UnitIndex first_unit, Duration playhead) {
   schedule_.set_postponed_release_us(playhead.count());
 }
 
+void StreamState::SetPositionVersion(std::optional<PositionVersion> version) {
+  version ? version->ToProto(*position_.mutable_version()) : position_.clear_version();
+}
+
 void StreamState::SetPosition(UnitIndex unit, bool is_durable) {
   position_.set_unit(unit);
   position_.set_sequence(position_.sequence() + 1);

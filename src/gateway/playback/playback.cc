@@ -12,8 +12,6 @@ constexpr Duration kReportingPlayerTimeout = 60s;
 // A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
 constexpr Duration kSilentPlayerTimeout = 10min;
 constexpr Duration kPausedPlayerTimeout = 30min;
-// A position that has advanced further since the last report is a seek.
-constexpr Duration kMaxReportInterval = 4s;
 // The sessions of a paused stream do not ask for a renewal, so a report that takes this long does.
 constexpr Duration kPositionTimeout = 2s;
 constexpr size_t kMaxWaiterCount = 64;
@@ -41,10 +39,9 @@ RenditionMask GetCoveredRenditions(const Admission& admission) {
   return renditions;
 }
 
-Playback::Connection::Connection(Playback& playback, Admission admission, bool is_stream_takeover)
+Playback::Connection::Connection(Playback& playback, Admission admission, bool is_takeover)
     : pool(playback.context_, playback.GetTitleVersion(), playback.claims_.renditions(), std::move(admission),
-           playback),
-      is_takeover(is_stream_takeover) {}
+           is_takeover, playback) {}
 
 Playback::Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserver reserve_gateway)
     : context_(context),
@@ -60,7 +57,7 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
 
 void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
-  if (reported_state_ != PlayerState::kPaused || !reservation_) use_time_ = loop_.Now();
+  if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
   AddWaiter(open_waiters_, std::move(done));
   if (!reservation_) TakeOverStream();
@@ -98,7 +95,7 @@ void Playback::OnSessionOpened() {
   connection.files = cached_files.lock();
   if (!connection.files) cached_files = connection.files = std::make_shared<PresentationFiles>(*presentation);
   connection.fetcher =
-      std::make_unique<SegmentFetcher>(context_, connection.pool, *connection.files, connection.is_takeover);
+      std::make_unique<SegmentFetcher>(context_, connection.pool, *connection.files, connection.pool.is_takeover());
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(connection.files.get());
 }
 
@@ -112,7 +109,7 @@ void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<Bu
     const Duration end_time = timeline.GetStartTime(request.segment.last_unit + 1);
     if (is_video) experience_->RecordVideoRequest(timeline.GetStartTime(request.segment.first_unit));
     connection_->fetcher->FetchSegment(request, [=, this, done = std::move(done)](auto segment) mutable {
-      if (NeedsTakeover(segment)) return FetchSegment(request, std::move(done));
+      if (NeedsTakeover(segment) && !*request.is_aborted) return FetchSegment(request, std::move(done));
       if (segment && is_video) experience_->RecordVideoResponse(end_time);
       done(std::move(segment));
     });
@@ -124,31 +121,46 @@ void Playback::OnUnitReceived(SessionPool::Session& session, const ReceivedUnit&
   if (const Result<> added = connection_->fetcher->AddUnit(session, unit); !added) OnError(added.error());
 }
 
-void Playback::ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
-  if (std::exchange(reported_state_, state) != state) use_time_ = loop_.Now();
-  OpenFiles([=, this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+void Playback::ReportPosition(const PlayerReport& report, Callback<Retryable<>> done) {
+  if (report.sequence && latest_report_ && !latest_report_->sequence) {
+    return done(MakeRetryable(MakeError(
+        ErrorCode::kInvalidArgument, "an earlier report of the playback had no \"sequence\"; send it in all or none")));
+  }
+  // The player may have sent later reports since it gave up, here or to another gateway. Only a sequence tells that.
+  if (*report.is_aborted && !report.sequence) return done(MakeAbortError());
+  if (!latest_report_ || !report.Precedes(*latest_report_)) {
+    if (!HasState(report.state)) use_time_ = loop_.Now();
+    latest_report_ = report;
+    if (experience_) experience_->RecordState(report.viewing_state, report.presentation_time);
+  }
+  StoreLatestReport(std::move(done));
+}
+
+void Playback::StoreLatestReport(Callback<Retryable<>> done) {
+  OpenFiles([this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
-    StorePosition(presentation_time, state, [=, this, done = std::move(done)](const Retryable<>& stored) mutable {
-      if (NeedsTakeover(stored)) return ReportPosition(presentation_time, state, std::move(done));
+    if (*latest_report_->is_aborted && !latest_report_->sequence) return done(MakeAbortError());
+    StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
+      if (NeedsTakeover(stored)) {
+        return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
+      }
       loop_.Post(lifetime_.Bind([this] {
-        if (reported_state_ == PlayerState::kStopped) CloseStream();
+        if (HasState(PlayerState::kStopped)) CloseStream();
       }));
       done(stored);
     });
   });
 }
 
-void Playback::RecordViewingState(ViewingState state, Duration presentation_time) {
-  if (experience_) experience_->RecordState(state, presentation_time);
-}
-
-void Playback::StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done) {
+void Playback::StorePosition(Callback<Retryable<>> done) {
   Connection& connection = *connection_;
-  const std::optional<Duration> previous = std::exchange(connection.stored_position, presentation_time);
-  if (state != PlayerState::kPlaying) connection.stored_position.reset();  // Makes the unpause durable too.
-  const bool has_played_on = state == PlayerState::kPlaying && connection.position_waiters.empty() && previous &&
-                             presentation_time >= *previous && presentation_time < *previous + kMaxReportInterval;
-  connection.pool.StorePosition(presentation_time, state == PlayerState::kPaused, /*is_durable=*/!has_played_on);
+  const PlayerReport& report = *latest_report_;
+  const bool has_played_on = connection.progress.AddReport(report) && connection.position_waiters.empty();
+  // Every gateway derives the same version, and generation 0 is that of the granted position.
+  const auto version = report.sequence.transform(
+      [this](uint64_t sequence) { return PositionVersion{claims_.resume_epoch(), sequence + 1}; });
+  connection.pool.StorePosition(report.presentation_time, version, HasState(PlayerState::kPaused),
+                                /*is_durable=*/!has_played_on);
   if (has_played_on) return done({});
   if (connection.position_waiters.empty()) connection.position_deadline = loop_.Now() + kPositionTimeout;
   AddWaiter(connection.position_waiters, std::move(done));
@@ -212,12 +224,12 @@ void Playback::OnError(const Error& error) {
 }
 
 Duration Playback::GetIdleTimeout() const {
-  if (!reported_state_) return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
-  return reported_state_ == PlayerState::kPaused ? kPausedPlayerTimeout : kReportingPlayerTimeout;
+  if (!latest_report_) return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
+  return HasState(PlayerState::kPaused) ? kPausedPlayerTimeout : kReportingPlayerTimeout;
 }
 
 std::optional<TimePoint> Playback::GetAbandonmentTime() const {
-  const bool is_abandoned = reservation_ && !reported_state_ && loop_.Now() >= use_time_ + kReportingPlayerTimeout;
+  const bool is_abandoned = reservation_ && !latest_report_ && loop_.Now() >= use_time_ + kReportingPlayerTimeout;
   return is_abandoned ? std::optional(use_time_) : std::nullopt;
 }
 
@@ -229,7 +241,7 @@ void Playback::CheckTimeouts(TimePoint now) {
   }
   if (!experience_) return;
   if (reservation_) return experience_->ExportMetrics();
-  experience_->LogRecord(/*is_closed=*/reported_state_ == PlayerState::kStopped);
+  experience_->LogRecord(/*is_closed=*/HasState(PlayerState::kStopped));
   experience_.reset();
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
 #include "gateway/playback/player_experience.h"
+#include "gateway/playback/player_report.h"
 #include "gateway/playback/segment_fetcher.h"
 #include "protocol/url_claims.pb.h"
 
 namespace stripecast {
-
-enum class PlayerState : uint8_t { kPlaying, kPaused, kStopped };
 
 // What an open playback holds of its gateway's limits.
 struct GatewayReservation {
@@ -37,10 +36,9 @@ class Playback final : private SessionPool::Observer {
   // The result is valid until the end of `done`.
   void OpenFiles(Callback<Retryable<PresentationFiles*>> done);
   void FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done);
-  // Unless the player has merely played on, `done` waits until a quorum has the position on disk.
-  void ReportPosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
-
-  void RecordViewingState(ViewingState state, Duration presentation_time);
+  // Unless the player has merely played on, `done` waits until a quorum has the position on disk. A report that
+  // arrives after a later one stands for that one.
+  void ReportPosition(const PlayerReport& report, Callback<Retryable<>> done);
 
   // Call about once a second.
   void CheckTimeouts(TimePoint now);
@@ -57,7 +55,9 @@ class Playback final : private SessionPool::Observer {
   // Disconnects if the stream has a later ticket or no reservation. Unlike a renewal, this reserves nothing.
   void DisconnectIfFenced();
   void HandleRenewal(const AdmissionResult& admission);
-  void StorePosition(Duration presentation_time, PlayerState state, Callback<Retryable<>> done);
+  void StoreLatestReport(Callback<Retryable<>> done);
+  void StorePosition(Callback<Retryable<>> done);
+  [[nodiscard]] bool HasState(PlayerState state) const { return latest_report_ && latest_report_->state == state; }
   [[nodiscard]] Duration GetIdleTimeout() const;
   [[nodiscard]] TitleVersion GetTitleVersion() const { return {claims_.title_id(), claims_.title_version()}; }
 
@@ -69,13 +69,12 @@ class Playback final : private SessionPool::Observer {
 
   // The state from the grant of a ticket until Disconnect.
   struct Connection {
-    Connection(Playback& playback, Admission admission, bool is_stream_takeover);
+    Connection(Playback& playback, Admission admission, bool is_takeover);
 
     SessionPool pool;
-    bool is_takeover;
     std::shared_ptr<PresentationFiles> files;  // Set with `fetcher` when the renditions are loaded.
     std::unique_ptr<SegmentFetcher> fetcher;
-    std::optional<Duration> stored_position;
+    ProgressDetector progress;
     std::vector<Callback<Retryable<>>> position_waiters;
     TimePoint position_deadline;
     bool needs_renewal = false;
@@ -89,7 +88,7 @@ class Playback final : private SessionPool::Observer {
   std::optional<GatewayReservation> reservation_;
   std::unique_ptr<Connection> connection_;
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
-  std::optional<PlayerState> reported_state_;
+  std::optional<PlayerReport> latest_report_;
   bool has_requested_segment_ = false;
   std::optional<PlayerExperience> experience_;  // From the first admission on.
   TimePoint use_time_;

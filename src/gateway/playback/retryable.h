@@ -14,4 +14,9 @@ inline std::unexpected<ApiError> MakeRetryable(std::unexpected<Error> error, Dur
   return std::unexpected(ApiError{std::move(error.error()), retry_after});
 }
 
+// The answer to a request whose player has probably given up.
+inline std::unexpected<ApiError> MakeAbortError() {
+  return MakeRetryable(MakeError(ErrorCode::kUnavailable, "the request's connection has ended before its response"));
+}
+
 }  // namespace stripecast

@@ -121,7 +121,7 @@ void SegmentFetcher::CollectFragments(PendingRequest& request) {
 bool SegmentFetcher::TryComplete(PendingRequest& request) {
   if (*request.is_aborted) {
     debounce_end_time_ = loop_.Now() + kSeekDebounceDelay;
-    request.done(MakeUnavailableError("the request was aborted"));
+    request.done(MakeAbortError());
     return true;
   }
   CollectFragments(request);

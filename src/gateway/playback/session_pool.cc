@@ -13,10 +13,11 @@ constexpr Duration kIdleSessionTimeout = 15s;
 }  // namespace
 
 SessionPool::SessionPool(PlaybackContext context, TitleVersion title, RenditionMask renditions, Admission admission,
-                         Observer& observer)
+                         bool is_takeover, Observer& observer)
     : context_(context),
       title_(std::move(title)),
       admission_(std::move(admission)),
+      is_takeover_(is_takeover),
       observer_(observer),
       unloaded_(renditions) {
   presentation_.renditions.resize(std::bit_width(renditions));
@@ -102,6 +103,7 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
                                .rendition = rendition,
                                .session_index = index};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
+  if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
   return &session;
 }
 
@@ -123,7 +125,9 @@ void SessionPool::CloseIdleSessions(TimePoint now) {
   });
 }
 
-void SessionPool::StorePosition(Duration presentation_time, bool is_paused, bool is_durable) {
+void SessionPool::StorePosition(Duration presentation_time, std::optional<PositionVersion> version, bool is_paused,
+                                bool is_durable) {
+  position_version_ = version;
   unwritten_position_ = presentation_time;
   is_player_paused_ = is_paused;
   is_position_durable_ = is_durable;
@@ -141,6 +145,7 @@ void SessionPool::WritePosition() {
   // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
   const Duration media_time = presentation_.renditions[rendition]->ConvertToMediaTime(*unwritten_position_) + 1ms;
   session->stream->SetPlayerPaused(is_player_paused_);
+  session->stream->SetPositionVersion(position_version_);
   session->stream->SetPosition(session->stream->GetTimeline().FindUnit(media_time), is_position_durable_);
   unwritten_position_.reset();
 }

@@ -49,13 +49,15 @@ class SessionPool {
   };
 
   // Starts to load `renditions`, which `admission` covers. `observer` must outlive the pool.
+  // After a takeover, the granted position may be outdated, so the sessions do not store it again.
   SessionPool(PlaybackContext context, TitleVersion title, RenditionMask renditions, Admission admission,
-              Observer& observer);
+              bool is_takeover, Observer& observer);
 
   // Returns null until all renditions are loaded.
   [[nodiscard]] const Presentation* GetPresentation() const { return unloaded_ == 0 ? &presentation_ : nullptr; }
   [[nodiscard]] std::list<Session>& sessions() { return sessions_; }
   [[nodiscard]] const Admission& admission() const { return admission_; }
+  [[nodiscard]] bool is_takeover() const { return is_takeover_; }
 
   // Returns a session of `rendition` that no request needs, other than `excluded`. It may be new and not yet open.
   // Returns null if the group's limit of sessions prevents that.
@@ -63,7 +65,8 @@ class SessionPool {
   void CloseIdleSessions(TimePoint now);
   // Stores the position as soon as a session is open. With `is_durable`, OnPositionDurable follows; until then, later
   // calls must set it too. Requires a presentation.
-  void StorePosition(Duration presentation_time, bool is_paused, bool is_durable);
+  void StorePosition(Duration presentation_time, std::optional<PositionVersion> version, bool is_paused,
+                     bool is_durable);
   // `admission` has the same resume epoch and renditions as the present one.
   void CompleteRenewal(const Result<Admission>& admission);
   // Ends the reservations.
@@ -81,6 +84,7 @@ class SessionPool {
   PlaybackContext context_;
   TitleVersion title_;
   Admission admission_;
+  bool is_takeover_;
   Observer& observer_;
   Presentation presentation_;
   RenditionMask unloaded_;
@@ -88,6 +92,7 @@ class SessionPool {
   std::vector<std::pair<RenditionIndex, Completion<StreamGrant>>> renewals_;
 
   std::optional<Duration> unwritten_position_;
+  std::optional<PositionVersion> position_version_;
   bool is_player_paused_ = false;
   bool is_position_durable_ = false;
   Session* position_writer_ = nullptr;  // It stays open.

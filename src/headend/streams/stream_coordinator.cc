@@ -211,6 +211,9 @@ void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_v
 }
 
 void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  // The same viewer's position keeps its version, so that this copy cannot replace one that was stored after the read.
+  GetPositionVersion(record).ToProto(*record.mutable_position_version());
+  if (is_new_viewer) record.clear_position_version();
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
   if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);

@@ -206,10 +206,13 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
     new_phase = channel_.last_receive_time() -
                 std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
   }
+  const auto version =
+      position.has_version() ? std::optional(PositionVersion::FromProto(position.version())) : std::nullopt;
   context_.positions.RecordPosition(*attachment_id_, signed_ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
                                      .media_time = pusher_->timeline().GetStartTime(position.unit()),
+                                     .version = version,
                                      .is_paused = is_paused,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,

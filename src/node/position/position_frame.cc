@@ -21,6 +21,11 @@ void CopyPosition(const auto& source, auto& target) {
   target.set_generation(source.generation());
   target.set_sequence(source.sequence());
   target.set_position_us(source.position_us());
+  if (source.has_position_version()) {
+    *target.mutable_position_version() = source.position_version();
+  } else {
+    target.clear_position_version();
+  }
   target.set_is_paused(source.is_paused());
   target.set_update_unix_ms(source.update_unix_ms());
 }

@@ -21,10 +21,15 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
       std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
     return false;
   }
+  const PositionVersion stored_version = GetPositionVersion(record);
+  PositionVersion version =
+      report.version.value_or(PositionVersion{ticket.resume_epoch(), report.generation, sequence});
+  version.epoch = std::min(version.epoch, ticket.resume_epoch());
   record.mutable_ticket()->set_mirror_level(mirror_level);
   record.set_generation(report.generation);
   record.set_sequence(sequence);
-  record.set_position_us(report.media_time.count());
+  if (version >= stored_version) record.set_position_us(report.media_time.count());
+  SetPositionVersion(std::max(version, stored_version), record);
   record.set_is_paused(report.is_paused);
   return true;
 }
@@ -76,6 +81,7 @@ class PositionServiceImpl final : public PositionService {
       proto::StreamRecord initial_record;
       *initial_record.mutable_ticket() = ticket;
       initial_record.mutable_ticket()->clear_expiry_unix_s();
+      SetPositionVersion({}, initial_record);
       entry = log_.MergeRecord(initial_record);
       EvictFencedViewers(attachment.stream_id);
     }
@@ -86,7 +92,8 @@ class PositionServiceImpl final : public PositionService {
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
       record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
     }
-    if (checked) replica_.ConfirmRecord(attachment.stream_id);
+    const bool has_position = !report.version || report.version->epoch != 0;
+    if (checked && has_position) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record, report.uses_look_ahead);
     if (report.new_phase && checked) {
       attachment.phase = report.new_phase;

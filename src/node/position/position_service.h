@@ -6,7 +6,7 @@
 #include "base/ids.h"
 #include "node/membership/membership.h"
 #include "node/node_context.h"
-#include "protocol/ticket.pb.h"
+#include "protocol/stream_record.h"
 
 namespace stripecast {
 
@@ -14,9 +14,10 @@ namespace stripecast {
 struct PositionReport {
   uint64_t generation = 0;
   uint64_t sequence = 0;
-  Duration media_time{};   // The start of the unit that is playing.
-  bool is_paused = false;  // By the user; a stall or a seek is no pause.
-  bool is_closed = false;  // The viewer has left, so its reservation ends.
+  Duration media_time{};                   // The start of the unit that is playing.
+  std::optional<PositionVersion> version;  // Of `media_time`; see proto::ViewerPosition.
+  bool is_paused = false;                  // By the user; a stall or a seek is no pause.
+  bool is_closed = false;                  // The viewer has left, so its reservation ends.
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
   bool uses_look_ahead = false;

@@ -1,0 +1,86 @@
+"""What the viewer does while the player page's engine starts, or while the gateway is down, is not lost."""
+
+from pathlib import Path
+
+import pytest
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.remote.webdriver import WebDriver
+
+from tests.browser.player_page import TITLE, TWO_TONES, PlayerPage
+from tests.cluster.fixture_types import MakeFilm, StartCluster
+from tests.cluster.hls_client import look_up_stream
+from tests.cluster.media_samples import encode_media
+from tests.cluster.polling import wait_until
+
+GET_STREAM_ID = "JSON.parse(Object.entries(localStorage).find(([key]) => key.includes('stripecast'))[1]).streamId"
+
+
+def restart_engine_without_media(page: PlayerPage, engine: str, held_suffix: str) -> None:
+    """The engine's requests for files with `held_suffix` wait until `release_media`."""
+    page.browser.execute_script(
+        """
+        window.heldRequests = [];
+        const [engine, suffix] = arguments;
+        const {open, send} = XMLHttpRequest.prototype;
+        XMLHttpRequest.prototype.open = function(...values) { this.url = values[1]; open.apply(this, values); };
+        XMLHttpRequest.prototype.send = function() {
+          if (window.heldRequests && this.url.endsWith(suffix)) heldRequests.push(() => send.call(this));
+          else send.call(this);
+        };
+        document.getElementById("format").value = engine;
+        document.getElementById("format").dispatchEvent(new Event("change"));
+        """,
+        engine,
+        held_suffix,
+    )
+    page.wait_for("heldRequests.length > 0 && video.readyState <= video.HAVE_METADATA")
+
+
+def release_media(page: PlayerPage) -> None:
+    page.browser.execute_script("for (const send of heldRequests) try { send() } catch {}; heldRequests = null")
+    page.wait_for("video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking")
+
+
+@pytest.mark.parametrize("engine, held_suffix", [("hls", "master.m3u8"), ("hls", ".m4s"), ("dash", "init.mp4")])
+def test_keys_and_choices_during_a_start_of_the_engine_apply_to_the_position(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str, held_suffix: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", encode_media(tmp_path / "film.mp4", TWO_TONES, 90), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.evaluate_script("video.pause(), video.currentTime = 50.5")
+    page.wait_for("!video.seeking")
+    stream_id = page.evaluate_script(GET_STREAM_ID)
+
+    restart_engine_without_media(page, engine, held_suffix)
+    browser.find_element(By.ID, "video").send_keys(Keys.RIGHT, Keys.RIGHT, Keys.LEFT, Keys.RIGHT)
+    release_media(page)
+    assert page.evaluate_script("video.currentTime") == pytest.approx(60.5, abs=0.1)
+    wait_until(lambda: round(look_up_stream(cluster, stream_id)["position_s"]) == 60, "the position is stored")
+
+    restart_engine_without_media(page, engine, held_suffix)
+    page.select_option("audio", "French")
+    release_media(page)
+    page.evaluate_script("void video.play()")
+    page.wait_for("Math.abs(measureFrequency() - 3000) < 50")
+
+
+def test_paused_page_repeats_a_failed_report(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.wait_for("video.currentTime > 5")
+    stream_id = page.evaluate_script(GET_STREAM_ID)
+    cluster.kill_all("gateways")
+    page.evaluate_script("video.pause(), video.currentTime = 0.5")
+    page.wait_for("!video.seeking")
+    cluster.up()
+
+    def has_stored_pause() -> bool:
+        stream = look_up_stream(cluster, stream_id)
+        return (round(stream["position_s"]), stream["state"]) == (0, "paused")
+
+    wait_until(has_stored_pause, "the pause is stored")

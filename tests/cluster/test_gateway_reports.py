@@ -1,0 +1,72 @@
+"""A position report that arrives late never undoes a later one."""
+
+import os
+import signal
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+
+from tests.cluster.fixture_types import MakeFilm, StartCluster
+from tests.cluster.hls_client import HlsClient, ingest_film, issue_url, look_up_stream, resume_playback
+from tests.cluster.local_cluster import LocalCluster, Response
+
+
+def send_report(client: HlsClient, position_s: float, state: str, sequence: object) -> Response:
+    return client.send_request("position", {"position_s": position_s, "state": state, "sequence": sequence})
+
+
+def get_position_s(cluster: LocalCluster, stream_id: str) -> int:
+    return round(look_up_stream(cluster, stream_id)["position_s"])
+
+
+@pytest.mark.sanitized
+def test_report_with_a_lower_sequence_changes_nothing_on_any_gateway(
+    start_cluster: StartCluster, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0, gateways=2)
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    stream_id = send_report(client, 4.5, "paused", 7).json["stream_id"]
+    assert send_report(client, 12.5, "playing", 6).status == 200
+    assert (get_position_s(cluster, stream_id), look_up_stream(cluster, stream_id)["state"]) == (4, "paused")
+
+    client.base_url = client.base_url.replace(cluster.gateway_urls[0], cluster.gateway_urls[1])
+    assert send_report(client, 10.5, "playing", 5).status == 200
+    assert get_position_s(cluster, stream_id) == 4
+    assert send_report(client, 2.5, "paused", 8).status == 200
+
+    cluster.kill_all("nodes")
+    cluster.kill_all("gateways")
+    cluster.up()
+    assert send_report(client, 10.5, "playing", 5).status == 200
+    client, position_s = resume_playback(cluster, url, stream_id)
+    assert round(position_s) == 2
+    # The numbers of a new playback start again.
+    assert send_report(client, 8.5, "paused", 0).status == 200
+    assert get_position_s(cluster, stream_id) == 8
+
+
+def test_gateway_drops_a_report_whose_connection_has_ended(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    stream_id = client.report_position(4.5, "paused")
+    url, body = urlsplit(client.base_url), '{"position_s": 12.5, "state": "paused"}'
+    [pid] = [gateway["pid"] for gateway in cluster.get_status()["gateways"]]
+    os.kill(pid, signal.SIGSTOP)
+    with socket.create_connection((url.hostname, url.port or 0)) as connection:
+        connection.sendall(f"POST {url.path}position HTTP/1.1\r\ncontent-length: {len(body)}\r\n\r\n{body}".encode())
+        connection.shutdown(socket.SHUT_WR)
+        os.kill(pid, signal.SIGCONT)
+        assert connection.recv(12) == b"HTTP/1.1 503"
+    assert get_position_s(cluster, stream_id) == 4
+
+
+def test_invalid_sequence_is_refused(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    client.report_position(1)
+    for sequence in (-1, 1.5, "1", 2**63, 1):  # The last one follows a report without a sequence.
+        response = send_report(client, 2, "playing", sequence)
+        assert response.status == 400 and '"sequence"' in response.json["error"]["message"]
+    assert send_report(HlsClient(cluster, issue_url(cluster, "film")), 2, "playing", 2**63 - 1).status == 200
