@@ -587,6 +587,15 @@ components:
         replace: {type: boolean}
         source_sha256s: {type: array, items: {type: string}}
         excluded_groups: {type: array, items: {type: integer}}
+        retried_publish:
+          type: object
+          description: >-
+            An earlier attempt whose publish request failed but may have taken effect. The call then returns that
+            version, or fails with `failed_precondition` if the title has changed since.
+          properties:
+            ingest_id: {type: string}
+            last_version: {type: integer, description: From the grant of that attempt.}
+            manifest_sha256s: {type: array, items: {type: string}}
     IngestGrant:
       type: object
       properties:
@@ -596,9 +605,13 @@ components:
         name: {type: string}
         group: {oneOf: [{$ref: "#/components/schemas/GroupConfig"}, {type: "null"}]}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        last_version: {type: integer, description: The highest version that the title has had.}
     PublishIngestRequest:
       type: object
       properties:
+        superseded_version:
+          type: integer
+          description: A damaged version from the same sources that other content may replace without `replace`.
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
     GroupStorage:
       type: object

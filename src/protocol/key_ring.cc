@@ -66,6 +66,7 @@ Result<SignedText> ParseSignedText(std::string_view signed_text) {
 KeyRing KeyRing::Generate() {
   KeyRing ring{.cluster_id = absl::BytesToHexString(GenerateRandomBytes(16))};
   ring.active_key_id = ring.AddKey();
+  ring.etcd_password = absl::BytesToHexString(GenerateRandomBytes(kKeyLength));
   return ring;
 }
 
@@ -80,6 +81,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
     }
     KeyRing ring{.cluster_id = json.at("cluster_id"), .active_key_id = json.at("active_key_id")};
     if (json.value("is_for_gateways", false)) ring.scope = KeyScope::kGateway;
+    ring.etcd_password = json.value("etcd_password", "");
     for (const auto& entry : json.at("keys")) {
       const uint32_t key_id = entry.at("id");
       std::string key;
@@ -100,6 +102,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
 std::string KeyRing::Serialize() const {
   nlohmann::json json{{"format_version", kFormatVersion}, {"cluster_id", cluster_id}, {"active_key_id", active_key_id}};
   if (scope == KeyScope::kGateway) json["is_for_gateways"] = true;
+  if (!etcd_password.empty()) json["etcd_password"] = etcd_password;
   for (const auto& [key_id, key] : keys) {
     json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key.secret)}});
   }
@@ -115,6 +118,7 @@ uint32_t KeyRing::AddKey() {
 KeyRing KeyRing::DeriveGatewayRing() const {
   KeyRing ring = *this;
   ring.scope = KeyScope::kGateway;
+  ring.etcd_password.clear();
   for (auto& [key_id, key] : ring.keys) key.secret = key.gateway_secret;
   return ring;
 }

@@ -26,7 +26,7 @@ struct KeyRing {
     std::string gateway_secret;  // Derived once, because every backend request needs it.
   };
 
-  // Returns a ring with a random cluster id and one active key.
+  // Returns a ring with a random cluster id, a random password for etcd and one active key.
   static KeyRing Generate();
   static Result<KeyRing> Parse(std::string_view json_text);
   [[nodiscard]] std::string Serialize() const;
@@ -49,6 +49,9 @@ struct KeyRing {
   uint32_t active_key_id = 0;
   std::map<uint32_t, Key> keys;
   KeyScope scope = KeyScope::kCluster;
+  // The default of the head-ends' etcd.password. It is not rotated, since snapshots of etcd contain its hash. Empty in
+  // the gateways' ring and in files of version 0.2.0 and earlier.
+  std::string etcd_password;
 };
 
 }  // namespace stripecast

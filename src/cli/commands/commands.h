@@ -30,9 +30,20 @@ inline CLI::App& AddCommandGroup(CLI::App& parent, const std::string& name, cons
   return *parent.add_subcommand(name, description)->require_subcommand(0, 1);
 }
 
+// Returns an error message unless `text` is a decimal number. CLI11 would read a leading zero as octal.
+inline std::string CheckDecimalNumber(const std::string& text) {
+  const size_t start = text.find_first_not_of(" +-");
+  const bool has_prefix = start != std::string::npos && text[start] == '0' && start + 1 < text.size() &&
+                          std::isalnum(static_cast<unsigned char>(text[start + 1])) != 0;
+  return start == std::string::npos || has_prefix
+             ? fmt::format("{:?} is not a decimal number without leading zeros", text)
+             : "";
+}
+
 // Accepts a number from `minimum` to `maximum`. Unlike CLI::Range, it rejects NaN.
 inline CLI::Validator MakeRangeValidator(double minimum, double maximum) {
   const auto check_value = [=](const std::string& text) {
+    if (std::string error = CheckDecimalNumber(text); !error.empty()) return error;
     const double value = std::strtod(text.c_str(), nullptr);
     return value >= minimum && value <= maximum ? "" : fmt::format("{} is not from {} to {}", text, minimum, maximum);
   };

@@ -88,18 +88,19 @@ struct RemoveCommand {
 struct AbandonCommand {
   void AddOptions(CLI::App& app) {
     app.add_option("GROUP", group, "The group's index")->required();
-    app.add_flag("--accept-data-loss")
-        ->description("Confirm that the titles and positions on its disks are given up")
+    app.add_flag("--accept-data-loss", is_confirmed, "Confirm that the titles and positions on its disks are given up")
         ->required();
   }
 
   void Run(CommandContext& context) const {
+    if (!is_confirmed) throw CLI::ValidationError("--accept-data-loss", "it is false, so no group is abandoned");
     context.OpenSession(Role::kAdmin)
         .CallApi({.method = "POST", .target = fmt::format("/v1/groups/{}/abandon", group)});
     context.PrintResult({{"group", group}}, fmt::format("Abandoned group {}", group));
   }
 
   GroupIndex group = 0;
+  bool is_confirmed = false;
 };
 
 }  // namespace

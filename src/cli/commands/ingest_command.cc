@@ -2,6 +2,7 @@
 #include "cli/commands/ingest_plan.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
+#include "cli/commands/title_backup.h"
 #include "cli/commands/title_format.h"
 #include "client/ingest/title_client.h"
 #include "media/input/subtitle_file.h"
@@ -22,6 +23,28 @@ std::vector<std::string> FindUnsavedSubtitles(const PlannedTitle& title, const M
         "the subtitle file {} is left out: the title was saved without it; add it with --replace", input.name));
   }
   return warnings;
+}
+
+// Returns whether the media description `description` has every subtitle track of `other_description`.
+bool HasSubtitlesOf(const std::string& description, const std::string& other_description) {
+  proto::MediaDescription media;
+  proto::MediaDescription other_media;
+  if (!media.ParseFromString(description) || !other_media.ParseFromString(other_description)) return false;
+  // Another version of ingest may convert one source to other cues. Embedded tracks have an empty hash.
+  constexpr auto kGetSource = &proto::SubtitleTrack::source_sha256;
+  return std::ranges::all_of(other_media.subtitles(), [&](const proto::SubtitleTrack& track) {
+    return std::ranges::count(media.subtitles(), track.source_sha256(), kGetSource) >=
+           std::ranges::count(other_media.subtitles(), track.source_sha256(), kGetSource);
+  });
+}
+
+// Fails if the title with `manifest` lacks subtitles of the backup at `path`.
+Result<> CheckBackupIsSaved(const std::filesystem::path& path, const Manifest& manifest) {
+  const auto backup = OpenBackupRendition(path, /*rendition=*/0);
+  if (!backup) return ForwardError(backup);
+  if (HasSubtitlesOf(manifest.media_description, (*backup)->GetSummary().media_description)) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "the title exists with the backup's video but without its subtitles; restore them with --replace");
 }
 
 // A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
@@ -81,19 +104,27 @@ class IngestCommand {
     request.on_progress = [this, index](uint64_t done_bytes, uint64_t total_bytes) {
       UpdateProgress(index, done_bytes < total_bytes ? static_cast<double>(done_bytes) / total_bytes : 1);
     };
+    request.keeps_subtitles = [](const Manifest& saved, const Manifest& uploaded) {
+      return HasSubtitlesOf(uploaded.media_description, saved.media_description);
+    };
     client.IngestTitle(std::move(request), [&client, &title, store_result](Result<IngestResult> result) {
-      if (!result || !result->was_already_saved || title.subtitles.empty()) return store_result(std::move(result));
+      if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
+          (title.subtitles.empty() && !title.first_backup)) {
+        return store_result(std::move(result));
+      }
       // A title's source hashes cover only its video and audio.
-      const auto saved = std::make_shared<IngestResult>(std::move(*result));
+      const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
       const auto compare_subtitles = [&title, saved](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
-        saved->warnings = FindUnsavedSubtitles(title, manifest);
+        std::ranges::move(FindUnsavedSubtitles(title, manifest), std::back_inserter((*saved)->warnings));
+        const Result<> restored = title.first_backup ? CheckBackupIsSaved(*title.first_backup, manifest) : Result<>();
+        if (!restored) *saved = ForwardError(restored);
         return std::string();
       };
       client.ExportTitle({.name = title.name, .on_manifest = compare_subtitles},
                          [saved, store_result](const Result<proto::TitleInfo>& fetched) {
-                           if (!fetched)
-                             saved->warnings.push_back("cannot check that the title has its subtitle files: " +
-                                                       fetched.error().message);
+                           if (!fetched && *saved)
+                             (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
+                                                          fetched.error().message);
                            store_result(*saved);
                          });
     });

@@ -15,6 +15,7 @@ Result<> AddBackup(const std::filesystem::path& path, PlannedTitle& title) {
   const Result<proto::TitleInfo> stored = ReadBackupTitle(path);
   if (!stored) return ForwardError(stored);
   title.name = stored->name();
+  if (title.renditions.empty()) title.first_backup = path;
   for (int index = 0; index < stored->renditions_size(); ++index) {
     title.renditions.emplace_back([path, index] { return OpenBackupRendition(path, index); });
     title.source_bytes += stored->renditions(index).data_bytes();

@@ -8,7 +8,8 @@ struct PlannedTitle {
   std::string name;
   std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
   std::vector<UnitSourceFactory> renditions;
-  std::vector<TrackInput> subtitles;  // The subtitle files that the first rendition gets.
+  std::vector<TrackInput> subtitles;                  // The subtitle files that the first rendition gets.
+  std::optional<std::filesystem::path> first_backup;  // Set if the first rendition comes from a backup.
   std::vector<std::string> warnings;
   uint64_t source_bytes = 0;
   Result<> validity;  // An error if a source is invalid, or the name is invalid or belongs to an earlier title.

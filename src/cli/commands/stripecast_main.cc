@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <span>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
@@ -21,6 +22,28 @@ void AddAllCommands(CLI::App& app, CommandContext& context) {
   }
 }
 
+// An unset shell variable must not select group 0, the default cluster or any other default.
+void AddValueChecks(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    // A flag has no value, and ValidateTitleName explains an empty title.
+    if (option->get_items_expected_max() == 0 || option->check_lname("title")) continue;
+    const std::string type_name = option->get_type_name();
+    if (type_name == "INT" || type_name == "UINT" || type_name == "FLOAT") option->check(CheckDecimalNumber);
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* command : app.get_subcommands({})) AddValueChecks(*command);
+}
+
+// CLI11 reads "--name=" as "--name", which sets a flag or takes the next argument as the value.
+void RejectEmptyAssignments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument), "the value is empty");
+    }
+  }
+}
+
 int RunCli(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecast"));
   spdlog::set_pattern("%n: %l: %v");
@@ -34,9 +57,11 @@ int RunCli(int argc, char** argv) {
   app.set_version_flag("--version", STRIPECAST_VERSION);
   CommandContext context(app);
   AddAllCommands(app, context);
+  AddValueChecks(app);
 
   // A failure ends the process without destroying `context`, which would wait for a worker that is blocked on a pipe.
   try {
+    RejectEmptyAssignments({argv, static_cast<size_t>(argc)});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;

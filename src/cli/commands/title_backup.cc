@@ -38,13 +38,20 @@ class BackupReader : public UnitSource {
 
   [[nodiscard]] const proto::TitleInfo& title() const { return title_; }
 
+  // Fails if anything follows the last rendition. Call it once, instead of SeekToRendition.
+  Result<> CheckFileEnd() {
+    if (auto skipped = SkipRenditions(title_.renditions_size()); !skipped) return skipped;
+    if (offset_ >= file_.size()) return {};
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the backup of \"{}\" ends at byte {}, but the file has {} bytes; a file holds one backup, so "
+                     "split joined ones at that byte",
+                     title_.name(), offset_, file_.size());
+  }
+
   // Call it once, before the first unit.
   Result<> SeekToRendition(int rendition) {
     if (rendition >= title_.renditions_size()) return MakeCorruptionError();
-    for (int index = 0; index < rendition; ++index) {
-      if (const Result<Buffer> record = ReadRecord(); !record) return ForwardError(record);
-      offset_ += title_.renditions(index).data_bytes();
-    }
+    if (auto skipped = SkipRenditions(rendition); !skipped) return skipped;
     const Result<Buffer> record = ReadRecord();
     Result<Manifest> manifest = record ? Manifest::Parse(record->span()) : ForwardError(record);
     if (!manifest) return ForwardError(manifest);
@@ -70,6 +77,14 @@ class BackupReader : public UnitSource {
  private:
   [[nodiscard]] std::unexpected<Error> MakeCorruptionError() const {
     return MakeError(ErrorCode::kInvalidArgument, "the backup is corrupt near byte {}", offset_);
+  }
+
+  Result<> SkipRenditions(int rendition_count) {
+    for (int index = 0; index < rendition_count; ++index) {
+      if (const Result<Buffer> record = ReadRecord(); !record) return ForwardError(record);
+      offset_ += title_.renditions(index).data_bytes();
+    }
+    return {};
   }
 
   Result<Buffer> ReadVerified(uint64_t size, Checksum checksum) {
@@ -113,6 +128,7 @@ bool IsBackupFile(const std::filesystem::path& path) {
 Result<proto::TitleInfo> ReadBackupTitle(const std::filesystem::path& path) {
   const auto reader = BackupReader::Open(path);
   if (!reader) return ForwardError(reader);
+  if (const Result<> checked = (*reader)->CheckFileEnd(); !checked) return ForwardError(checked);
   return (*reader)->title();
 }
 

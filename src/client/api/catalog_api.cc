@@ -44,6 +44,7 @@ void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Duration 
                              Completion<proto::IngestGrant> done) {
   Json body = ConvertMessageToJson(request);
   body.erase("name");
+  if (!request.has_retried_publish()) body.erase("retried_publish");
   CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body), timeout}, std::move(done));
 }
 
@@ -53,8 +54,9 @@ void CatalogApi::RenewIngest(const proto::IngestGrant& grant, Completion<> done)
 
 void CatalogApi::PublishIngest(const proto::IngestGrant& grant, const proto::PublishIngestRequest& request,
                                Completion<proto::TitleInfo> done) {
-  CallApi(client_, {"POST", GetIngestPath(grant) + "/publish", ConvertMessageToJson(request), kPublishTimeout},
-          std::move(done));
+  Json body = ConvertMessageToJson(request);
+  if (request.superseded_version() == 0) body.erase("superseded_version");
+  CallApi(client_, {"POST", GetIngestPath(grant) + "/publish", std::move(body), kPublishTimeout}, std::move(done));
 }
 
 void CatalogApi::AbortIngest(const proto::IngestGrant& grant, Completion<> done) {

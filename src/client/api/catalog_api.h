@@ -47,7 +47,7 @@ class CatalogApi {
   void SetGroupDraining(GroupIndex group, bool is_draining, Completion<> done);
   void StartRebalance(Completion<> done);
   void GetSummary(Completion<proto::CatalogSummary> done);
-  // Merges the nodes' markers into a catalog from an old etcd backup. An empty catalog is restored automatically.
+  // Waits until the catalog is complete and confirmed by the nodes. The restore itself needs no call.
   void RestoreCatalog(Completion<proto::RestoreReport> done);
 
  private:

@@ -27,12 +27,16 @@ struct IngestRequest {
   std::vector<UnitSourceFactory> renditions;
   bool replace = false;          // Publish a new version if the name exists.
   ProgressObserver on_progress;  // Optional.
+  // Returns whether the second manifest has every subtitle track of the first. A repair whose units differ from the
+  // damaged version's replaces it only if so. Without this function, such a repair fails.
+  std::function<bool(const Manifest& saved, const Manifest& uploaded)> keeps_subtitles;
 };
 
 struct IngestResult {
   proto::TitleInfo title;
   bool was_already_saved = false;  // The name existed with the same sources, so nothing was written.
   std::vector<std::string> warnings;
+  bool has_saved_manifest = false;  // A repair has kept a manifest of the title, with its subtitles, for the source's.
 };
 
 struct ExportRequest {

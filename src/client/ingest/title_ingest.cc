@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/sha256.h"
 #include "client/ingest/rendition_info.h"
 #include "client/ingest/rendition_upload.h"
 #include "client/ingest/title_operations.h"
@@ -48,10 +49,13 @@ class Ingest {
       if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);
       if (grant->has_existing_title()) co_return IngestResult{grant->existing_title(), failure_count_ == 0};
 
+      if (grant->last_version() <= begin_request_.retried_publish().last_version()) {
+        begin_request_.clear_retried_publish();  // It has had no effect, and the grant has aborted it.
+      }
       result = co_await WriteAndPublish(*grant);
       if (result) break;
       // A publish whose response was lost may have succeeded. The abort then does nothing, and the next attempt finds
-      // the title.
+      // the title by `retried_publish`.
       co_await CallAsync(&CatalogApi::AbortIngest, context_.catalog, *grant);
       if (!IsClusterFailure(result.error())) break;
       begin_request_.add_excluded_groups(grant->group().group());
@@ -61,8 +65,9 @@ class Ingest {
 
  private:
   [[nodiscard]] bool IsClusterFailure(const Error& error) const {
-    return !has_source_failed_ && error.code != ErrorCode::kInvalidArgument &&
-           error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kPermissionDenied;
+    return !has_source_failed_ && error.code != ErrorCode::kAlreadyExists &&
+           error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kUnauthenticated &&
+           error.code != ErrorCode::kPermissionDenied;
   }
 
   Task<proto::IngestGrant> BeginAttempt() {
@@ -112,8 +117,53 @@ class Ingest {
     }
   }
 
+  // Returns the manifest of rendition `index` of `title` from any node that has it.
+  Task<Manifest> FetchSavedManifest(const proto::TitleLocation& title, int index) {
+    for (const proto::ReplicaLocation& location : title.replicas()) {
+      if (std::cmp_not_equal(location.replica().rendition(), index) || !IsValidLocation(location)) continue;
+      ReplicaReader reader(context_.loop, context_.nodes, location);
+      const auto bytes = co_await reader.FetchManifest(title.title().renditions(index).manifest_sha256());
+      if (bytes) co_return Manifest::Parse(bytes->span());
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "no node has the manifest of rendition {}", index);
+  }
+
+  // Makes `manifest` that of the damaged `title` if their units are equal. Returns whether it then has all subtitles
+  // of that rendition.
+  Task<bool> ReconcileManifest(const proto::TitleLocation& title, int index, Manifest& manifest, IngestResult& result) {
+    if (index >= title.title().renditions_size()) co_return false;
+    if (ComputeSha256(AsBytes(manifest.Serialize())) == title.title().renditions(index).manifest_sha256()) {
+      co_return true;
+    }
+    auto saved = co_await FetchSavedManifest(title, index);
+    if (!saved) co_return false;
+    if (saved->sha256 != manifest.sha256 || saved->unit_lengths != manifest.unit_lengths) {
+      co_return request_.keeps_subtitles&& request_.keeps_subtitles(*saved, manifest);
+    }
+    manifest = std::move(*saved);
+    result.has_saved_manifest = true;
+    co_return true;
+  }
+
+  void RecordPublishAttempt(const proto::IngestGrant& grant, const proto::PublishIngestRequest& request) {
+    if (!begin_request_.has_retried_publish()) {
+      begin_request_.mutable_retried_publish()->set_last_version(grant.last_version());
+    }
+    proto::RetriedPublish& retry = *begin_request_.mutable_retried_publish();
+    retry.set_ingest_id(grant.ingest_id());
+    retry.clear_manifest_sha256s();
+    for (const auto& rendition : request.renditions()) retry.add_manifest_sha256s(rendition.manifest_sha256());
+  }
+
   Task<IngestResult> WriteAndPublish(const proto::IngestGrant& grant) {
     const auto renewal = RenewPeriodically(grant);
+    proto::TitleLocation damaged_title;
+    if (!request_.replace && !begin_request_.source_sha256s().empty()) {
+      auto located =
+          co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
+      if (!located && located.error().code != ErrorCode::kNotFound) co_return ForwardError(located);
+      if (located) damaged_title = std::move(*located);
+    }
     const std::function<void(size_t)> on_written = [this, done_bytes = uint64_t{0}](size_t length) mutable {
       done_bytes += length;
       if (request_.on_progress)
@@ -121,6 +171,7 @@ class Ingest {
     };
     IngestResult result;
     proto::PublishIngestRequest publish_request;
+    publish_request.set_superseded_version(damaged_title.title().version());
     for (int index = 0; std::cmp_less(index, sources_.size()); ++index) {
       proto::ReplicaLocation location;
       *location.mutable_group() = grant.group();
@@ -130,9 +181,11 @@ class Ingest {
       }
 
       ReplicaWriter writer(context_.loop, context_.nodes, location);
-      const auto rendition = co_await UploadRendition(context_.loop, std::move(sources_[index]), writer, on_written);
+      auto rendition = co_await UploadRendition(context_.loop, std::move(sources_[index]), writer, on_written);
       has_source_failed_ = !rendition && !writer.has_failed();
       if (!rendition) co_return ForwardError(rendition);
+      const auto keeps_subtitles = co_await ReconcileManifest(damaged_title, index, rendition->manifest, result);
+      if (!*keeps_subtitles) publish_request.clear_superseded_version();
       const auto prepared = co_await writer.PrepareReplica(rendition->manifest);
       if (!prepared) co_return ForwardError(prepared);
 
@@ -145,6 +198,7 @@ class Ingest {
       }
     }
 
+    RecordPublishAttempt(grant, publish_request);
     auto title =
         co_await CallAsync<proto::TitleInfo>(&CatalogApi::PublishIngest, context_.catalog, grant, publish_request);
     if (!title) co_return ForwardError(title);

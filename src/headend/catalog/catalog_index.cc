@@ -15,9 +15,14 @@ const proto::TitleRecord* FindTitle(const auto& titles, auto id) {
   return title == titles.end() ? nullptr : title->second;
 }
 
+std::optional<GroupIndex> GetTombstoneGroup(const proto::TitleRecord& title) {
+  return title.has_tombstone_group() ? std::optional(title.tombstone_group()) : std::nullopt;
+}
+
 }  // namespace
 
 const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint64_t sequence) {
+  NormalizeCurrentVersion(title);  // Records of version 0.2.0 have no `lost_version`.
   Entry& entry = entries_[title.name()];
   if (const std::string name = NormalizeTitleName(title.name()); name != title.name()) {
     unnormalized_names_[name].insert(title.name());
@@ -36,10 +41,17 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
     pending_replicas_.erase(id);
   }
 
+  if (const auto names = tombstone_names_.find(GetTombstoneGroup(entry.title)); names != tombstone_names_.end()) {
+    names->second.erase(title.name());
+    if (names->second.empty()) tombstone_names_.erase(names);
+  }
+
   entry = {std::move(title), sequence};
+  if (DependsOnTombstone(entry.title)) tombstone_names_[GetTombstoneGroup(entry.title)].insert(entry.title.name());
   CountBytes(entry.title, 1);
   prepared_names_.erase(entry.title.name());
-  if (entry.title.prepared_viewer_count() != 0) prepared_names_.insert(entry.title.name());
+  if (entry.title.prepared_viewer_count() != 0 && entry.title.current_version() != 0)
+    prepared_names_.insert(entry.title.name());
   titles_by_id_[TitleId{entry.title.title_id()}] = &entry.title;
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);

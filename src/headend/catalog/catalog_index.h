@@ -56,6 +56,9 @@ class CatalogIndex {
     return pending_replicas_;
   }
   [[nodiscard]] const std::set<std::string>& prepared_names() const { return prepared_names_; }
+  // The names of the titles for which DependsOnTombstone holds, by their `tombstone_group`. No set is empty.
+  using NamesByGroup = std::map<std::optional<GroupIndex>, std::set<std::string>>;
+  [[nodiscard]] const NamesByGroup& tombstone_names() const { return tombstone_names_; }
 
  private:
   // `sign` is 1 to add the title's bytes and -1 to subtract them.
@@ -69,6 +72,7 @@ class CatalogIndex {
   std::map<GroupIndex, GroupContents> groups_;
   std::map<ReplicaId, const proto::TitleRecord*> pending_replicas_;
   std::set<std::string> prepared_names_;
+  NamesByGroup tombstone_names_;
   CatalogTotals totals_;
 };
 

@@ -28,7 +28,7 @@ Result<> CheckSlotCount(const proto::GroupConfig& group, SlotMask slots) {
 
 // Of two titles with one name, the one with the greater rank keeps it.
 auto GetNameRank(const proto::TitleRecord& title) {
-  return std::pair(title.marker_epoch(), title.current_version() != 0);
+  return std::pair(title.marker_epoch(), GetNamedVersion(title) != 0);
 }
 
 }  // namespace

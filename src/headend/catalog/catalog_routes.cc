@@ -42,8 +42,17 @@ Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
   const std::string name = call.GetParameter("name");
   if (const auto valid = ValidateTitleName(name); !valid) return ForwardError(valid);
   const proto::TitleRecord* title = context.store.FindByName(name);
-  const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
+  if (title == nullptr) return MakeTitleNotFoundError(name);
+  if (const auto known = CheckCurrentVersionIsKnown(*title); !known) return ForwardError(known);
+  const proto::TitleInfo* version = FindCurrentVersion(*title);
   if (version == nullptr) return MakeTitleNotFoundError(name);
+  const auto is_in_restored_group = [&context](const proto::ReplicaRecord& replica) {
+    const GroupView* group = context.cluster.FindGroup(replica.info().group());
+    return IsPublished(replica) && group != nullptr && context.IsRestored(*group);
+  };
+  if (std::ranges::none_of(title->replicas(), is_in_restored_group)) {
+    if (const auto complete = context.CheckComplete(); !complete) return ForwardError(complete);
+  }
   return ConvertMessageToJson(context.LocateVersion(*title, *version));
 }
 

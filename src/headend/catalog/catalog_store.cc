@@ -4,6 +4,7 @@
 
 #include "headend/catalog/title_edits.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
@@ -30,26 +31,41 @@ CatalogStore::CatalogStore(EventLoop& loop, KeyValueStore& store)
 }
 
 void CatalogStore::UpdateTitle(std::string name, TitleEdit edit, Completion<> done) {
-  QueueUpdate(
-      [this, name = std::move(name), edit = std::move(edit)]() -> Result<> {
-        proto::TitleRecord new_title;
-        const proto::TitleRecord* previous =
-            batch_.titles.contains(name) ? &batch_.titles[name] : index_.FindByExactName(name);
-        if (previous == nullptr) {
-          new_title.set_name(name);
-          new_title.set_title_id(loop_.GenerateRandom());
-          previous = &new_title;
-        }
-        Draft draft{*previous};
-        if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title, state_.stamp().epoch())) {
-          return edited;
-        }
-        for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
-        batch_.byte_count += draft.title.ByteSizeLong();
-        batch_.titles[name] = std::move(draft.title);
-        return {};
-      },
-      std::move(done));
+  QueueUpdate([this, name = std::move(name), edit = std::move(edit)] { return AddEditToBatch(name, edit); },
+              std::move(done));
+}
+
+void CatalogStore::UpdateNamedTitle(std::string name, bool prefers_exact_name, TitleEdit edit, Completion<> done) {
+  QueueUpdate([this, name = std::move(name), prefers_exact_name,
+               edit = std::move(edit)] { return AddEditToBatch(ResolveName(name, prefers_exact_name), edit); },
+              std::move(done));
+}
+
+std::string CatalogStore::ResolveName(const std::string& name, bool prefers_exact_name) const {
+  if (prefers_exact_name && index_.FindByExactName(name) != nullptr) return name;
+  if (const proto::TitleRecord* title = index_.FindByName(name)) return title->name();
+  const std::string normalized_name = NormalizeTitleName(name);
+  for (const auto& [uncommitted_name, title] : batch_.titles) {
+    if (NormalizeTitleName(uncommitted_name) == normalized_name) return uncommitted_name;
+  }
+  return name;
+}
+
+Result<> CatalogStore::AddEditToBatch(const std::string& name, const TitleEdit& edit) {
+  proto::TitleRecord new_title;
+  const proto::TitleRecord* previous =
+      batch_.titles.contains(name) ? &batch_.titles[name] : index_.FindByExactName(name);
+  if (previous == nullptr) {
+    new_title.set_name(name);
+    new_title.set_title_id(loop_.GenerateRandom());
+    previous = &new_title;
+  }
+  Draft draft{*previous};
+  if (auto edited = edit(draft); !edited || !FinishEdit(*previous, draft.title, state_.stamp().epoch())) return edited;
+  for (const Condition& condition : draft.conditions) batch_.conditions.emplace(condition.key, condition);
+  batch_.byte_count += draft.title.ByteSizeLong();
+  batch_.titles[name] = std::move(draft.title);
+  return {};
 }
 
 void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
@@ -66,7 +82,7 @@ void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
 
 Result<> CatalogStore::CheckComplete() const {
   if (auto restored = check_groups_(); !restored) return restored;
-  if (state_.is_complete() && is_compared_with_nodes_) return {};
+  if (state_.is_complete() && is_compared_with_witnesses_) return {};
   return MakeError(ErrorCode::kUnavailable,
                    "the catalog is being compared with the nodes, which needs a majority of each group");
 }

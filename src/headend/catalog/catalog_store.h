@@ -38,6 +38,9 @@ class CatalogStore final : public CatalogView {
 
   // Concurrent updates share a transaction. After kUnavailable, the outcome is unknown.
   void UpdateTitle(std::string name, TitleEdit edit, Completion<> done);
+  // As above, for the record that a user means by `name`, in any Unicode normalization. With `prefers_exact_name`, an
+  // exact match is taken even if it is deleted.
+  void UpdateNamedTitle(std::string name, bool prefers_exact_name, TitleEdit edit, Completion<> done);
   void UpdateState(StateEdit edit, Completion<> done);
 
   [[nodiscard]] const CatalogIndex& index() const { return index_; }
@@ -49,8 +52,11 @@ class CatalogStore final : public CatalogView {
   void ObserveStamp(const proto::CatalogStamp& stamp);
   // Returns whether that read is pending.
   [[nodiscard]] bool HasUnexplainedStamp() const { return !unexplained_stamps_.empty(); }
-  // Until the first call, this process may have read a restored snapshot, so no group counts as restored.
-  void MarkComparedWithNodes() { is_compared_with_nodes_ = true; }
+  // A process that has just started may have read a restored snapshot. The catalog is not complete until the witnesses
+  // have accepted its stamp, and until then a group counts as restored only if a read quorum of it has.
+  void MarkComparedWithWitnesses() { is_compared_with_witnesses_ = true; }
+  void MarkComparedWithGroup(uint64_t group_id) { compared_group_ids_.insert(group_id); }
+  [[nodiscard]] bool IsComparedWithGroup(uint64_t group_id) const { return compared_group_ids_.contains(group_id); }
   // CheckComplete also requires `check_groups`, which compares the catalog with the cluster's records.
   void SetGroupCheck(std::function<Result<>()> check_groups) { check_groups_ = std::move(check_groups); }
   // Fails with kUnavailable if the catalog of `epoch` has been discarded.
@@ -63,7 +69,7 @@ class CatalogStore final : public CatalogView {
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
   [[nodiscard]] bool IsGroupRestored(uint64_t group_id) const override {
-    return is_compared_with_nodes_ && usable_group_ids_.contains(group_id);
+    return (is_compared_with_witnesses_ || IsComparedWithGroup(group_id)) && usable_group_ids_.contains(group_id);
   }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
     return index_.FindByName(name);
@@ -90,6 +96,8 @@ class CatalogStore final : public CatalogView {
     size_t byte_count = 0;
   };
 
+  [[nodiscard]] std::string ResolveName(const std::string& name, bool prefers_exact_name) const;
+  Result<> AddEditToBatch(const std::string& name, const TitleEdit& edit);
   void QueueUpdate(std::function<Result<>()> add_to_batch, Completion<> done);
   void ScheduleNextOperation(Duration write_delay = {});
   void RunNextOperation();
@@ -115,7 +123,8 @@ class CatalogStore final : public CatalogView {
   std::set<uint64_t> usable_group_ids_;  // Of the groups that are restored and not removed.
   uint64_t writer_id_;
   std::vector<proto::CatalogStamp> unexplained_stamps_;  // Observed, and not included in that of `state_`.
-  bool is_compared_with_nodes_ = false;
+  bool is_compared_with_witnesses_ = false;
+  std::set<uint64_t> compared_group_ids_;
   std::function<Result<>()> check_groups_ = [] { return Result<>(); };
   bool needs_read_ = true;
   // One read or transaction runs at a time.

@@ -10,14 +10,14 @@
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
+#include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
 using StateDraft = CatalogStore::StateDraft;
 
-// The nodes of all groups register within this time of each other.
-constexpr Duration kRegistrationWindow = 8s;
+constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kFormationTimeout = 5s;
 constexpr Duration kFormationPollInterval = 50ms;
 constexpr size_t kMaxErasedRecordsPerStep = 256;
@@ -47,7 +47,11 @@ GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController&
   controller.SetStampSource([&store = context.store]() -> const auto& { return store.state().stamp(); });
   context.store.SetGroupCheck(std::bind_front(&CatalogContext::CheckGroupsAreRestored, &context));
   context.headend.api.AddRoute("POST", "/v1/groups/{group}/abandon", Role::kAdmin,
-                               std::bind_front(&GroupDirectory::AbandonGroup, this));
+                               [this](const ApiCall& call) { calls_.AddTask(AnswerAbandonment(call)); });
+  context.headend.rpc_server.AddMethod<proto::ProbeGroupRequest>(
+      Role::kServer, [this](const auto& request, RpcResponder responder) {
+        calls_.AddTask(RespondWithResult(std::move(responder), ProbeGroup(request.group())));
+      });
 }
 
 void GroupDirectory::StartStep() {
@@ -144,7 +148,49 @@ Task<> GroupDirectory::ApplyRemovals() {
   for (const ReplicaId id : replica_ids) {
     commits.AddTask(CallAsync(&CatalogContext::UpdateReplica, context_, id, erase_record));
   }
+  CopyTombstones(commits);
   co_return co_await commits.WaitForResult();
+}
+
+const GroupView* GroupDirectory::FindTombstoneTarget() const {
+  const GroupView* target = nullptr;
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (group.config.is_draining() || !context_.IsRestored(group)) continue;
+    if (target == nullptr || std::popcount(group.unreachable_slots) < std::popcount(target->unreachable_slots)) {
+      target = &group;
+    }
+  }
+  return target;
+}
+
+bool GroupDirectory::IsTombstoneAtRisk(std::optional<GroupIndex> group) const {
+  return std::ranges::any_of(context_.store.state().stamp().groups(), [&](const proto::GroupEntry& entry) {
+    const GroupView* view = context_.cluster.FindGroup(entry.group());
+    return group.value_or(entry.group()) == entry.group() &&
+           (entry.is_removed() || (view != nullptr && view->config.is_draining()));
+  });
+}
+
+void GroupDirectory::CopyTombstones(TaskGroup& commits) {
+  const GroupView* target = FindTombstoneTarget();
+  if (target == nullptr || !target->is_owned) return;
+  std::vector<std::pair<std::string, uint64_t>> revisions;
+  for (const auto& [group, names] : context_.store.index().tombstone_names()) {
+    if (!IsTombstoneAtRisk(group)) continue;
+    for (const std::string& name : names | std::views::take(kMaxErasedRecordsPerStep - revisions.size())) {
+      revisions.emplace_back(name, context_.store.index().FindByExactName(name)->revision());
+    }
+  }
+  for (const auto& [name, revision] : revisions) {
+    const CatalogStore::TitleEdit add_tombstone = [this, revision = revision,
+                                                   config = target->config](CatalogStore::Draft& draft) {
+      if (draft.title.revision() == revision) {
+        AddTombstone(draft.title, ReplicaId{context_.loop.GenerateRandom()}, config);
+      }
+      return context_.CheckComplete();
+    };
+    commits.AddTask(CallAsync(&CatalogStore::UpdateTitle, context_.store, name, add_tombstone));
+  }
 }
 
 Task<> GroupDirectory::GuardFormation(Completion<> done) {
@@ -185,6 +231,12 @@ Result<> GroupDirectory::StartRemoval(GroupIndex index) {
       return MakeError(ErrorCode::kUnavailable, "group {} has not stored the last change of \"{}\" yet",
                        replica.info().group(), title->name());
     }
+    const auto& tombstone_names = context_.store.index().tombstone_names();
+    if ((tombstone_names.contains(index) || tombstone_names.contains(std::nullopt)) &&
+        FindTombstoneTarget() != nullptr) {
+      return MakeError(ErrorCode::kUnavailable, "the deletions that group {} has recorded are being copied; retry",
+                       index);
+    }
     return context_.CheckGroupIsEmpty(index);
   };
   if (auto removable = check_group(); !removable) return removable;
@@ -198,31 +250,90 @@ Result<> GroupDirectory::StartRemoval(GroupIndex index) {
   return MakeError(ErrorCode::kUnavailable, "the removal of group {} is being recorded on the nodes; retry", index);
 }
 
-void GroupDirectory::AbandonGroup(const ApiCall& call) {
+Task<> GroupDirectory::AnswerAbandonment(ApiCall call) {
   const std::string text = call.GetParameter("group");
-  const auto abandon = [this, text](StateDraft& draft) -> Result<> {
-    GroupIndex index = 0;
-    const bool is_number = absl::SimpleAtoi(text, &index);
-    const proto::GroupEntry* entry = FindGroupEntry(draft.state.stamp(), index);
-    const GroupView* group = context_.cluster.FindGroup(index);
-    if (!is_number || (entry == nullptr && group == nullptr)) {
-      return MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text);
+  const Result<> result = co_await AbandonGroup(text);
+  result ? call.Reply({{"message", fmt::format("group {} is abandoned", text)}}) : call.Fail(ForwardError(result));
+  co_return {};
+}
+
+Task<> GroupDirectory::AbandonGroup(std::string index_text) {
+  Result<> result = co_await CallAsync(&ClusterController::AwaitCurrentState, controller_);
+  if (result) result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+  if (!result) co_return result;
+  controller_.view().RefreshView();
+  GroupIndex index = 0;
+  const bool is_number = absl::SimpleAtoi(index_text, &index);
+  const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), index);
+  const GroupView* group = context_.cluster.FindGroup(index);
+  const bool may_be_registering = context_.loop.Now() - context_.store.load_time() < kRegistrationWindow;
+  if (!is_number || (entry == nullptr && group == nullptr && !may_be_registering)) {
+    co_return MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", index_text);
+  }
+  if (entry == nullptr || !entry->is_removed()) {
+    const uint64_t group_id = entry != nullptr ? entry->group_id() : group != nullptr ? group->config.group_id() : 0;
+    const CatalogStore::StateEdit abandon = [&store = context_.store, index, group_id,
+                                             epoch = context_.store.state().stamp().epoch()](StateDraft& draft) {
+      MarkRemoved(draft.state, index, group_id);
+      return store.CheckEpoch(epoch);
+    };
+    if (group != nullptr) result = co_await CheckGroupIsLost(index);
+    if (result && may_be_registering) {
+      result = MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
     }
-    if (entry != nullptr && entry->is_removed()) return {};
-    if (group != nullptr && std::popcount(group->unreachable_slots) <= 1) {
-      return MakeError(ErrorCode::kFailedPrecondition,
-                       "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
-    }
-    if (context_.loop.Now() - context_.store.load_time() < kRegistrationWindow) {
-      return MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
-    }
-    MarkRemoved(draft.state, index, entry != nullptr ? entry->group_id() : group->config.group_id());
-    return {};
-  };
-  context_.store.UpdateState(abandon, [call, text](const Result<>& result) {
-    if (!result) return call.Fail(ForwardError(result));
-    call.Reply({{"message", fmt::format("group {} is abandoned", text)}});
-  });
+    if (result) result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, abandon);
+    if (!result) co_return result;
+  }
+  // Every node that answers stores the removal. Another lost group must not prevent this one's abandonment.
+  const auto indexes = context_.cluster.GetGroups() | std::views::keys;
+  const std::set<GroupIndex> groups(indexes.begin(), indexes.end());
+  const auto stored = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/true);
+  co_return stored ? Result<>() : ForwardError(stored);
+}
+
+Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
+  proto::ProbeGroupRequest request;
+  request.set_group(index);
+  std::vector<Task<proto::GroupProbe>> probes;
+  for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
+    probes.push_back(
+        CallRpc<proto::GroupProbe>(context_.headend.rpc_client, headend.rpc_address(), request, kProbeTimeout));
+  }
+  SlotMask live_slots = 0;
+  Result<> probed;
+  for (const Task<proto::GroupProbe>& call : probes) {
+    const auto probe = co_await call;
+    if (probe) live_slots |= probe->answering_slots();
+    if (!probe) probed = ForwardError(probe);
+  }
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (group == nullptr) co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
+  const int slot_count = group->config.slots_size();
+  if (std::popcount(live_slots) + 1 >= slot_count) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
+  }
+  if (!probed) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot abandon group {}: a running head-end, which may reach its nodes, does not answer: {}",
+                        index, probed.error().message);
+  }
+  // Only a majority can suspect a slot.
+  if (std::popcount(live_slots) >= GetMajority(slot_count) && std::popcount(group->suspected_slots) <= 1) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
+                        index, std::popcount(live_slots));
+  }
+  co_return {};
+}
+
+Task<proto::GroupProbe> GroupDirectory::ProbeGroup(GroupIndex index) {
+  const std::set<GroupIndex> groups{index};
+  auto accepting_slots = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/false);
+  if (!accepting_slots) co_return ForwardError(accepting_slots);
+  proto::GroupProbe probe;
+  probe.set_answering_slots((*accepting_slots)[index]);
+  co_return probe;
 }
 
 }  // namespace stripecast

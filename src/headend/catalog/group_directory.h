@@ -1,5 +1,6 @@
 #pragma once
 
+#include "headend/catalog/refresh.pb.h"
 #include "headend/catalog/rollback_detector.h"
 #include "headend/cluster/cluster_controller.h"
 
@@ -30,7 +31,17 @@ class GroupDirectory {
   // Waits until the cluster's records have every index that was ever used, and the nodes know every group.
   Task<> GuardFormation(Completion<> done);
   Result<> StartRemoval(GroupIndex index);
-  void AbandonGroup(const ApiCall& call);
+  // Returns the group that gets the tombstones of draining and removed groups, or null if there is none.
+  [[nodiscard]] const GroupView* FindTombstoneTarget() const;
+  // Returns whether a title whose only tombstone is in `group`, or in an unknown one, needs another.
+  [[nodiscard]] bool IsTombstoneAtRisk(std::optional<GroupIndex> group) const;
+  void CopyTombstones(TaskGroup& commits);
+
+  Task<> AnswerAbandonment(ApiCall call);
+  Task<> AbandonGroup(std::string index_text);
+  // Fails unless two slots of the group are out of reach of every live head-end, and of their peers.
+  Task<> CheckGroupIsLost(GroupIndex index);
+  Task<proto::GroupProbe> ProbeGroup(GroupIndex index);
 
   const CatalogContext& context_;
   ClusterController& controller_;
@@ -39,6 +50,7 @@ class GroupDirectory {
   TimePoint last_adoption_time_;
   TaskGroup step_;
   TaskGroup formations_;
+  TaskGroup calls_;
 };
 
 }  // namespace stripecast

@@ -27,16 +27,6 @@ Result<uint64_t> GetIngestId(const ApiCall& call) {
   return std::to_underlying(*id);
 }
 
-// Returns the stored form of the name in the call's path. A call that names a version or an ingest may be a repetition,
-// so it stays with an exact match even if that title has been deleted.
-std::string ResolveTitleName(const CatalogIndex& index, const ApiCall& call) {
-  std::string name = call.GetParameter("name");
-  const bool is_repeatable = !call.GetParameter("version").empty() || !call.GetParameter("ingest_id").empty();
-  if (is_repeatable && index.FindByExactName(name) != nullptr) return name;
-  const proto::TitleRecord* title = index.FindByName(name);
-  return title == nullptr ? name : title->name();
-}
-
 Result<Json> HandleRenew(const ApiCall& call, Draft& draft) {
   const auto id = GetIngestId(call);
   if (const auto renewed = id ? RenewIngest(draft.title, *id) : ForwardError(id); !renewed)
@@ -72,24 +62,29 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
   const bool changes_version = endpoint.pattern.empty() || endpoint.pattern.ends_with("/publish");
   endpoint.pattern.insert(0, "/v1/titles/{name}");
   context_.headend.api.AddRoute(method, endpoint, role, [this, handler, changes_version](const ApiCall& call) {
-    const std::string name = ResolveTitleName(context_.store.index(), call);
-    if (const auto valid = ValidateTitleName(name); !valid) return call.Fail(ForwardError(valid));
+    const auto name = std::make_shared<std::string>(call.GetParameter("name"));
+    if (const auto valid = ValidateTitleName(*name); !valid) return call.Fail(ForwardError(valid));
+    // A call that names a version or an ingest may be a repetition, for a title that has been deleted since.
+    const bool is_repeatable = !call.GetParameter("version").empty() || !call.GetParameter("ingest_id").empty();
     const auto response = std::make_shared<Json>();
-    const auto edit = [this, handler, call, response](Draft& draft) -> Result<> {
-      const Result<> complete = context_.CheckComplete();
+    const auto edit = [this, handler, call, name, response](Draft& draft) -> Result<> {
+      *name = draft.title.name();
+      Result<> complete = context_.CheckComplete();
+      if (complete) complete = CheckCurrentVersionIsKnown(draft.title);
       Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
       if (!result) return ForwardError(result);
       *response = std::move(*result);
       return {};
     };
-    context_.store.UpdateTitle(name, edit, [this, name, call, response, changes_version](const Result<>& result) {
-      if (!result) return call.Fail(ForwardError(result));
-      // The answer that the title exists acknowledges an ingest too.
-      if (changes_version || response->value("existing_title", Json()).is_object()) {
-        return replications_.AddTask(ReplicateChange(name, call, std::move(*response)));
-      }
-      call.Reply(std::move(*response));
-    });
+    context_.store.UpdateNamedTitle(
+        *name, is_repeatable, edit, [this, name, call, response, changes_version](const Result<>& result) {
+          if (!result) return call.Fail(ForwardError(result));
+          // The answer that the title exists acknowledges an ingest too.
+          if (changes_version || response->value("existing_title", Json()).is_object()) {
+            return replications_.AddTask(ReplicateChange(*name, call, std::move(*response)));
+          }
+          call.Reply(std::move(*response));
+        });
   });
 }
 
@@ -112,6 +107,19 @@ Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const 
   const Result<> confirmed = detector_.CheckQuorum();
   if (confirmed) return {};
   return MakeError(ErrorCode::kUnavailable, "cannot change \"{}\": {}", title.name(), confirmed.error().message);
+}
+
+// A first version is acknowledged without the witnesses, so only its own group exposes a snapshot that lacks it.
+Result<> IngestRoutes::CheckNameIsUnused(const proto::TitleRecord& title) const {
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (title.last_version() != 0 || context_.store.IsComparedWithGroup(group.config.group_id())) continue;
+    return MakeError(ErrorCode::kUnavailable,
+                     "cannot save \"{0}\": group {1} may have a title with this name, and fewer than {2} of its nodes "
+                     "have answered since this head-end started; start them, or run `stripecast groups abandon {1}` "
+                     "if their disks are lost",
+                     title.name(), index, GetReadQuorum(group.slots.size()));
+  }
+  return {};
 }
 
 Result<> IngestRoutes::CheckWithdrawalIsPossible(const proto::TitleRecord& title) const {
@@ -137,7 +145,10 @@ Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
   }
   if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
   if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
-  if (version == draft.title.current_version()) draft.title.clear_current_version();
+  if (version == GetNamedVersion(draft.title)) {
+    draft.title.clear_current_version();
+    draft.title.clear_lost_version();
+  }
   return Json::object();
 }
 
@@ -145,6 +156,19 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
   proto::BeginIngestRequest request;
   if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return ForwardError(parsed);
   if (const auto valid = ValidateIngestRequest(request); !valid) return ForwardError(valid);
+  uint64_t repaired_version = 0;
+  if (request.has_retried_publish()) {
+    const auto is_published = ResolveRetriedPublish(draft.title, request.retried_publish());
+    if (!is_published) return ForwardError(is_published);
+    if (*is_published) {
+      repaired_version = draft.title.current_version();
+      request.set_replace(false);
+      request.clear_source_sha256s();
+      for (const auto& rendition : FindCurrentVersion(draft.title)->renditions()) {
+        request.add_source_sha256s(rendition.source_sha256());
+      }
+    }
+  }
   const auto is_needed = IsIngestNeeded(draft.title, request, context_.GetIntactPredicate());
   if (!is_needed) return ForwardError(is_needed);
   proto::IngestGrant grant;
@@ -159,17 +183,22 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
   if (request.replace() || draft.title.current_version() == 0) {
     if (const auto possible = CheckWithdrawalIsPossible(draft.title); !possible) return ForwardError(possible);
   }
+  if (draft.title.current_version() == 0) {
+    if (const auto unused = CheckNameIsUnused(draft.title); !unused) return ForwardError(unused);
+  }
   const auto index = ChooseGroup(request);
   if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);
   const proto::GroupConfig& group = *grant.mutable_group() = context_.cluster.FindGroup(*index)->config;
   grant.set_ingest_id(context_.loop.GenerateRandom());
   grant.set_name(draft.title.name());
   grant.set_title_id(draft.title.title_id());
+  grant.set_last_version(draft.title.last_version());
   for (uint32_t rendition = 0; rendition < request.rendition_count(); ++rendition) {
     auto& replica = AddReplica(draft.title, ReplicaId{context_.loop.GenerateRandom()}, rendition, group);
     replica.set_ingest_id(grant.ingest_id());
     proto::PendingWrite& write = *replica.mutable_write();
     write.set_may_replace(request.replace());
+    write.set_repaired_version(repaired_version);
     write.set_estimated_bytes(
         EstimateStoredBytes(request.estimated_bytes() / request.rendition_count(), group.slots_size()));
     write.set_assignment_hash(HashAssignments(group));
@@ -192,8 +221,11 @@ Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
                        draft.title.name(), group);
     }
   }
+  const uint64_t previous_version = draft.title.current_version();
+  const Result<> possible = CheckWithdrawalIsPossible(draft.title);
   const auto version = PublishIngest(draft.title, *id, request, context_.GetIntactPredicate());
   if (!version) return ForwardError(version);
+  if (!possible && draft.title.current_version() != previous_version) return ForwardError(possible);
   if (const auto known = CheckOrderIsKnown(draft.title); !known && version->version() != 1) return ForwardError(known);
   return ConvertMessageToJson(*version);
 }

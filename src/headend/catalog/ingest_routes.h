@@ -23,6 +23,8 @@ class IngestRoutes {
   Result<Json> HandleDelete(const ApiCall& call, CatalogStore::Draft& draft);
   // Fails if the order of a change relative to earlier versions of `title` cannot be known.
   [[nodiscard]] Result<> CheckOrderIsKnown(const proto::TitleRecord& title) const;
+  // Fails if `title` was never published, but etcd may have been restored to a snapshot from before that.
+  [[nodiscard]] Result<> CheckNameIsUnused(const proto::TitleRecord& title) const;
   // Fails if a group with a published replica of `title` could not store its withdrawal.
   [[nodiscard]] Result<> CheckWithdrawalIsPossible(const proto::TitleRecord& title) const;
   [[nodiscard]] Result<GroupIndex> ChooseGroup(const proto::BeginIngestRequest& request) const;

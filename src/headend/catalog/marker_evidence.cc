@@ -10,18 +10,28 @@ constexpr Duration kRequestTimeout = 1s;
 // The number of answering nodes that have a replica in each state. One without a marker counts as WRITING.
 using StateCounts = std::map<proto::ReplicaState, int>;
 
-Task<StateCounts> CountMarkerStates(RpcClient& client, const proto::GroupConfig& group, ReplicaId id) {
+// Returns one marker for each node that answers. That of a node without a marker has only the state WRITING.
+Task<std::vector<proto::ReplicaMarker>> FetchMarkers(RpcClient& client, const proto::GroupConfig& group, ReplicaId id) {
   proto::GetMarkersRequest request;
   request.add_replica_ids(std::to_underlying(id));
   std::vector<Task<proto::MarkerPage>> calls;
   for (const auto& slot : group.slots()) {
     calls.push_back(CallRpc<proto::MarkerPage>(client, slot.internal_address(), request, kRequestTimeout));
   }
-  StateCounts counts;
+  std::vector<proto::ReplicaMarker> markers;
   for (const auto& call : calls) {
     const auto page = co_await call;
-    if (page) ++counts[page->markers().empty() ? proto::REPLICA_STATE_WRITING : page->markers(0).state()];
+    if (!page) continue;
+    markers.emplace_back().set_state(proto::REPLICA_STATE_WRITING);
+    if (!page->markers().empty()) markers.back() = page->markers(0);
   }
+  co_return markers;
+}
+
+Task<StateCounts> CountMarkerStates(RpcClient& client, const proto::GroupConfig& group, ReplicaId id) {
+  const auto markers = co_await FetchMarkers(client, group, id);
+  StateCounts counts;
+  for (const proto::ReplicaMarker& marker : *markers) ++counts[marker.state()];
   co_return counts;
 }
 
@@ -55,6 +65,17 @@ Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConf
     co_return MakeError(ErrorCode::kUnavailable, "more than one node of group {} does not answer", group.group());
   }
   co_return {};
+}
+
+Task<bool> IsWithdrawalStored(const CatalogContext& context, proto::GroupConfig group, ReplicaId id) {
+  const auto markers = co_await FetchMarkers(context.headend.rpc_client, group, id);
+  for (const proto::ReplicaMarker& marker : *markers) {
+    if (marker.state() == proto::REPLICA_STATE_DELETED || marker.current_version() != marker.title().version()) {
+      co_return true;
+    }
+  }
+  if (std::ssize(*markers) + 1 >= group.slots_size()) co_return false;
+  co_return MakeError(ErrorCode::kUnavailable, "more than one node of group {} does not answer", group.group());
 }
 
 Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::TitleRecord& title,

@@ -8,6 +8,9 @@ namespace stripecast {
 // Succeeds if no node of `group` has a commit marker of the replica `id`.
 Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConfig group, ReplicaId id);
 
+// Returns whether a node of `group` knows that the version of the replica `id` was replaced or deleted.
+Task<bool> IsWithdrawalStored(const CatalogContext& context, proto::GroupConfig group, ReplicaId id);
+
 // Succeeds if the nodes of another intact replica of the rendition of `replica` have its commit marker, none of
 // them has seen it withdrawn, and every slot stores its share. A copy into a degraded group lacks one until its
 // rebuild.

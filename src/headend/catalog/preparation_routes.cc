@@ -11,8 +11,9 @@ constexpr uint32_t kMaxViewerCount = 10'000'000;
 Result<> CheckTitle(const CatalogContext& context, const std::string& name, const proto::TitleRecord* title) {
   if (auto valid = ValidateTitleName(name); !valid) return valid;
   if (auto complete = context.CheckComplete(); !complete) return complete;
-  if (title == nullptr || title->current_version() == 0) return MakeTitleNotFoundError(name);
-  return {};
+  if (title != nullptr && title->current_version() != 0) return {};
+  if (title != nullptr && IsReinstatementPending(*title)) return CheckCurrentVersionIsKnown(*title);
+  return MakeTitleNotFoundError(name);
 }
 
 // Returns a completion that answers `call` with the state of its title's preparation.
@@ -41,7 +42,7 @@ void SetViewerCount(const CatalogContext& context, const ApiCall& call, uint32_t
     draft.title.set_prepared_viewer_count(viewer_count);
     return CheckTitle(context, draft.title.name(), &draft.title);
   };
-  context.store.UpdateTitle(call.GetParameter("name"), edit, std::move(done));
+  context.store.UpdateNamedTitle(call.GetParameter("name"), /*prefers_exact_name=*/false, edit, std::move(done));
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ SnapshotBuilder ReplicaPlanner::StartSnapshot(const proto::DemandReport& report)
   const CatalogIndex& index = context_.store.index();
   SnapshotBuilder builder(context_.cluster.GetGroups(), index, cost_model_);
   for (const auto& demand : report.groups()) builder.AddDemand(demand);
-  for (const std::string& name : index.prepared_names()) builder.AddPreparation(*index.FindByName(name));
+  for (const std::string& name : index.prepared_names()) builder.AddPreparation(*index.FindByExactName(name));
   return builder;
 }
 

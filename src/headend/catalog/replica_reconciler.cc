@@ -69,6 +69,15 @@ bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::
   } else if (replica.target_mirror_level() != 0 && std::popcount(group.GetFaultySlots()) <= 1) {
     if (!marker_sender_.IsSendable(title, replica)) return false;
     BuildMirror(title, replica, group, std::move(done));
+  } else if (IsReinstatementPending(title)) {
+    const auto is_later_candidate = [&](const proto::ReplicaRecord& other) {
+      return other.version() > replica.version() && MayBeReinstated(title, other);
+    };
+    if (!MayBeReinstated(title, replica) || std::ranges::any_of(title.replicas(), is_later_candidate) ||
+        !context_.CheckComplete()) {
+      return false;
+    }
+    checks_.AddTask(ResolveLostReplacement(group.config, GetReplicaId(replica), title.revision(), std::move(done)));
   } else if (HasLostSuccessor(context_, title, replica)) {
     const auto reinstate = [this](Draft& draft, proto::ReplicaRecord& current) {
       if (HasLostSuccessor(context_, draft.title, current)) current.set_state(proto::REPLICA_STATE_SERVING);
@@ -113,6 +122,28 @@ Task<> ReplicaReconciler::UpdateAfterCheck(Task<> check, ReplicaId id,
   Result<> result = co_await check;
   if (result) result = co_await CallAsync(&CatalogContext::UpdateReplica, context_, id, edit);
   PostResult(context_.loop, std::move(done), std::move(result));
+  co_return {};
+}
+
+Task<> ReplicaReconciler::ResolveLostReplacement(proto::GroupConfig group, ReplicaId id, uint64_t revision,
+                                                 Completion<> done) {
+  const Result<bool> is_withdrawn = co_await IsWithdrawalStored(context_, std::move(group), id);
+  if (!is_withdrawn) {
+    PostResult(context_.loop, std::move(done), ForwardError(is_withdrawn));
+    co_return {};
+  }
+  const auto resolve = [revision, is_withdrawn = *is_withdrawn](Draft& draft, proto::ReplicaRecord& replica) {
+    if (draft.title.revision() != revision) return;
+    if (is_withdrawn) return replica.clear_needs_marker_quorum();
+    draft.title.set_current_version(replica.version());
+    for (proto::ReplicaRecord& other : *draft.title.mutable_replicas()) {
+      if (IsRetiring(other) && other.version() == replica.version() &&
+          FindActiveReplica(draft.title, other.info().rendition(), other.info().group()) == nullptr) {
+        other.set_state(proto::REPLICA_STATE_SERVING);
+      }
+    }
+  };
+  context_.UpdateReplica(id, resolve, std::move(done));
   co_return {};
 }
 

@@ -37,6 +37,8 @@ class ReplicaReconciler {
   // Runs `edit` on the replica `id` if the check of the nodes' markers succeeds.
   Task<> UpdateAfterCheck(Task<> check, ReplicaId id,
                           std::function<void(CatalogStore::Draft&, proto::ReplicaRecord&)> edit, Completion<> done);
+  // Makes the version of the replica `id` current again unless its group has stored the replacement.
+  Task<> ResolveLostReplacement(proto::GroupConfig group, ReplicaId id, uint64_t revision, Completion<> done);
   void FinishCopy(ReplicaId id, uint64_t assignment_hash, const Result<>& result, Completion<> done);
   void ExpireIngest(const proto::ReplicaRecord& replica, const GroupView& group, Completion<> done);
   void BuildMirror(const proto::TitleRecord& title, const proto::ReplicaRecord& replica, const GroupView& group,

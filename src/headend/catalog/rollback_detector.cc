@@ -2,7 +2,9 @@
 
 #include <bit>
 
+#include "layout/stripe_map.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -55,6 +57,13 @@ bool RollbackDetector::IsConfirmed(uint64_t sequence) const {
 
 Result<> RollbackDetector::CheckQuorum() const {
   if (has_quorum_) return {};
+  if (ListWitnessGroups().empty()) {
+    return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot confirm that etcd has the latest catalog: there is no group, and fewer than {} spares have "
+        "answered",
+        kMinGroupSize);
+  }
   return MakeError(ErrorCode::kUnavailable,
                    "cannot confirm that etcd has the latest catalog: no majority of the nodes of groups {} answers; "
                    "start them",
@@ -71,10 +80,10 @@ Task<> RollbackDetector::RunRound() {
 
   std::set<GroupIndex> groups = witness_groups;
   const bool is_full_round = context_.loop.Now() >= next_full_round_time_;
-  if (is_full_round) {
-    next_full_round_time_ = context_.loop.Now() + kFullRoundInterval;
-    for (const auto& [index, group] : context_.cluster.GetGroups()) {
-      if (group.is_owned) groups.insert(index);
+  if (is_full_round) next_full_round_time_ = context_.loop.Now() + kFullRoundInterval;
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if ((is_full_round && group.is_owned) || !context_.store.IsComparedWithGroup(group.config.group_id())) {
+      groups.insert(index);
     }
   }
   const auto accepting_slots = co_await ExchangeStamp(groups, is_full_round, is_quorum);
@@ -103,7 +112,7 @@ Task<RollbackDetector::AcceptingSlots> RollbackDetector::ExchangeStamp(
     if (!refreshed) co_return ForwardError(refreshed);
   }
   if (const auto same = store.CheckEpoch(epoch); !same) co_return ForwardError(same);
-  if (!accepting_slots->empty()) store.MarkComparedWithNodes();
+  if (IsQuorum(ListWitnessGroups(), *accepting_slots)) store.MarkComparedWithWitnesses();
   co_return accepting_slots;
 }
 
@@ -131,13 +140,16 @@ void RollbackDetector::SendStamp(const std::set<GroupIndex>& groups, bool includ
       std::make_shared<Exchange>(Exchange{{}, targets.size(), std::move(is_sufficient), std::move(done)});
   *exchange->request.mutable_stamp() = context_.store.state().stamp();
   // A report that arrives after the completion is still evidence.
-  const auto handle_report = [this, exchange](const proto::SlotTarget& target,
+  const auto handle_report = [this, exchange](const std::string& address, const proto::SlotTarget& target,
                                               const Result<proto::StampReport>& report) {
     const proto::CatalogStamp& stamp = exchange->request.stamp();
     if (report) context_.store.ObserveStamp(report->stamp());
-    if (report && report->holds_slot() && report->stamp().epoch() == stamp.epoch() &&
-        IncludesStamp(report->stamp(), stamp)) {
-      exchange->accepting_slots[target.group()] |= GetSlotBit(target.slot());
+    if (report && report->stamp().epoch() == stamp.epoch() && IncludesStamp(report->stamp(), stamp)) {
+      if (target.node_id() == 0) accepting_spares_.insert(address);
+      if (report->holds_slot()) {
+        const SlotMask slots = exchange->accepting_slots[target.group()] |= GetSlotBit(target.slot());
+        RecordComparison(target.group(), slots);
+      }
     }
     const bool is_last = --exchange->pending_count == 0;
     if (exchange->done &&
@@ -147,8 +159,8 @@ void RollbackDetector::SendStamp(const std::set<GroupIndex>& groups, bool includ
   };
   for (const auto& [address, target] : targets) {
     *exchange->request.mutable_target() = target;
-    context_.headend.rpc_client.Call<proto::StampReport>(address, exchange->request, kRequestTimeout,
-                                                         lifetime_.Bind(std::bind_front(handle_report, target)));
+    context_.headend.rpc_client.Call<proto::StampReport>(
+        address, exchange->request, kRequestTimeout, lifetime_.Bind(std::bind_front(handle_report, address, target)));
   }
 }
 
@@ -160,9 +172,25 @@ std::set<GroupIndex> RollbackDetector::ListWitnessGroups() const {
   return groups;
 }
 
-// The first slot of the first group breaks a tie.
+// Each acknowledged change of a group's titles has left its stamp on a write quorum of that group.
+void RollbackDetector::RecordComparison(GroupIndex index, SlotMask accepting_slots) {
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (group != nullptr && !context_.store.HasUnexplainedStamp() &&
+      std::cmp_greater_equal(std::popcount(accepting_slots), GetReadQuorum(group->slots.size()))) {
+    context_.store.MarkComparedWithGroup(group->config.group_id());
+  }
+}
+
+// The nodes of a group that the catalog has lost would have registered and reported a later stamp by now.
+bool RollbackDetector::HaveSparesAccepted() const {
+  return accepting_spares_.size() >= kMinGroupSize && !context_.store.HasUnexplainedStamp() &&
+         context_.loop.Now() - context_.store.load_time() >= kRegistrationWindow;
+}
+
+// The first slot of the first group breaks a tie. After the removal of the last group, the spares are the witnesses.
 bool RollbackDetector::IsQuorum(const std::set<GroupIndex>& witness_groups,
                                 const AcceptingSlots& accepting_slots) const {
+  if (witness_groups.empty()) return !context_.store.state().stamp().groups().empty() && HaveSparesAccepted();
   size_t slot_count = 0;
   size_t vote_count = 0;
   for (const GroupIndex index : witness_groups) {

@@ -8,6 +8,9 @@
 
 namespace stripecast {
 
+// The nodes of all groups register within this time of each other.
+constexpr Duration kRegistrationWindow = 8s;
+
 // Compares the catalog's stamp with those of the nodes, which store the newest one that they have seen.
 //
 // A state of the catalog is *confirmed* once a quorum of the witnesses, the nodes of the lowest groups, has stored its
@@ -41,6 +44,8 @@ class RollbackDetector {
   void SendStamp(const std::set<GroupIndex>& groups, bool includes_spares,
                  std::function<bool(const AcceptingSlots&)> is_sufficient, Completion<AcceptingSlots> done);
   [[nodiscard]] std::set<GroupIndex> ListWitnessGroups() const;
+  void RecordComparison(GroupIndex index, SlotMask accepting_slots);
+  [[nodiscard]] bool HaveSparesAccepted() const;
   [[nodiscard]] bool IsQuorum(const std::set<GroupIndex>& witness_groups, const AcceptingSlots& accepting_slots) const;
 
   const CatalogContext& context_;
@@ -48,6 +53,8 @@ class RollbackDetector {
   std::vector<Completion<>> queued_confirmations_;
   bool is_round_running_ = false;
   bool has_quorum_ = false;
+  // The addresses of the nodes without a slot that have stored a stamp of this process.
+  std::set<std::string> accepting_spares_;
   uint64_t confirmed_catalog_id_ = 0;
   uint64_t confirmed_sequence_ = 0;
   // From then on, a round also includes the owned groups and the spares.

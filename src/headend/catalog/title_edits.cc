@@ -15,6 +15,7 @@ constexpr int kMaxUnpublishedReplicaCount = 256;
 // Each epoch has its own version numbers, because an earlier one may have left a version on an unreachable node.
 constexpr uint64_t kVersionsPerEpoch = 1'000'000;
 constexpr int kRevisionEpochShift = 32;
+constexpr int kMaxErasedIngestCount = 16;
 
 uint64_t GetEpoch(uint64_t revision) { return revision >> kRevisionEpochShift; }
 
@@ -109,7 +110,8 @@ void MergeCurrentVersion(proto::TitleRecord& title, const proto::ReplicaMarker& 
   };
   const uint64_t version = marker.title().version();
   if (get_rank(GetEpoch(marker.revision()), marker.current_version(), version) >
-      get_rank(title.marker_epoch(), title.current_version(), title.last_version())) {
+      get_rank(title.marker_epoch(), GetNamedVersion(title), title.last_version())) {
+    title.clear_lost_version();
     title.set_marker_epoch(GetEpoch(marker.revision()));
     title.set_current_version(marker.current_version());
   }
@@ -122,6 +124,25 @@ bool HasOtherContent(const proto::TitleRecord& title, const proto::TitleInfo& in
   constexpr auto kGetChecksum = &proto::RenditionInfo::manifest_sha256;
   return known != nullptr &&
          !std::ranges::equal(known->renditions(), info.renditions(), {}, kGetChecksum, kGetChecksum);
+}
+
+// Returns 0 unless the ingest is known to have been published.
+uint64_t FindPublishedVersion(const proto::TitleRecord& title, uint64_t ingest_id) {
+  for (const auto& replica : title.replicas()) {
+    if (replica.ingest_id() == ingest_id && replica.version() != 0) return replica.version();
+  }
+  const auto erased = std::ranges::find(title.erased_ingests(), ingest_id, &proto::PublishedIngest::ingest_id);
+  return erased == title.erased_ingests().end() ? 0 : erased->version();
+}
+
+proto::TitleInfo MakeVersionInfo(const proto::TitleRecord& title, uint64_t version,
+                                 const proto::PublishIngestRequest& request) {
+  proto::TitleInfo info;
+  info.set_title_id(title.title_id());
+  info.set_version(version);
+  info.set_name(title.name());
+  *info.mutable_renditions() = request.renditions();
+  return info;
 }
 
 }  // namespace
@@ -162,6 +183,20 @@ Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginI
   return true;
 }
 
+Result<bool> ResolveRetriedPublish(proto::TitleRecord& title, const proto::RetriedPublish& retry) {
+  AbortIngest(title, retry.ingest_id());
+  if (title.last_version() <= retry.last_version()) return false;
+  const proto::TitleInfo* current = FindCurrentVersion(title);
+  if (current != nullptr && current->version() > retry.last_version() &&
+      std::ranges::equal(current->renditions(), retry.manifest_sha256s(), {}, &proto::RenditionInfo::manifest_sha256)) {
+    return true;
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "cannot save \"{}\" again: the title has changed since the earlier publish request, and another "
+                   "attempt could undo that change; check the title and repeat the command if necessary",
+                   title.name());
+}
+
 proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32_t rendition,
                                  const proto::GroupConfig& group) {
   proto::ReplicaRecord& replica = *title.add_replicas();
@@ -181,8 +216,9 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
   for (const auto& rendition : request.renditions()) {
     if (const auto valid = ValidateRendition(rendition); !valid) return ForwardError(valid);
   }
-  for (const auto& replica : title.replicas()) {
-    if (replica.ingest_id() == ingest_id && replica.version() != 0) return *FindVersion(title, replica.version());
+  if (const uint64_t published = FindPublishedVersion(title, ingest_id); published != 0) {
+    const proto::TitleInfo* version = FindVersion(title, published);
+    return version != nullptr ? *version : MakeVersionInfo(title, published, request);
   }
   const auto replicas = ListUnpublishedReplicas(title, ingest_id);
   const proto::TitleInfo* current = FindCurrentVersion(title);
@@ -200,26 +236,33 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
     return MakeError(ErrorCode::kInvalidArgument, "the request has {} renditions, expected {}",
                      request.renditions_size(), replicas.size());
   }
-  if (current != nullptr && !replicas.front()->write().may_replace()) {
+  const proto::PendingWrite& write = replicas.front()->write();
+  if (write.repaired_version() != 0 && write.repaired_version() != title.current_version()) {
+    return MakeAbortedError(title, ingest_id);
+  }
+  if (current != nullptr && !write.may_replace()) {
     if (has_same_content) {
       RepairCurrentVersion(title, replicas, is_intact);
       return *current;
     }
     if (!is_damaged || !matches_current(&proto::RenditionInfo::source_sha256)) return MakeExistsError(title);
+    // The sources' hashes do not cover subtitle files, which only the client can compare.
+    if (request.superseded_version() != current->version()) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "cannot repair \"{}\": its damaged version has other content and may have subtitles that this "
+                       "one lacks; start its nodes, ingest it with its original subtitle files, or replace it",
+                       title.name());
+    }
   }
 
+  if (current == nullptr) title.clear_prepared_viewer_count();
   title.set_last_version(GetNextVersion(title));
   title.set_current_version(title.last_version());
   for (proto::ReplicaRecord* replica : replicas) {
     replica->set_version(title.current_version());
     replica->set_state(proto::REPLICA_STATE_SERVING);
   }
-  proto::TitleInfo& version = *title.add_versions();
-  version.set_title_id(title.title_id());
-  version.set_version(title.current_version());
-  version.set_name(title.name());
-  *version.mutable_renditions() = request.renditions();
-  return version;
+  return *title.add_versions() = MakeVersionInfo(title, title.current_version(), request);
 }
 
 Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id) {
@@ -241,7 +284,7 @@ bool IsCurrentVersionDurable(const proto::TitleRecord& title) {
     served_renditions |= 1U << replica.info().rendition();
     if (!replica.needs_marker_quorum()) durable_renditions |= 1U << replica.info().rendition();
   }
-  return durable_renditions == served_renditions;
+  return durable_renditions == served_renditions && !IsReinstatementPending(title);
 }
 
 bool IsWithdrawalPending(const proto::TitleRecord& title) {
@@ -251,7 +294,40 @@ bool IsWithdrawalPending(const proto::TitleRecord& title) {
   });
 }
 
+bool MayBeReinstated(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+  return replica.version() < title.lost_version() && IsRetiring(replica) && replica.needs_marker_quorum();
+}
+
+bool IsReinstatementPending(const proto::TitleRecord& title) {
+  return std::ranges::any_of(title.replicas(), std::bind_front(MayBeReinstated, std::cref(title)));
+}
+
+Result<> CheckCurrentVersionIsKnown(const proto::TitleRecord& title) {
+  if (!IsReinstatementPending(title)) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "version {} of \"{}\" is lost, and the nodes of its previous version have yet to answer",
+                   title.lost_version(), title.name());
+}
+
+void AddTombstone(proto::TitleRecord& title, ReplicaId id, const proto::GroupConfig& group) {
+  proto::ReplicaRecord& replica = AddReplica(title, id, /*rendition=*/0, group);
+  replica.set_version(title.last_version());
+  replica.set_state(proto::REPLICA_STATE_DELETED);
+}
+
 void EraseReplica(proto::TitleRecord& title, ReplicaId id) {
+  const proto::ReplicaRecord* erased = FindReplica(title, id);
+  if (erased != nullptr && erased->state() == proto::REPLICA_STATE_DELETED && erased->version() != 0) {
+    title.set_tombstone_group(erased->info().group());
+    auto& ingests = *title.mutable_erased_ingests();
+    if (erased->ingest_id() != 0 &&
+        std::ranges::count(ingests, erased->ingest_id(), &proto::PublishedIngest::ingest_id) == 0) {
+      if (ingests.size() == kMaxErasedIngestCount) ingests.erase(ingests.begin());
+      proto::PublishedIngest& ingest = *ingests.Add();
+      ingest.set_ingest_id(erased->ingest_id());
+      ingest.set_version(erased->version());
+    }
+  }
   EraseIf(*title.mutable_replicas(), [id](const auto& replica) { return GetReplicaId(replica) == id; });
 }
 
@@ -267,11 +343,16 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
     const uint64_t version = marker.title().version();
     MergeCurrentVersion(title, marker);
     title.set_revision(std::max(title.revision(), marker.revision()));
+    if (marker.revision() > title.marker_revision()) {
+      title.set_marker_revision(marker.revision());
+      title.set_prepared_viewer_count(marker.prepared_viewer_count());
+    }
     if (marker.has_home_group()) title.set_home_group(marker.home_group());
 
     proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});
     if (marker.state() == proto::REPLICA_STATE_DELETED) {
       if (replica != nullptr) replica->set_state(marker.state());
+      title.set_tombstone_group(marker.replica().group());
       continue;
     }
     if (HasOtherContent(title, marker.title())) continue;
@@ -293,8 +374,9 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
 }
 
 bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, uint64_t epoch) {
+  NormalizeCurrentVersion(title);
   for (auto& replica : *title.mutable_replicas()) NormalizeReplica(title.current_version(), replica);
-  if (title.current_version() == 0) title.clear_prepared_viewer_count();
+  if (GetNamedVersion(title) == 0) title.clear_prepared_viewer_count();
   if (title.SerializeAsString() == previous.SerializeAsString()) return false;
 
   EraseIf(*title.mutable_versions(), [&](const proto::TitleInfo& info) {
@@ -313,7 +395,7 @@ bool FinishEdit(const proto::TitleRecord& previous, proto::TitleRecord& title, u
         MakeMarker(previous, *old).SerializeAsString() != MakeMarker(title, replica).SerializeAsString()) {
       replica.set_pending_marker_revision(revision);
     }
-    if (old == nullptr || old->state() != replica.state() || previous.current_version() != title.current_version()) {
+    if (old == nullptr || old->state() != replica.state() || GetNamedVersion(previous) != GetNamedVersion(title)) {
       replica.set_needs_marker_quorum(true);
     }
   }

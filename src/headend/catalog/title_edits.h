@@ -29,6 +29,10 @@ Result<> ValidateIngestRequest(const proto::BeginIngestRequest& request);
 Result<bool> IsIngestNeeded(const proto::TitleRecord& title, const proto::BeginIngestRequest& request,
                             const ReplicaPredicate& is_intact);
 
+// Aborts the retried attempt, and fails if repeating it could undo another client's change. Returns true if that
+// attempt has published the current version.
+Result<bool> ResolveRetriedPublish(proto::TitleRecord& title, const proto::RetriedPublish& retry);
+
 // Appends a replica in the state WRITING.
 proto::ReplicaRecord& AddReplica(proto::TitleRecord& title, ReplicaId id, uint32_t rendition,
                                  const proto::GroupConfig& group);
@@ -40,11 +44,22 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
 Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id);
 void AbortIngest(proto::TitleRecord& title, uint64_t ingest_id);
 
-// Returns whether a write quorum has the commit marker of a serving replica, for each rendition that has one.
+// Returns whether a write quorum has the commit marker of a serving replica, for each rendition that has one. It
+// is false while IsReinstatementPending holds.
 bool IsCurrentVersionDurable(const proto::TitleRecord& title);
 // Returns whether a group with a replica of a replaced or deleted version may not know that. After a loss of etcd, it
 // would serve that version for as long as the other groups are unreachable.
 bool IsWithdrawalPending(const proto::TitleRecord& title);
+
+// Returns whether `replica` belongs to a version whose successor is lost, and its nodes may never have stored that
+// replacement. If so, it was not acknowledged, and the replica's version becomes current again.
+bool MayBeReinstated(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
+bool IsReinstatementPending(const proto::TitleRecord& title);
+// Fails with kUnavailable while IsReinstatementPending holds.
+Result<> CheckCurrentVersionIsKnown(const proto::TitleRecord& title);
+
+// Adds a replica without data to a title that has none, so that the nodes of `group` get a tombstone of it.
+void AddTombstone(proto::TitleRecord& title, ReplicaId id, const proto::GroupConfig& group);
 
 void EraseReplica(proto::TitleRecord& title, ReplicaId id);
 proto::TitleRecord RenameTitle(proto::TitleRecord title, const std::string& name);

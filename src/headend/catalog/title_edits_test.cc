@@ -81,6 +81,50 @@ TEST(TitleEditsTest, SameSourceIsIngestedAgainOnlyToRepair) {
   EXPECT_EQ(title.GetReplica(1).state(), proto::REPLICA_STATE_RETIRING);
 }
 
+TEST(TitleEditsTest, RepeatedPublishHasNoEffectAfterItsReplicaIsErased) {
+  EditedTitle title;
+  ASSERT_TRUE(title.IngestContent(1, 'a'));
+  ASSERT_TRUE(title.IngestContent(2, 'b', true));
+  title.ApplyEdit([&] {
+    title.GetReplica(1).set_state(proto::REPLICA_STATE_DELETED);
+    EraseReplica(title.record, ReplicaId{1});
+    return true;
+  });
+  EXPECT_EQ(title.PublishContent(1, 'a').value().version(), 1);
+  EXPECT_EQ(title.record.current_version(), 2);
+}
+
+TEST(TitleEditsTest, RetryAfterAPublishRequestUndoesNoLaterVersion) {
+  EditedTitle title;
+  proto::RetriedPublish retry;
+  retry.set_ingest_id(1);
+  retry.add_manifest_sha256s(std::string(64, 'a'));
+  title.BeginIngest(1);
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry).value());
+  EXPECT_FALSE(title.PublishContent(1, 'a'));
+
+  ASSERT_TRUE(title.IngestContent(2, 'a'));
+  EXPECT_TRUE(ResolveRetriedPublish(title.record, retry).value());
+  BeginTestIngest(title.record, 3).mutable_write()->set_repaired_version(1);
+  title.record.clear_current_version();
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry));
+  EXPECT_FALSE(title.PublishContent(3, 'a'));
+  ASSERT_TRUE(title.IngestContent(4, 'b'));
+  EXPECT_FALSE(ResolveRetriedPublish(title.record, retry));
+}
+
+TEST(TitleEditsTest, RepairWithOtherContentMustNameTheVersionThatItSupersedes) {
+  EditedTitle title;
+  ASSERT_TRUE(title.IngestContent(1, 'a'));
+  title.GetReplica(1).set_is_damaged(true);
+  title.BeginIngest(2);
+  proto::PublishIngestRequest request = MakePublishRequest('a');
+  request.mutable_renditions(0)->set_manifest_sha256(std::string(64, 'b'));
+  EXPECT_EQ(PublishIngest(title.record, 2, request, IsUndamaged).error().code, ErrorCode::kAlreadyExists);
+  request.set_superseded_version(1);
+  EXPECT_EQ(PublishIngest(title.record, 2, request, IsUndamaged).value().version(), 2);
+}
+
 TEST(TitleEditsTest, RejectsAnInvalidRendition) {
   EXPECT_EQ(EditedTitle().IngestContent(1, 'x').error().code, ErrorCode::kInvalidArgument);
 }

@@ -42,6 +42,21 @@ const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, u
   return nullptr;
 }
 
+void NormalizeCurrentVersion(proto::TitleRecord& title) {
+  const uint64_t version = GetNamedVersion(title);
+  const bool has_replica = std::ranges::any_of(title.replicas(), [version](const proto::ReplicaRecord& replica) {
+    return replica.version() == version && IsPublished(replica);
+  });
+  title.set_current_version(has_replica ? version : 0);
+  title.set_lost_version(has_replica ? 0 : version);
+}
+
+bool DependsOnTombstone(const proto::TitleRecord& title) {
+  return title.last_version() != 0 && std::ranges::none_of(title.replicas(), [](const proto::ReplicaRecord& replica) {
+           return replica.version() != 0 && !IsWriting(replica);
+         });
+}
+
 GroupIndex GetTitleHomeGroup(const proto::TitleRecord& title) {
   if (title.has_home_group()) return title.home_group();
   const auto replicas = ListServingReplicas(title, /*rendition=*/0);
@@ -53,10 +68,12 @@ proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::Re
   if (const proto::TitleInfo* version = FindVersion(title, replica.version())) *marker.mutable_title() = *version;
   marker.mutable_title()->set_title_id(title.title_id());
   marker.mutable_title()->set_name(title.name());
+  marker.mutable_title()->set_version(replica.version());
   *marker.mutable_replica() = replica.info();
   marker.set_state(replica.state());
   marker.set_revision(title.revision());
-  marker.set_current_version(title.current_version());
+  marker.set_current_version(GetNamedVersion(title));
+  marker.set_prepared_viewer_count(title.prepared_viewer_count());
   marker.set_target_mirror_level(std::max(replica.target_mirror_level(), replica.retained_mirror_level()));
   if (title.has_home_group()) marker.set_home_group(title.home_group());
   return marker;

@@ -22,8 +22,21 @@ const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, u
 inline ReplicaId GetReplicaId(const proto::ReplicaRecord& replica) { return ReplicaId{replica.info().replica_id()}; }
 inline bool IsServing(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_SERVING; }
 inline bool IsWriting(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_WRITING; }
+inline bool IsRetiring(const proto::ReplicaRecord& replica) { return replica.state() == proto::REPLICA_STATE_RETIRING; }
+inline bool IsPublished(const proto::ReplicaRecord& replica) { return IsServing(replica) || IsRetiring(replica); }
 inline bool IsCopying(const proto::ReplicaRecord& replica) { return IsWriting(replica) && replica.ingest_id() == 0; }
 inline bool IsMove(const proto::ReplicaRecord& replica) { return replica.write().replaced_replica_id() != 0; }
+
+// Returns the version that the title's markers name as current, whether or not it has a replica.
+inline uint64_t GetNamedVersion(const proto::TitleRecord& title) {
+  return title.current_version() != 0 ? title.current_version() : title.lost_version();
+}
+
+// Moves the named version to `lost_version` if it has no published replica, and otherwise to `current_version`.
+void NormalizeCurrentVersion(proto::TitleRecord& title);
+
+// Returns whether only a tombstone can keep the title's id and version numbers through a loss of etcd.
+bool DependsOnTombstone(const proto::TitleRecord& title);
 
 // Returns the mirror level that `replica` will have when its layers are built and reclaimed.
 inline uint32_t GetPlannedMirrorLevel(const proto::ReplicaRecord& replica) {

@@ -1,0 +1,89 @@
+#include "tests/simulation/system/catalog_cluster.h"
+
+namespace stripecast {
+namespace {
+
+// The parameter is whether etcd is wiped after the abandonment.
+using AbandonmentTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(EtcdWipe, AbandonmentTest, testing::Bool());
+
+void AbandonGroupOne(CatalogCluster& run, bool wipes_etcd) {
+  run.KillGroup(1);
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups/1/abandon"));
+  run.world.RunFor(5s);
+  if (wipes_etcd) run.cluster.EraseMetadata();
+  run.world.RunFor(15s);
+}
+
+TEST_P(AbandonmentTest, KeepsTheVersionBeforeAnUnacknowledgedReplacement) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  {
+    const auto client = run.cluster.CreateClient(run.process);
+    const auto titles = TitleClient::Create(run.process.runtime(), *client, run.cluster.token());
+    titles->IngestTitle(CatalogCluster::MakeReplacement(run.second_content), [](const auto&) {});
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.ReadFirstRecord().current_version() == 2; }));
+  }
+  ASSERT_EQ(run.ReadFirstRecord().replicas().rbegin()->info().group(), 1);
+  AbandonGroupOne(run, GetParam());
+
+  EXPECT_EQ(run.LocateFilm().value().title().version(), 1);
+  const auto verified = run.world.Await<VerifyResult>([&](auto done) { run.titles->VerifyTitle("film", done); });
+  EXPECT_THAT(verified.value().problems, testing::IsEmpty());
+  EXPECT_GT(run.IngestFilm(run.second_content, 0).value().title.version(), 2);
+}
+
+TEST_P(AbandonmentTest, DoesNotUndoAnAcknowledgedReplacement) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  ASSERT_TRUE(run.world.Await<IngestResult>(
+      [&](auto done) { run.titles->IngestTitle(CatalogCluster::MakeReplacement(run.second_content), done); }));
+  ASSERT_EQ(run.ReadFirstRecord().replicas().rbegin()->info().group(), 1);
+  // The owner has not recorded in etcd that the nodes have the markers, and cannot until it has restarted.
+  ASSERT_TRUE(run.ReadFirstRecord().replicas(0).needs_marker_quorum());
+  run.KillGroup(1);
+  run.RestartHeadends();
+  AbandonGroupOne(run, GetParam());
+  EXPECT_EQ(run.LocateFilm().error().code, ErrorCode::kNotFound);
+  EXPECT_THAT(run.ReadFirstRecord().replicas(), testing::IsEmpty());
+}
+
+TEST_P(AbandonmentTest, KeepsTheIdAndVersionsOfALostTitle) {
+  CatalogCluster run;
+  const proto::TitleInfo lost = run.IngestFilm(run.first_content, 1).value().title;
+  ASSERT_TRUE(run.CallApi("PUT", "/v1/titles/film/preparation", {{"viewers", 1}}));
+  AbandonGroupOne(run, GetParam());
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles/film/preparation").error().code, ErrorCode::kNotFound);
+
+  const proto::TitleInfo saved = run.IngestFilm(run.second_content, 0).value().title;
+  EXPECT_EQ(saved.title_id(), lost.title_id());
+  EXPECT_GT(saved.version(), lost.version());
+  EXPECT_THAT(run.CallApi("GET", "/v1/titles?prepared=true").value().at("titles"), testing::IsEmpty());
+}
+
+TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  run.world.RunFor(5s);
+  proto::TitleRecord record = run.ReadFirstRecord();
+  record.clear_replicas();
+  record.clear_versions();
+  record.set_prepared_viewer_count(100);
+  ASSERT_TRUE(run.cluster.database().Commit({.mutations = {{run.ReadFirstEntry().key, record.SerializeAsString()}}}));
+  run.RestartHeadends();
+  run.world.RunFor(10s);
+  EXPECT_EQ(run.CallApi("PUT", "/v1/titles/film/preparation", {{"viewers", 1}}).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(run.IngestFilm(run.second_content, 0).value().title.version(), 2);
+}
+
+TEST(AbandonmentGuardTest, RefusesAGroupWhosePeersReachTheNodesThatTheHeadendCannot) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/8);
+  for (const SlotIndex slot : {2, 5}) {
+    PartitionHost(run.cluster.ListSlotHolders(1)[slot]->host(), ListHosts(run.world, "headend"), Direction::kBoth);
+  }
+  run.world.RunFor(5s);
+  EXPECT_THAT(run.CallApi("POST", "/v1/groups/1/abandon").error().message, testing::HasSubstr("reach the others"));
+}
+
+}  // namespace
+}  // namespace stripecast
