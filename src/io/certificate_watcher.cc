@@ -38,16 +38,20 @@ void CertificateWatcher::CheckFiles() {
   const auto contents = std::make_shared<std::string>();
   loop_.RunOnWorker([contents, options = options_] { *contents = ReadFiles(options); },
                     lifetime_.Bind([this, contents] {
-                      if (std::exchange(file_contents_, *contents) != *contents) {
-                        if (const auto loaded = tls_.LoadFiles(options_)) {
-                          spdlog::info("reloaded the certificate {}", options_.certificate_file);
-                        } else {
-                          spdlog::error("keeping the previous certificate: {}", loaded.error().message);
-                        }
-                      }
+                      if (*contents != file_contents_) ReloadFiles(*contents);
                       ReportExpiry();
                       timer_->StartAfter(kCheckInterval);
                     }));
+}
+
+void CertificateWatcher::ReloadFiles(const std::string& contents) {
+  if (const auto loaded = tls_.ReloadFiles(options_, loop_.GetWallTime())) {
+    spdlog::info("reloaded the certificate {}", options_.certificate_file);
+    file_contents_ = contents;
+    refused_contents_.reset();
+  } else if (std::exchange(refused_contents_, contents) != contents) {
+    spdlog::error("keeping the previous certificate: {}", loaded.error().message);
+  }
 }
 
 void CertificateWatcher::ReportExpiry() {

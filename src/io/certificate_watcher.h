@@ -13,12 +13,15 @@ class CertificateWatcher {
 
  private:
   void CheckFiles();
+  // A failure is repeated at each check, since a certificate may become valid later.
+  void ReloadFiles(const std::string& contents);
   void ReportExpiry();
 
   EventLoop& loop_;
   TlsOptions options_;
   TlsContext& tls_;
   std::string file_contents_;
+  std::optional<std::string> refused_contents_;
   bool has_expired_ = false;
   prometheus::Gauge& expiry_gauge_;
   std::unique_ptr<Timer> timer_;

@@ -11,6 +11,7 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kReadLength = size_t{64} << 10;
+constexpr int kMaxReadsPerCall = 4;
 
 bool HasLineBreak(std::string_view text) { return text.contains('\r') || text.contains('\n'); }
 
@@ -19,22 +20,28 @@ bool IsComplete(const HttpParser<kIsRequest>& parser) {
   return parser.eager() ? parser.is_done() : parser.is_header_done();
 }
 
-// Returns the part of `input` that `parser` has not consumed.
+// Returns the part of `input` that `parser` has not consumed. `header_length` counts the consumed bytes of the header.
+// The parser limits neither a header that arrives in parts, nor a chunk header or trailer, and throws if a field has
+// 64 KiB. It therefore never sees more bytes at once than the limit leaves.
 template <bool kIsRequest>
-Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_view input) {
+Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_view input, size_t& header_length) {
   while (!input.empty() && !IsComplete(parser)) {
+    if (!parser.got_some() || parser.is_header_done()) header_length = 0;
+    const size_t max_length = kMaxHttpHeaderLength - header_length;
     boost::beast::error_code error;
-    input.remove_prefix(parser.put(boost::asio::buffer(input), error));
-    if (error == http::error::need_more) break;
+    const size_t consumed_length = parser.put(boost::asio::buffer(input.substr(0, max_length)), error);
+    header_length += consumed_length;
+    input.remove_prefix(consumed_length);
+    if (error == http::error::need_more) {
+      if (consumed_length > 0) continue;
+      if (input.size() < max_length) break;
+      error = http::error::header_limit;
+    }
     if (error) {
       const bool is_too_large = error == http::error::header_limit || error == http::error::body_limit;
       return MakeError(is_too_large ? ErrorCode::kResourceExhausted : ErrorCode::kInvalidArgument,
                        "invalid HTTP message: {}", error.message());
     }
-  }
-  // The parser does not limit the length of a chunk header or trailer.
-  if (!IsComplete(parser) && input.size() > kMaxHttpHeaderLength) {
-    return MakeError(ErrorCode::kResourceExhausted, "invalid HTTP message: header limit exceeded");
   }
   return input;
 }
@@ -46,12 +53,13 @@ Result<bool> HttpConnection::ReadMessage(HttpParser<kIsRequest>& parser) {
   parser.header_limit(kMaxHttpHeaderLength);
   std::array<uint8_t, kReadLength> storage;  // NOLINT(*-member-init): filled by Read.
   std::string_view received;
-  while (true) {
-    const auto remainder = ParseInput(parser, input_.empty() ? received : std::string_view(input_.append(received)));
+  for (int read_count = 0;; ++read_count) {
+    const auto remainder =
+        ParseInput(parser, input_.empty() ? received : std::string_view(input_.append(received)), header_length_);
     if (!remainder) return ForwardError(remainder);
     input_ = std::string(*remainder);
     if (IsComplete(parser)) return true;
-    if (!received.empty() && received.size() < storage.size()) return false;
+    if (read_count == kMaxReadsPerCall || (read_count > 0 && received.size() < storage.size())) return false;
 
     const auto count = connection_->Read(std::array{MutableByteSpan(storage)});
     if (!count && parser.is_header_done() && parser.need_eof()) return true;

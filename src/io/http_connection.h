@@ -16,9 +16,9 @@ class HttpConnection {
  public:
   explicit HttpConnection(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
-  // Feeds the available input to `parser`, and returns whether the message is complete. A malformed message is
-  // kInvalidArgument, and one over the parser's limits is kResourceExhausted. A parser that is not eager stops after
-  // the header, which then counts as complete.
+  // Feeds a bounded part of the available input to `parser`, and returns whether the message is complete. A malformed
+  // message is kInvalidArgument, and one over the parser's limits is kResourceExhausted. A parser that is not eager
+  // stops after the header, which then counts as complete.
   template <bool kIsRequest>
   Result<bool> ReadMessage(HttpParser<kIsRequest>& parser);
 
@@ -38,6 +38,7 @@ class HttpConnection {
  private:
   std::unique_ptr<Connection> connection_;
   std::string input_;
+  size_t header_length_ = 0;
   std::vector<Buffer> output_;
 };
 

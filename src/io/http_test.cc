@@ -37,10 +37,17 @@ class HttpTest : public SystemRuntimeTest {
   }
 
   // Returns what the server sends until it closes the connection.
-  std::string SendRaw(std::string_view request) {
+  std::string SendRaw(std::string_view request) { return SendParts({std::string(request)}); }
+
+  // Like SendRaw, but the server reads each part before the next one is sent.
+  std::string SendParts(const std::vector<std::string>& parts) {
     const auto connection = runtime().transport.Connect(address_);
     std::string response;
+    auto next_part = parts.begin();
+    std::string_view request;
+    int idle_count = 0;
     RunUntil([&] {
+      if (request.empty() && next_part != parts.end() && ++idle_count % 5 == 0) request = *next_part++;
       request.remove_prefix(connection->Write(std::array{AsBytes(request)}).value_or(0));
       std::array<uint8_t, 4096> storage{};
       const auto count = connection->Read(std::array{MutableByteSpan(storage)});
@@ -97,6 +104,18 @@ TEST_F(HttpTest, RefusesALongAnonymousBodyBeforeItArrives) {
   for (const char* framing : {"content-length: 9000\r\n\r\n", "transfer-encoding: chunked\r\n\r\n9000\r\n"}) {
     EXPECT_THAT(SendRaw(std::string("POST /echo HTTP/1.1\r\n") + framing), HasSubstr("HTTP/1.1 413"));
   }
+}
+
+TEST_F(HttpTest, RefusesALongTrailerThatArrivesInTwoParts) {
+  const std::string head = "POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n0\r\nx: ";
+  EXPECT_THAT(SendParts({head + std::string(30'000, 'a'), std::string(40'000, 'a') + "\r\n\r\n"}),
+              HasSubstr("HTTP/1.1 413"));
+}
+
+TEST_F(HttpTest, AppliesTheHeaderLimitToTheSumOfAllReads) {
+  const std::string field = ": " + std::string(kMaxHttpHeaderLength / 3, 'a') + "\r\nx";
+  EXPECT_THAT(SendParts({"GET /titles/a HTTP/1.0\r\nx", field, field, ": a\r\n\r\n"}), HasSubstr(" 200 OK"));
+  EXPECT_THAT(SendParts({"GET /titles/a HTTP/1.0\r\nx", field, field, field, ": a\r\n\r\n"}), HasSubstr(" 413 "));
 }
 
 TEST_F(HttpTest, ReportsAnAbortedRequestToItsHandler) {

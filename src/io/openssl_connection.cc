@@ -1,6 +1,7 @@
 #include "io/openssl_connection.h"
 
 #include "io/connection_wrapper.h"
+#include "io/tls_input_limits.h"
 #include "io/tls_record_writer.h"
 
 namespace stripecast {
@@ -9,7 +10,12 @@ namespace {
 class OpenSslConnection final : public ConnectionWrapper {
  public:
   OpenSslConnection(EventLoop& loop, std::shared_ptr<TlsSession> session, std::unique_ptr<Connection> connection)
-      : ConnectionWrapper(std::move(connection)), loop_(loop), session_(std::move(session)) {}
+      : ConnectionWrapper(std::move(connection)),
+        loop_(loop),
+        session_(std::move(session)),
+        message_budget_(loop.Now()) {
+    session_->TakeHandshakeMessageCount();
+  }
 
   ~OpenSslConnection() override {
     if (writer_.IsFlushed()) std::ignore = inner()->Write(std::array{AsBytes(session_->TakeFinalAlert())});
@@ -17,13 +23,22 @@ class OpenSslConnection final : public ConnectionWrapper {
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
     size_t total_count = 0;
+    const size_t max_received_length = GetMaxCiphertextPerRead(destinations);
+    size_t received_length = 0;
     needs_input_ = false;
     for (MutableByteSpan destination : destinations) {
       while (!destination.empty() && read_status_ && !needs_input_) {
         Result<size_t> count = session_->Decrypt(destination);
         destination = destination.subspan(count.value_or(0));
         total_count += count.value_or(0);
-        if (count == size_t{0}) count = session_->ReceiveCiphertext(*inner());
+        if (const size_t message_count = session_->TakeHandshakeMessageCount();
+            message_count > 0 && !message_budget_.TryCharge(message_count, loop_.Now())) {
+          count = MakeError(ErrorCode::kUnavailable, "TLS: {}", PostHandshakeBudget::kErrorMessage);
+        }
+        if (count == size_t{0} && received_length < max_received_length) {
+          count = session_->ReceiveCiphertext(*inner());
+          received_length += count.value_or(0);
+        }
         needs_input_ = count == size_t{0};
         if (!count) read_status_ = ForwardError(count);
       }
@@ -44,6 +59,7 @@ class OpenSslConnection final : public ConnectionWrapper {
  private:
   EventLoop& loop_;
   std::shared_ptr<TlsSession> session_;
+  PostHandshakeBudget message_budget_;
   TlsRecordWriter writer_;
   Result<> read_status_;
   bool needs_input_ = false;

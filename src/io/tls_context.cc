@@ -36,13 +36,13 @@ void DeriveTicketKeys(SSL_CTX* context) {
   OPENSSL_clear_free(private_key, length);
 }
 
-WallTime GetExpiryTime(const X509* certificate) {
+WallTime ToWallTime(const ASN1_TIME* asn1_time) {
   tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  ASN1_TIME_to_tm(asn1_time, &time);
   return WallTime(std::chrono::seconds(timegm(&time)));
 }
 
-WallTime FindChainExpiryTime(SSL_CTX* context) {
+TlsContext::Validity FindChainValidity(SSL_CTX* context) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(X509_STORE_CTX_new(),
@@ -51,10 +51,16 @@ WallTime FindChainExpiryTime(SSL_CTX* context) {
                       intermediates);
   X509_verify_cert(verifier.get());  // Builds as much of the chain as is known, also if it is not trusted.
   STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
-  WallTime expiry_time = WallTime::max();
-  for (int i = 0; i < sk_X509_num(chain); ++i)
-    expiry_time = std::min(expiry_time, GetExpiryTime(sk_X509_value(chain, i)));
-  return expiry_time;
+  // Without a trusted root, any certificate above the issuer may be a cross-certificate that clients ignore.
+  const bool has_trusted_root = X509_STORE_CTX_get_num_untrusted(verifier.get()) < sk_X509_num(chain);
+  const int required_count = has_trusted_root ? sk_X509_num(chain) : std::min(2, sk_X509_num(chain));
+  TlsContext::Validity validity;
+  for (int i = 0; i < required_count; ++i) {
+    const X509* certificate = sk_X509_value(chain, i);
+    validity.start_time = std::max(validity.start_time, ToWallTime(X509_get0_notBefore(certificate)));
+    validity.expiry_time = std::min(validity.expiry_time, ToWallTime(X509_get0_notAfter(certificate)));
+  }
+  return validity;
 }
 
 }  // namespace
@@ -67,6 +73,17 @@ Result<TlsContext> TlsContext::Create(const TlsOptions& options) {
   TlsContext tls(options);
   if (const auto loaded = tls.LoadFiles(options); !loaded) return ForwardError(loaded);
   return tls;
+}
+
+Result<> TlsContext::ReloadFiles(const TlsOptions& options, WallTime now) {
+  auto loaded = Create(options);
+  if (!loaded) return ForwardError(loaded);
+  if (validity_.Contains(now) && !loaded->validity_.Contains(now)) {
+    return MakeError(ErrorCode::kInvalidArgument, "tls.certificate_file \"{}\" or its issuer {}",
+                     options.certificate_file, now < loaded->validity_.start_time ? "is not valid yet" : "has expired");
+  }
+  *this = std::move(*loaded);  // Also drops the session tickets, since a resumed session verifies no certificate.
+  return {};
 }
 
 Result<> TlsContext::LoadFiles(const TlsOptions& options) {
@@ -89,7 +106,7 @@ Result<> TlsContext::LoadFiles(const TlsOptions& options) {
       return make_load_error("private_key_file", options.private_key_file);
     }
     if (!accepts_tls_1_2_) DeriveTicketKeys(context);
-    expiry_time_ = FindChainExpiryTime(context);
+    validity_ = FindChainValidity(context);
   }
   ERR_clear_error();
   context_ = new_context;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "io/connection_wrapper.h"
+#include "io/tls_input_limits.h"
 #include "io/tls_record_writer.h"
 
 namespace stripecast {
@@ -24,8 +25,10 @@ constexpr std::string_view kKeyUpdateWithRequest{"\x18\0\0\1\1", 5};
 
 class RecordReader {
  public:
-  explicit RecordReader(TlsRecordOptions& options)
-      : cipher_(options.read_state),
+  RecordReader(EventLoop& loop, TlsRecordOptions& options)
+      : loop_(loop),
+        message_budget_(loop.Now()),
+        cipher_(options.read_state),
         ciphertext_(std::move(options.initial_input)),
         on_ticket_record_(std::move(options.on_ticket_record)) {}
 
@@ -34,11 +37,16 @@ class RecordReader {
     for (const MutableByteSpan destination : destinations) room += destination.size();
     size_t total_count = 0;
     ByteSpan input = AsBytes(ciphertext_);
-    bool is_drained = false;
+    const size_t max_received_length = GetMaxCiphertextPerRead(destinations);
+    size_t received_length = 0;
+    bool may_receive = true;
     for (MutableByteSpan destination : destinations) {
-      while (!destination.empty() && status_ && (HasInput(input) || !is_drained)) {
+      while (!destination.empty() && status_ && (HasInput(input) || may_receive)) {
         if (!HasInput(input)) {
-          is_drained = !ReceiveBatch(connection, room - total_count, input);
+          const size_t partial_length = input.size();
+          const bool is_batch_full = ReceiveBatch(connection, room - total_count, input);
+          received_length += input.size() - partial_length;
+          may_receive = is_batch_full && received_length < max_received_length;
           continue;
         }
         const size_t count = plaintext_.empty() ? OpenRecord(input, destination) : TakePlaintext(destination);
@@ -126,6 +134,9 @@ class RecordReader {
       const size_t length = kMessageHeaderLength + boost::endian::load_big_u24(&AsBytes(messages_)[1]);
       if (length > kMaxMessageLength) return Fail("a handshake message is too long", SSL_AD_DECODE_ERROR);
       if (messages_.size() < length) break;
+      if (!message_budget_.TryCharge(1, loop_.Now())) {
+        return Fail(PostHandshakeBudget::kErrorMessage, SSL_AD_UNEXPECTED_MESSAGE);
+      }
       // A key update must end its record.
       if (messages_ == kKeyUpdate || messages_ == kKeyUpdateWithRequest) {
         cipher_.UpdateKey();
@@ -150,6 +161,8 @@ class RecordReader {
     return 0;
   }
 
+  EventLoop& loop_;
+  PostHandshakeBudget message_budget_;
   TlsRecordCipher cipher_;
   std::string ciphertext_;
   Buffer plaintext_;      // Of a record that did not fit in its destination.
@@ -165,7 +178,7 @@ class TlsRecordConnection final : public ConnectionWrapper {
   TlsRecordConnection(EventLoop& loop, std::unique_ptr<Connection> connection, TlsRecordOptions options)
       : ConnectionWrapper(std::move(connection)),
         loop_(loop),
-        reader_(options),
+        reader_(loop, options),
         write_cipher_(options.write_state),
         max_records_per_key_(options.max_records_per_key) {}
 

@@ -12,14 +12,17 @@
 namespace stripecast {
 namespace {
 
-// One end of a pair of in-memory streams, which transfers a random part of each request.
+constexpr size_t kFloodLength = 4'000'000;
+
+// One end of a pair of in-memory streams, which transfers a random part of each request. A flood fills every read.
 class MemoryConnection final : public ConnectionWrapper {
  public:
   MemoryConnection(std::string& input, std::string& output, std::mt19937& random)
       : ConnectionWrapper(nullptr), input_(input), output_(output), random_(random) {}
 
   Result<size_t> Read(std::span<const MutableByteSpan> destinations) override {
-    const size_t count = std::min({destinations[0].size(), input_.size(), 1 + (random_() % 100'000)});
+    size_t count = std::min(destinations[0].size(), input_.size());
+    if (input_.size() < kFloodLength / 2) count = std::min(count, 1 + (random_() % 100'000));
     std::copy_n(input_.begin(), count, destinations[0].begin());
     input_.erase(0, count);
     return count;
@@ -52,6 +55,7 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
       SSL_set_session(own_session_->ssl(), SSL_get_session(peer_session_->ssl()));
     }
     peer_session_ = TlsContext::Create(options_).value().CreateServerSession();
+    SSL_set_tlsext_max_fragment_length(own_session_->ssl(), max_fragment_length_);
     if (GetParam()) std::swap(own_session_, peer_session_);
     auto own_end = std::make_unique<MemoryConnection>(own_input_, peer_input_, random_);
     auto peer_end = std::make_unique<MemoryConnection>(peer_input_, own_input_, random_);
@@ -66,9 +70,13 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
       is_own_complete = is_own_complete || advance(*own_session_, *own_end, peer_input_);
       is_peer_complete = is_peer_complete || advance(*peer_session_, *peer_end, own_input_);
     }
-    TlsRecordOptions options = own_session_->ExportRecordOptions().value_or(TlsRecordOptions());
-    options.max_records_per_key = 50;
-    own_ = CreateTlsRecordConnection(runtime().loop, std::move(own_end), std::move(options));
+    if (auto options = own_session_->ExportRecordOptions()) {
+      options->max_records_per_key = max_records_per_key_;
+      own_ = CreateTlsRecordConnection(runtime().loop, std::move(own_end), std::move(*options));
+    } else {
+      ASSERT_NE(max_fragment_length_, TLSEXT_max_fragment_length_DISABLED);
+      own_ = CreateOpenSslConnection(runtime().loop, own_session_, std::move(own_end));
+    }
     peer_ = CreateOpenSslConnection(runtime().loop, peer_session_, std::move(peer_end));
   }
 
@@ -100,7 +108,15 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
     return connection.Read(std::array{MutableByteSpan(storage)});
   }
   Result<size_t> ReadOwn() { return ReadBytes(*own_); }
+  static std::string ReadUntilError(Connection& connection) {
+    for (int i = 0; i < 10'000; ++i) {
+      if (const auto count = ReadBytes(connection); !count) return count.error().message;
+    }
+    return "no error";
+  }
 
+  uint64_t max_records_per_key_ = 50;
+  uint8_t max_fragment_length_ = TLSEXT_max_fragment_length_DISABLED;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): a seeded test.
   TlsOptions options_ = CreateTestCertificate();
   TlsContext client_context_ = TlsContext::Create(options_).value();
@@ -128,6 +144,14 @@ TEST_P(TlsRecordTest, ResumesRepeatedlyWithARestartedServer) {
     ExpectTransfers();
     Connect();
   }
+}
+
+TEST_P(TlsRecordTest, VerifiesTheServerAgainAfterAReload) {
+  ExpectTransfers();
+  ASSERT_TRUE(client_context_.ReloadFiles(options_, runtime().loop.GetWallTime()));
+  peer_session_.reset();
+  Connect();
+  EXPECT_EQ(SSL_session_reused(own_session_->ssl()), 0);
 }
 
 TEST_P(TlsRecordTest, DeliversNothingOfAnAlteredRecord) {
@@ -189,6 +213,44 @@ TEST_P(TlsRecordTest, RejectsApplicationDataInsideAHandshakeMessage) {
     own_input_ += AsText(record);
   }
   EXPECT_THAT(ReadOwn().error().message, testing::HasSubstr("interrupts"));
+}
+
+TEST_P(TlsRecordTest, EndsAFloodOfKeyUpdates) {
+  ExpectTransfers();
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_EQ(SSL_key_update(peer_session_->ssl(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+    ASSERT_EQ(peer_->Write(std::array{AsBytes("a")}), 1U);
+  }
+  EXPECT_THAT(ReadUntilError(*own_), testing::HasSubstr("too many handshake messages"));
+}
+
+TEST_P(TlsRecordTest, EndsAFloodOfKeyUpdatesInOpenSslsRecordLayer) {
+  max_records_per_key_ = 0;
+  Connect();
+  for (int i = 0; i < 1000; ++i) ASSERT_EQ(own_->Write(std::array{AsBytes("a")}), 1U);
+  EXPECT_THAT(ReadUntilError(*peer_), testing::HasSubstr("too many handshake messages"));
+}
+
+TEST_P(TlsRecordTest, ReturnsFromAReadDuringAFloodOfPadding) {
+  ExpectTransfers();
+  SSL_set_block_padding(peer_session_->ssl(), kMaxTlsContentLength);
+  size_t sent_count = 0;
+  for (; own_input_.size() < kFloodLength; ++sent_count) {
+    while (peer_->Write(std::array{AsBytes("a")}).value() == 0) {
+    }
+  }
+  size_t received_count = ReadOwn().value();
+  EXPECT_GT(own_input_.size(), kFloodLength - 100'000);
+  for (int i = 0; i < 10'000; ++i) received_count += ReadOwn().value();
+  EXPECT_EQ(received_count, sent_count);
+}
+
+TEST_P(TlsRecordTest, LeavesANegotiatedFragmentLengthToOpenSsl) {
+  max_fragment_length_ = TLSEXT_max_fragment_length_512;
+  peer_session_.reset();
+  client_context_ = TlsContext::Create(options_).value();
+  Connect();
+  ExpectTransfers();
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, TlsRecordTest, testing::Bool());

@@ -21,6 +21,10 @@ TlsSession::TlsSession(SSL_CTX* context, std::shared_ptr<TlsTicket> ticket)
     : ssl_(SSL_new(context), SSL_free), ticket_(std::move(ticket)) {
   SSL_set_bio(ssl(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_ex_data(ssl(), 0, this);
+  SSL_set_msg_callback(ssl(), [](int is_sent, int /*version*/, int type, const void*, size_t, SSL* ssl, void*) {
+    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE)
+      ++static_cast<TlsSession*>(SSL_get_ex_data(ssl, 0))->handshake_message_count_;
+  });
   // A copy, because OpenSSL invalidates the session of a connection that ends without close_notify.
   if (ticket_ && *ticket_) SSL_set_session(ssl(), TlsTicket(SSL_SESSION_dup(ticket_->get()), SSL_SESSION_free).get());
 }
@@ -68,6 +72,9 @@ std::string TlsSession::TakeOutput() { return TakeContents(SSL_get_wbio(ssl_.get
 std::optional<TlsRecordOptions> TlsSession::ExportRecordOptions() {
   const bool has_suite = SSL_CIPHER_get_id(SSL_get_current_cipher(ssl())) == TLS1_3_CK_AES_128_GCM_SHA256;
   if (!has_suite || !read_state_ || !write_state_ || !TlsRecordCipher::IsSupported()) return std::nullopt;
+  const uint8_t fragment_mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl()));
+  if (fragment_mode >= TLSEXT_max_fragment_length_512 && fragment_mode <= TLSEXT_max_fragment_length_4096)
+    return std::nullopt;
   TlsRecordOptions options{*read_state_, *write_state_, TakeContents(SSL_get_rbio(ssl()))};
   if (ticket_ && SSL_session_reused(ssl()) == 0)
     options.on_ticket_record = std::bind_front(&TlsSession::StoreTicket, shared_from_this());

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <optional>
+#include <utility>
 
 #include "io/tls_record_connection.h"
 
@@ -30,11 +31,14 @@ class TlsSession : public std::enable_shared_from_this<TlsSession> {
   Result<bool> AdvanceHandshake();
   std::string TakeOutput();
 
-  // After the handshake, hands the records over to a TlsRecordConnection if that has the negotiated cipher suite.
+  // After the handshake, hands the records over to a TlsRecordConnection if that has the negotiated cipher suite and
+  // record length.
   std::optional<TlsRecordOptions> ExportRecordOptions();
   // Otherwise these protect them. Decrypt returns 0 if it needs more ciphertext.
   Result<size_t> Encrypt(ByteSpan content, MutableByteSpan output);
   Result<size_t> Decrypt(MutableByteSpan output);
+  // Returns how many handshake messages OpenSSL has received since the last call.
+  size_t TakeHandshakeMessageCount() { return std::exchange(handshake_message_count_, 0); }
   // Returns the record with close_notify, or with the alert for an error of Decrypt.
   std::string TakeFinalAlert();
 
@@ -45,6 +49,7 @@ class TlsSession : public std::enable_shared_from_this<TlsSession> {
 
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::shared_ptr<TlsTicket> ticket_;
+  size_t handshake_message_count_ = 0;
   std::optional<TlsTrafficState> read_state_;
   std::optional<TlsTrafficState> write_state_;
 };

@@ -30,8 +30,9 @@ class Connection {
  public:
   virtual ~Connection() = default;
 
-  // Fills `destinations` in order and returns the byte count. A count below their total size means that nothing more is
-  // available now. The end of the stream is a kUnavailable error.
+  // Fills `destinations` in order and returns the byte count. After a count below their total size, the caller must
+  // wait for the connection: nothing more is available now, or the call has done its share of work. The end of the
+  // stream is a kUnavailable error.
   virtual Result<size_t> Read(std::span<const MutableByteSpan> destinations) = 0;
   // Copies a prefix of `sources` and returns its length. A short count means that the connection is blocked. Little
   // unsent data is accepted (TCP_NOTSENT_LOWAT), so queues stay with the caller. The next call must pass all the

@@ -27,12 +27,17 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection)
 
 void Channel::SetHandler(Handler& handler, ChannelLimits limits) {
   limits_ = limits;
-  if (std::exchange(handler_, &handler) == nullptr) connection_->WaitReadable([this] { ReadFrames(); });
+  if (std::exchange(handler_, &handler) == nullptr) WaitForFrames();
+}
+
+void Channel::WaitForFrames() {
+  is_reading_paused_ = queued_byte_count_ > limits_.max_output_backlog;
+  if (!is_reading_paused_) connection_->WaitReadable([this] { ReadFrames(); });
 }
 
 void Channel::ReadFrames() {
   std::array<uint8_t, kMaxReadAhead> read_ahead;  // NOLINT(*-member-init): filled by Read.
-  for (int i = 0; i < kMaxReadsPerWakeup; ++i) {
+  for (int i = 0; i < kMaxReadsPerWakeup && queued_byte_count_ <= limits_.max_output_backlog; ++i) {
     const bool may_be_payload = limits_.max_payload_length > 0 && input_.size() < kMinReadAhead;
     const std::array destinations{payload_.mutable_span().subspan(payload_offset_),
                                   MutableByteSpan(read_ahead).first(may_be_payload ? kMinReadAhead : kMaxReadAhead)};
@@ -46,7 +51,7 @@ void Channel::ReadFrames() {
     if (!DispatchFrames(destinations[1].first(*byte_count - payload_count))) return;
     if (*byte_count < destinations[0].size() + destinations[1].size()) break;
   }
-  connection_->WaitReadable([this] { ReadFrames(); });
+  WaitForFrames();
 }
 
 bool Channel::DispatchFrames(ByteSpan new_input) {
@@ -135,6 +140,7 @@ void Channel::FlushOutput() {
     byte_count -= output_queue_.front().size();
     output_queue_.pop_front();
   }
+  if (is_reading_paused_) WaitForFrames();
   if (!IsBlocked()) return;
 
   output_queue_.front() = output_queue_.front().Slice(byte_count, output_queue_.front().size() - byte_count);

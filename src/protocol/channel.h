@@ -25,6 +25,8 @@ inline bool ParseMessage(ByteSpan bytes, google::protobuf::MessageLite& message)
 struct ChannelLimits {
   uint32_t max_message_length = 4096;
   uint32_t max_payload_length = 0;
+  // The channel reads nothing while more output is queued. At most one end of a connection may set it.
+  size_t max_output_backlog = SIZE_MAX;
 };
 
 // Frames on a connection: two little-endian 32-bit lengths, a protobuf message, and a payload. A payload is read
@@ -76,6 +78,7 @@ class Channel {
   [[nodiscard]] const Lifetime& lifetime() const { return lifetime_; }
 
  private:
+  void WaitForFrames();
   void ReadFrames();
   // Returns false if the channel was closed or destroyed.
   bool DispatchFrames(ByteSpan new_input);
@@ -92,6 +95,7 @@ class Channel {
   std::string input_;  // Starts at a frame header; excludes the bytes that are already in payload_.
   Buffer payload_;
   size_t payload_offset_ = 0;
+  bool is_reading_paused_ = false;
 
   std::list<Buffer> output_queue_;
   size_t queued_byte_count_ = 0;

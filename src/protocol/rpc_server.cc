@@ -10,6 +10,10 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
+// A client that reads no replies gets no further requests served.
+constexpr ChannelLimits kServerLimits{kRpcLimits.max_message_length, kRpcLimits.max_payload_length, size_t{32} << 20};
+// Applies to every role but that of servers, which bound their own calls.
+constexpr long kMaxPendingRequestCount = 4096;  // NOLINT(google-runtime-int): the type of use_count.
 
 class RpcServerImpl final : public RpcServer {
  public:
@@ -48,12 +52,15 @@ class RpcServerImpl final : public RpcServer {
       if (!role_) return HandleHello(message);
       proto::RpcRequest request;
       if (!ParseMessage(message, request)) return Reject({ErrorCode::kInvalidArgument, "malformed request"});
-      if (request.method().empty()) return channel_->Send(proto::RpcResponse());
+      if (request.method().empty()) {  // Any queued output answers a ping as well.
+        if (!channel_->IsBlocked()) channel_->Send(proto::RpcResponse());
+        return;
+      }
 
-      const RpcResponder responder(
-          lifetime_.Bind([this, id = request.id()](Result<RpcReply<std::string>> reply, size_t remaining_length) {
-            if (id != 0) SendResponse(id, std::move(reply), remaining_length);
-          }));
+      const RpcResponder responder(lifetime_.Bind([this, id = request.id(), token = request_token_](
+                                                      Result<RpcReply<std::string>> reply, size_t remaining_length) {
+        if (id != 0) SendResponse(id, std::move(reply), remaining_length);
+      }));
       const auto method = server_.methods_.find(request.method());
       if (method == server_.methods_.end()) {
         return responder.Fail(
@@ -61,6 +68,10 @@ class RpcServerImpl final : public RpcServer {
       }
       if (const auto allowed = CheckRole(*role_, method->second.required_role); !allowed) {
         return responder.Fail(ForwardError(allowed));
+      }
+      if (role_ != Role::kServer && request_token_.use_count() - 1 > kMaxPendingRequestCount) {
+        return responder.Fail(MakeError(ErrorCode::kResourceExhausted, "the connection has over {} pending requests",
+                                        kMaxPendingRequestCount));
       }
       method->second.handler(request.body(), std::move(payload), responder);
     }
@@ -76,7 +87,7 @@ class RpcServerImpl final : public RpcServer {
       role_ = *role;
       channel_->MarkAuthenticated();
       handshake_timer_->Cancel();
-      if (hello.service().empty()) return channel_->SetHandler(*this, kRpcLimits);
+      if (hello.service().empty()) return channel_->SetHandler(*this, kServerLimits);
 
       if (const auto allowed = CheckRole(*role, Role::kServer); !allowed) return Reject(allowed.error());
       const auto service = server_.services_.find(hello.service());
@@ -109,6 +120,7 @@ class RpcServerImpl final : public RpcServer {
     std::unique_ptr<Channel> channel_;
     std::unique_ptr<Timer> handshake_timer_;
     std::optional<Role> role_;
+    std::shared_ptr<bool> request_token_ = std::make_shared<bool>();  // Each pending request holds a copy.
     Lifetime lifetime_;
   };
 

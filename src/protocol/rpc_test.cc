@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/channel.h"
 #include "protocol/rpc.pb.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
@@ -48,6 +49,42 @@ TEST_F(RpcTest, CarriesMessageAndPayloadOverSlowLink) {
   const auto reply = Call(request, Buffer::CopyFrom(AsBytes(payload))).value();
   EXPECT_EQ(reply.message.account(), "account");
   EXPECT_TRUE(AsText(reply.payload.span()) == payload);
+}
+
+TEST_F(RpcTest, StopsReadingRequestsWhileTheirRepliesAreNotRead) {
+  constexpr int kRequestCount = 1000;
+  int request_count = 0;
+  const Buffer payload = Buffer::AllocateZeroed(1 << 20);
+  server_->AddMethod<proto::Ticket>(Role::kIngest, [&](auto, auto responder) {
+    ++request_count;
+    responder.Reply(proto::Empty(), payload);
+  });
+  auto channel = client_->OpenChannel("server:1", "");
+  proto::RpcRequest request;
+  request.set_id(1);
+  request.set_method(proto::Ticket().GetTypeName());
+  for (int i = 0; i < kRequestCount; ++i) {
+    channel->Send(request);
+    world_.RunFor(10ms);
+  }
+  EXPECT_LT(request_count, 100);
+
+  struct DiscardingHandler : Channel::Handler {
+    void OnFrame(ByteSpan /*message*/, Buffer /*payload*/) override {}
+    void OnClosed(const Error& error) override { ADD_FAILURE() << error.message; }
+  } handler;
+  const int paused_count = request_count;
+  channel->SetHandler(handler, {.max_payload_length = 1 << 20});
+  world_.RunFor(1s);
+  EXPECT_GT(request_count, paused_count);
+}
+
+TEST_F(RpcTest, LimitsThePendingRequestsOfAClient) {
+  for (int i = 0; i < 4096; ++i) client_->Call<proto::Empty>("server:1", proto::Empty(), 60s, [](auto) {});
+  EXPECT_EQ(Call(proto::Ticket()).error().code, ErrorCode::kResourceExhausted);
+  EXPECT_EQ(responders_.size(), 4096);
+  responders_.pop_back();
+  EXPECT_TRUE(Call(proto::Ticket()));
 }
 
 TEST_F(RpcTest, AssemblesInterleavedSlicesOfReplies) {

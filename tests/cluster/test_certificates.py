@@ -26,6 +26,21 @@ def fetch_response(address: str, path: str, max_version: ssl.TLSVersion = ssl.TL
         return connection.makefile().read()
 
 
+def create_short_lived_certificate(key_file: Path, directory: Path) -> bytes:
+    """Returns a self-signed certificate that becomes valid in 2 s and expires 8 s later."""
+    (directory / "index").touch()
+    (directory / "ca.cnf").write_text(
+        "[ca]\ndefault_ca=test\n[test]\ndatabase=index\nnew_certs_dir=.\nrand_serial=yes\ndefault_md=default\n"
+        "policy=policy\n[policy]\ncommonName=supplied\n"
+    )
+    start_date, end_date = (time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + delay_s)) for delay_s in (2, 10))
+    request_command = ["openssl", "req", "-new", "-subj", "/CN=test", "-key", str(key_file), "-out", "request.csr"]
+    subprocess.check_call(request_command, cwd=directory)
+    sign_command = ["openssl", "ca", "-batch", "-notext", "-selfsign", "-config", "ca.cnf", "-in", "request.csr"]
+    sign_command += ["-keyfile", str(key_file), "-startdate", start_date, "-enddate", end_date]
+    return subprocess.check_output(sign_command, cwd=directory)
+
+
 def test_only_the_gateway_accepts_tls_1_2(start_cluster: StartCluster) -> None:
     cluster = start_cluster(with_tls=True, group_size=3, spares=0)
     assert "200 OK" in fetch_response(cluster.read_config("gateway-0")["listen"], "/player/", ssl.TLSVersion.TLSv1_2)
@@ -37,7 +52,7 @@ def test_only_the_gateway_accepts_tls_1_2(start_cluster: StartCluster) -> None:
     "name, key", [("node-0", "http_listen"), ("headend-0", "http_listen"), ("gateway-0", "listen")]
 )
 def test_expired_certificate_is_reported_and_replaced_without_a_restart(
-    start_cluster: StartCluster, name: str, key: str
+    start_cluster: StartCluster, tmp_path: Path, name: str, key: str
 ) -> None:
     cluster = start_cluster(with_tls=True, group_size=3, spares=0)
     config, status = cluster.read_config(name), cluster.get_status()
@@ -55,6 +70,10 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(
     valid_certificate = certificate_file.read_bytes()
     expire_command = ["openssl", "x509", "-in", str(certificate_file), "-signkey", str(key_file), "-days", "-1"]
     certificate_file.write_bytes(subprocess.check_output(expire_command))
+    wait_until(lambda: "keeping the previous certificate" in cluster.read_log(name), "the expired file is refused")
+    assert "200 OK" in fetch_response(config[key], "/healthz") and get_expiry_time() > time.time()
+
+    certificate_file.write_bytes(create_short_lived_certificate(key_file, tmp_path))
     wait_until(lambda: "certificate has expired" in fetch_response(config[key], "/healthz"), "/healthz fails")
     wait_until(
         lambda: "has expired" in cluster.read_log(name) and get_expiry_time() < time.time(), "the expiry is reported"
