@@ -3,9 +3,11 @@
 #include "media/input/declared_length.h"
 #include "media/input/demuxer.h"
 #include "media/input/last_frame_check.h"
+#include "media/input/structure_check.h"
 #include "media/input/subtitle_file.h"
 #include "media/mp4_container.h"
 #include "media/remux_container.h"
+#include "media/segment_check.h"
 #include "media/tracks/description_builder.h"
 #include "media/tracks/track_roles.h"
 #include "media/ts_container.h"
@@ -23,6 +25,9 @@ class MediaSource : public UnitSource {
       : container_(std::move(container)), file_(std::move(file)), input_(std::move(input)) {}
 
   Result<std::optional<SourceUnit>> ReadUnit() override {
+    if (!std::exchange(is_checked_, true)) {
+      if (const Result<> checked = CheckInputs(); !checked) return ForwardError(checked);
+    }
     const Result<std::optional<PlannedUnit>> unit = PlanUnit();
     if (!unit) return ForwardError(unit);
     if (!*unit) {
@@ -42,6 +47,21 @@ class MediaSource : public UnitSource {
   uint64_t EstimateLength() const override { return file_.size(); }
 
  private:
+  // These checks read the whole source, which opening it need not do if its title is already saved.
+  Result<> CheckInputs() {
+    for (const TrackInput& input : input_.streams) {
+      for (const InputPart& part : input.parts) {
+        const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
+        Result<> checked = file ? CheckStructure(*file) : ForwardError(file);
+        if (checked && input.is_packaged) checked = CheckSegments(part, warnings_);
+        if (!checked && input.is_packaged)
+          return MakeError(checked.error().code, "{}: {}", input.name, checked.error().message);
+        if (!checked) return checked;
+      }
+    }
+    return {};
+  }
+
   Result<std::optional<PlannedUnit>> PlanUnit() {
     while (planner_.needs_point()) {
       const Result<std::optional<CutPoint>> point = container_->ReadCutPoint();
@@ -100,6 +120,7 @@ class MediaSource : public UnitSource {
     if (!description) return ForwardError(description);
     summary_ = std::move(summary->source);
     summary_->media_description = std::move(*description);
+    std::ranges::copy(warnings_, std::back_inserter(summary_->warnings));
     std::ranges::copy(description_builder_->warnings(), std::back_inserter(summary_->warnings));
     if (max_pre_roll_ > kSlowSeekPreRoll) {
       summary_->warnings.push_back(fmt::format(
@@ -111,6 +132,8 @@ class MediaSource : public UnitSource {
   std::unique_ptr<Container> container_;
   InputFile file_;
   MediaInput input_;
+  bool is_checked_ = false;
+  std::vector<std::string> warnings_;
   UnitPlanner planner_;
   std::unique_ptr<DescriptionBuilder> description_builder_;
   Duration pre_roll_{};
@@ -121,7 +144,6 @@ class MediaSource : public UnitSource {
 // Checks `file`. Returns a container for its unchanged bytes if they can be stored and `is_whole_input`; otherwise
 // null.
 Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, bool is_whole_input) {
-  if (file.size() == 0) return MakeError(ErrorCode::kInvalidArgument, "the file is empty");
   const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
   if (!file_start) return ForwardError(file_start);
   if (HasMp4Signature(file_start->span())) {
@@ -149,8 +171,9 @@ Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const 
   const bool is_one_part = inputs.size() == 1 && inputs.front().parts.size() == 1;
   for (const TrackInput& input : inputs) {
     for (const InputPart& part : input.parts) {
-      const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate(part.ranges);
-      auto container = file ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(file);
+      const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate({&part.ranges, 1});
+      const Result<> checked = file ? CheckSegmentSizes(part) : ForwardError(file);
+      auto container = checked ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(checked);
       if (!container && !is_one_part)
         return MakeError(container.error().code, "{}: {}", input.name, container.error().message);
       if (!container || *container) return container;

@@ -9,7 +9,6 @@
 namespace stripecast {
 namespace {
 
-constexpr uint64_t kMaxHeaderBoxSize = 64 << 20;
 constexpr uint64_t kMaxFragmentSize = kMaxUnitLength - (1 << 20);
 // A nominal 3 s fragment lasts 3.003 s at 29.97 Hz, or an audio frame more.
 constexpr Duration kMaxFragmentDuration = kMaxUnitDuration + 100ms;

@@ -8,6 +8,9 @@
 
 namespace stripecast {
 
+// Of a `moov` or `moof` box.
+constexpr uint64_t kMaxHeaderBoxSize = 64 << 20;
+
 // The structure of an MP4 or QuickTime file.
 struct Mp4Index {
   bool is_encrypted = false;

@@ -14,8 +14,6 @@ namespace {
 
 constexpr uint32_t kPatPid = 0;
 constexpr uint32_t kMaxTablePid = 0x1f;
-constexpr size_t kFramingProbeSize = 16 << 10;
-constexpr size_t kMinUnpaddedPayloadSize = 176;  // That of a packet with a PCR.
 // A frame whose first slice is further from its start is not considered a keyframe.
 constexpr size_t kMaxFrameHeaderSize = 8 << 10;
 
@@ -38,6 +36,7 @@ class TsContainer : public Container {
     while (reader_.has_packet()) {
       const Result<TsPacket> packet = reader_.ReadPacket();
       if (!packet) return ForwardError(packet);
+      if (packet->is_scrambled && pid_map_.FindTrack(packet->pid, reader_.offset())) return MakeEncryptionError();
       if (const std::optional<CutPoint> point = ScanPacket(*packet)) return point;
     }
     if (const Result<> checked = CheckFileEnd(); !checked) return ForwardError(checked);
@@ -67,7 +66,6 @@ class TsContainer : public Container {
       return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of track {} lacks {} bytes",
                        track + 1, missing_size);
     }
-    // A muxer pads the last packet of a frame, unless the frame happens to fill it.
     return is_video_packet_full_ ? CheckLastFrames(file_) : Result<>();
   }
 

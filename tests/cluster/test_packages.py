@@ -136,3 +136,14 @@ def test_unusable_package_is_refused_and_gives_no_title(cluster: LocalCluster, t
     manifest.write_text(manifest.read_text()[:-20])
     assert_refused(cluster, manifest.parent, "not well-formed")
     assert cluster.list_title_names() == []
+
+
+def test_only_a_manifest_for_the_same_video_is_skipped(cluster: LocalCluster, tmp_path: Path) -> None:
+    playlist = write_package(tmp_path / "cuts/full.m3u8", f"{HLS} -hls_flags single_file")
+    header, first, second = re.split("(?=#EXTINF)", playlist.read_text().removesuffix("#EXT-X-ENDLIST\n"))
+    for name, segments in {"preview": first, "reordered": second + first, "same": first + second}.items():
+        playlist.with_stem(name).write_text(f"{header}{segments}#EXT-X-ENDLIST\n")
+    assert 'same.m3u8": a second manifest for the segments of' in cluster.run("ingest", playlist.parent).stderr
+    assert cluster.list_title_names() == ["full", "preview", "reordered"]
+    results = cluster.run_json("ingest", playlist.with_stem("preview"), playlist.with_suffix(".ts"))
+    assert [entry["name"] for entry in results] == ["preview", "full"]

@@ -101,3 +101,33 @@ def test_cues_that_are_left_out_or_changed_are_counted(cluster: LocalCluster, tm
         "film.e.ass are left out: they are drawings",
     ):
         assert expected in warnings
+
+
+def test_double_byte_characters_are_never_markup(cluster: LocalCluster, tmp_path: Path) -> None:
+    # Their second bytes include braces, backslashes and vertical bars.
+    japanese, chinese = "日本のマンガ、表示ポイント、能N", "我們現在就要離開這個地方，許功蓋四會"
+    dialogue = ASS_HEADER + "Dialogue: 0,0:00:00.50,0:00:01.50,Default,,0,0,0,,{\\an8}%s\n"
+    files = {
+        "ja.a.ass": (dialogue % japanese, "cp932"),
+        "ja.b.sub": (f"{{1}}{{1}}10\n{{5}}{{15}}{japanese}\n{{90}}{{91}}a\n{{92}}{{93}}b\n", "cp932"),
+        "ja.c.srt": (format_subrip(japanese), "iso2022_jp"),
+        "ja.d.srt": (format_subrip(japanese), "euc_jp"),
+        "zh-CN.srt": (format_subrip(chinese), "gbk"),
+        "zh.srt": (format_subrip(chinese), "big5"),
+    }
+    for name, (text, encoding) in files.items():
+        (tmp_path / f"film.{name}").write_text(text, encoding=encoding)
+    embedded = "-i film.ja.a.ass -i film.zh.srt -map 0 -map 2 -map 3 -c:s copy"
+    languages = "-metadata:s:s:0 language=jpn -metadata:s:s:1 language=chi"
+    title, _ = ingest_title(cluster, encode_media(tmp_path / "film.mkv", f"{embedded} {languages} {H264}", 2))
+    texts = [document.splitlines()[3] for document in title.fetch_subtitles()]
+    assert texts == [japanese, chinese, *[japanese] * 4, chinese, chinese]
+
+
+def test_subtitle_file_belongs_to_a_video(cluster: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "film.en").mkdir()
+    (tmp_path / "film.de.ac3").touch()
+    for language in ("de", "en"):
+        (tmp_path / f"film.{language}.srt").write_text(format_subrip(language))
+    title, _ = ingest_title(cluster, encode_media(tmp_path / "film.video", f"{H264} -an -f mp4", 2))
+    assert title.list_attribute("SUBTITLES", "LANGUAGE") == ["de", "en"]

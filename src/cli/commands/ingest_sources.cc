@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 
-#include <map>
+#include <algorithm>
 #include <set>
 
+#include "cli/commands/sidecar_finder.h"
+#include "cli/commands/source_files.h"
 #include "cli/commands/title_backup.h"
 #include "cli/config/exceptions.h"
 #include "media/package/sidecar_label.h"
@@ -13,17 +15,6 @@ namespace stripecast {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kVideoExtensions =
-    ".3gp .avi .cmfv .flv .fmp4 .ismv .m2t .m2ts .m4v .mkv .mov .mp4 .mpeg .mpg .mts .mxf .ogv .ts .vob .webm .wmv";
-// Includes formats that cannot be converted, so that ingest names those files too.
-constexpr std::string_view kSubtitleExtensions = ".ass .dfxp .scc .smi .srt .ssa .sub .sup .ttml .vtt .webvtt";
-constexpr std::string_view kManifestExtensions = ".m3u .m3u8 .mpd";
-
-bool HasExtension(const fs::path& path, std::string_view extensions) {
-  return path.has_extension() &&
-         fmt::format("{} ", extensions).contains(absl::AsciiStrToLower(path.extension().string()) + " ");
-}
 
 // A title may start with an ellipsis.
 bool IsHidden(const fs::path& path) {
@@ -39,116 +30,62 @@ std::string NamePackage(const fs::path& manifest_path, const fs::path& name) {
                                 : fs::absolute(manifest_path).lexically_normal().parent_path().filename();
 }
 
-// Replaces the last number of the stem, so that the segments of one track are equal.
-fs::path RemoveSegmentNumber(const fs::path& path) {
-  std::string stem = path.stem();
-  const size_t end = stem.find_last_not_of("0123456789") + 1;
-  return end == stem.size()
-             ? fs::path()
-             : path.parent_path() / (stem.replace(end, std::string::npos, "#") + path.extension().string());
+enum class FileRole : uint8_t { kPackage, kVideo, kBackup, kAccounted, kOther };
+
+// Adds an entry to `skipped_files` unless `file` is a source, a part of one, or kOther.
+FileRole ClassifyFile(const fs::path& file, bool is_argument, const PackageSet& packages,
+                      std::vector<SkippedFile>& skipped_files) {
+  const auto skip_file = [&](std::string reason) {
+    skipped_files.push_back({file, std::move(reason)});
+    return FileRole::kAccounted;
+  };
+  if (packages.IsPackage(file)) return FileRole::kPackage;
+  if (const std::optional<fs::path> original = packages.FindOriginal(file)) {
+    return skip_file(fmt::format("a second manifest for the segments of {}", original->string()));
+  }
+  if (packages.IsWholeMember(file)) return FileRole::kAccounted;
+  if (packages.IsMember(file)) {
+    if (!HasVideoExtension(file)) return FileRole::kAccounted;
+    return is_argument ? FileRole::kVideo
+                       : skip_file("a manifest lists only a part of it; pass it as an argument to save all");
+  }
+  if (packages.IsNamedLikeSegment(file))
+    return skip_file("named like a segment of a package, but its manifest does not list it");
+  if (IsBackupFile(file) || HasExtension(file, kBackupExtension)) return FileRole::kBackup;
+  return (is_argument ? !HasSubtitleExtension(file) : HasVideoExtension(file)) ? FileRole::kVideo : FileRole::kOther;
 }
 
-// The packages among some files. A playlist of another package is none, nor is a second manifest for the same segments.
-class PackageSet {
- public:
-  explicit PackageSet(const std::vector<fs::path>& files) {
-    std::multimap<std::tuple<size_t, size_t>, fs::path, std::greater<>> paths_by_size;
-    const auto is_media = [](const fs::path& path) { return !HasExtension(path, kManifestExtensions); };
-    for (const fs::path& file : files) {
-      std::optional<Package> package = is_media(file) || packages_.contains(file) ? std::nullopt : ReadPackage(file);
-      if (!package) continue;
-      paths_by_size.emplace(std::tuple(std::ranges::count_if(package->files, is_media), package->files.size()), file);
-      packages_.emplace(file, std::move(*package));
-    }
-    for (const auto& [size, path] : paths_by_size) {
-      bool has_own_media = std::get<0>(size) == 0 && !members_.contains(path.lexically_normal());
-      for (const fs::path& file : packages_.at(path).files) {
-        has_own_media |= members_.insert(file).second && is_media(file);
-        if (is_media(file)) segment_patterns_.insert(RemoveSegmentNumber(file));
-      }
-      members_.insert(path.lexically_normal());
-      if (!has_own_media) packages_.erase(path);
-    }
-    segment_patterns_.erase(fs::path());
-  }
-
-  [[nodiscard]] const Package* FindPackage(const fs::path& path) const {
-    return packages_.contains(path) ? &packages_.at(path) : nullptr;
-  }
-  [[nodiscard]] bool IsMember(const fs::path& path) const { return members_.contains(path.lexically_normal()); }
-  [[nodiscard]] bool IsNamedLikeSegment(const fs::path& path) const {
-    return segment_patterns_.contains(RemoveSegmentNumber(path.lexically_normal()));
-  }
-
- private:
-  std::map<fs::path, Package> packages_;
-  std::set<fs::path> members_;
-  std::set<fs::path> segment_patterns_;
-};
-
-// Finds the subtitle files beside a video. One belongs to the video with the longest stem that its name starts with.
-class SidecarFinder {
- public:
-  std::vector<TrackInput> ListSidecars(const fs::path& video) {
-    const auto [directory, is_new] = sidecars_.try_emplace(video.parent_path());
-    if (is_new) directory->second = IndexDirectory(video.parent_path());
-    return directory->second[absl::AsciiStrToLower(video.stem().string())];
-  }
-
- private:
-  using SidecarsByStem = std::map<std::string, std::vector<TrackInput>>;
-
-  static SidecarsByStem IndexDirectory(const fs::path& directory) {
-    SidecarsByStem sidecars;
-    std::set<fs::path> subtitle_names;
-    std::error_code error;  // Opening the video reports a missing directory.
-    for (const fs::path& path : fs::directory_iterator(directory / ".", error)) {
-      if (HasExtension(path, kSubtitleExtensions)) {
-        subtitle_names.insert(path.filename());
-      } else if (!HasExtension(path, ".idx .nfo .txt")) {
-        sidecars.try_emplace(absl::AsciiStrToLower(path.stem().string()));
-      }
-    }
-    for (const fs::path& name : subtitle_names) {
-      fs::path stem = absl::AsciiStrToLower(name.stem().string());
-      while (!sidecars.contains(stem) && stem.has_extension()) stem = stem.stem();
-      if (!sidecars.contains(stem)) continue;
-      TrackInput& input = sidecars[stem].emplace_back(TrackInput::ForFile(directory / name));
-      input.label = ParseSidecarLabel(name.stem().string().substr(stem.string().size()));
-    }
-    return sidecars;
-  }
-
-  std::map<fs::path, SidecarsByStem> sidecars_;  // By directory.
-};
-
-// Adds the sources among `files`, which are the contents of `directory` or, if that is empty, arguments. Returns the
-// files that are neither part of a source nor skipped.
-std::vector<fs::path> AddSources(const std::vector<fs::path>& files, const fs::path& directory, IngestSources& result) {
-  const PackageSet packages(files);
-  SidecarFinder sidecar_finder;
-  std::set<fs::path> sidecar_paths;
+// Adds the sources among `files`, which are in `root` or below it or, if that is empty, arguments. Returns the files
+// that are neither part of a source nor skipped.
+std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::path& root, const PackageSet& packages,
+                                 IngestSources& result) {
+  std::vector<fs::path> source_files;
+  std::vector<FileRole> roles;
   std::vector<fs::path> other_files;
-  for (const fs::path& file : files) {
-    IngestSource source{file, directory.empty() ? file.stem() : file.lexically_relative(directory).replace_extension()};
-    if (const Package* package = packages.FindPackage(file)) {
-      source.package = *package;
+  for (const std::string& file : files) {
+    const FileRole role = ClassifyFile(file, root.empty(), packages, result.skipped_files);
+    if (role == FileRole::kOther) other_files.emplace_back(file);
+    if (role == FileRole::kOther || role == FileRole::kAccounted) continue;
+    source_files.emplace_back(file);
+    roles.push_back(role);
+  }
+  std::vector<fs::path> videos;
+  for (size_t index = 0; index < roles.size(); ++index) {
+    if (roles[index] != FileRole::kBackup) videos.push_back(source_files[index]);
+  }
+  SidecarFinder sidecar_finder(videos, packages);
+  std::set<fs::path> sidecar_paths;
+  for (auto role = roles.begin(); const fs::path& file : source_files) {
+    IngestSource source{file, root.empty() ? file.stem() : file.lexically_relative(root).replace_extension()};
+    source.is_backup = *role == FileRole::kBackup;
+    if (*role == FileRole::kVideo) source.package.renditions = {{.streams = {TrackInput::ForFile(file)}}};
+    if (*role++ == FileRole::kPackage) {
+      source.package =
+          ReadPackage(file).value_or(Package{MakeError(ErrorCode::kInvalidArgument, "the manifest has changed")});
       source.title_name = NamePackage(file, source.title_name);
-    } else if (packages.IsMember(file)) {
-      continue;
-    } else if (packages.IsNamedLikeSegment(file)) {
-      result.skipped_files.push_back({file, "named like a segment of a package, but its manifest does not list it"});
-      continue;
-    } else if (IsBackupFile(file) || HasExtension(file, kBackupExtension)) {
-      source.is_backup = true;
-    } else if (directory.empty() ? !HasExtension(file, kSubtitleExtensions) : HasExtension(file, kVideoExtensions)) {
-      source.package.renditions = {{.streams = {TrackInput::ForFile(file)}}};
-    } else {
-      other_files.push_back(file);
-      continue;
     }
     for (TrackInput& sidecar : source.is_backup ? std::vector<TrackInput>() : sidecar_finder.ListSidecars(file)) {
-      const fs::path path = sidecar.parts.front().ranges.front().path.lexically_normal();
+      const fs::path path = fs::path(sidecar.parts.front().ranges->front().path).lexically_normal();
       sidecar_paths.insert(path);
       if (!source.package.files.contains(path)) source.sidecars.push_back(std::move(sidecar));
     }
@@ -158,39 +95,62 @@ std::vector<fs::path> AddSources(const std::vector<fs::path>& files, const fs::p
   return other_files;
 }
 
+// A directory that cannot be read may hold titles, so it counts as a failed one.
+void ReportUnreadableDirectory(const fs::path& directory, std::error_code error, IngestSources& result) {
+  if (directory.filename() == "lost+found") return result.skipped_files.push_back({directory, error.message()});
+  result.sources.push_back(
+      {.path = directory,
+       .title_name = directory,
+       .package = {MakeError(ErrorCode::kInvalidArgument, "cannot read the directory: {}", error.message())}});
+}
+
+// A manifest refers only to files in its own directory and below, so the packages of other directories are forgotten.
+void ScanDirectory(const fs::path& directory, const fs::path& root, const PackageSet* parent_packages,
+                   IngestSources& result) {
+  std::vector<std::string> files;
+  std::set<fs::path> subdirectories;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::end(entry); entry.increment(error)) {
+    std::error_code type_error;
+    if (IsHidden(entry->path())) {
+      result.skipped_files.push_back({entry->path(), "hidden; pass it as an argument to save it"});
+    } else if (!entry->is_directory(type_error)) {
+      files.push_back(entry->path());
+    } else if (entry->is_symlink(type_error)) {
+      result.skipped_files.push_back(
+          {entry->path(), "a link to a directory; pass it as an argument to save its videos"});
+    } else {
+      subdirectories.insert(entry->path());
+    }
+  }
+  if (error) ReportUnreadableDirectory(directory, error, result);
+  std::ranges::sort(files);
+  const PackageSet packages(files, parent_packages);
+  for (const fs::path& file : AddSources(files, root, packages, result)) {
+    result.skipped_files.push_back({file, HasSubtitleExtension(file)
+                                              ? "subtitles without a video of the same name beside them"
+                                              : "not a video extension"});
+  }
+  for (const fs::path& subdirectory : subdirectories) ScanDirectory(subdirectory, root, &packages, result);
+}
+
 }  // namespace
 
 void IngestSources::AddDirectory(const fs::path& directory) {
-  std::vector<fs::path> files;
-  for (fs::recursive_directory_iterator entry(directory); entry != fs::end(entry); ++entry) {
-    std::error_code error;
-    if (IsHidden(entry->path())) {
-      entry.disable_recursion_pending();
-      skipped_files.push_back({entry->path(), "hidden; pass it as an argument to save it"});
-    } else if (!entry->is_directory(error)) {
-      files.push_back(entry->path());
-    } else if (entry->is_symlink()) {
-      skipped_files.push_back({entry->path(), "a link to a directory; pass it as an argument to save its videos"});
-    }
-  }
-  std::ranges::sort(files);
-  for (const fs::path& file : AddSources(files, directory, *this)) {
-    skipped_files.push_back({file, HasExtension(file, kSubtitleExtensions)
-                                       ? "subtitles without a video of the same name beside them"
-                                       : "not a video extension"});
-  }
+  const ptrdiff_t source_count = std::ssize(sources);
+  ScanDirectory(directory, directory, nullptr, *this);
+  std::ranges::sort(sources.begin() + source_count, sources.end(), {}, &IngestSource::path);
 }
 
 void IngestSources::AddFiles(const std::vector<fs::path>& files, bool is_one_title) {
-  for (const fs::path& file : AddSources(files, {}, *this)) {
+  const std::vector<std::string> paths(files.begin(), files.end());
+  for (const fs::path& file : AddSources(paths, {}, PackageSet(paths, nullptr), *this)) {
     if (!fs::is_regular_file(file)) ThrowError("{}: there is no such subtitle file", file.string());
     if (!is_one_title || sources.empty() || sources.back().is_backup) {
       ThrowError("{}: no given video has the name of these subtitles; pass them and their video with --title NAME",
                  file.string());
     }
-    const std::string stem = file.stem();
-    sources.back().sidecars.emplace_back(TrackInput::ForFile(file)).label =
-        ParseSidecarLabel(stem.substr(stem.find('.') + 1));
+    sources.back().sidecars.emplace_back(TrackInput::ForFile(file)).label = ParseTrailingLabel(file.stem());
   }
 }
 

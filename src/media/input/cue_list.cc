@@ -8,29 +8,12 @@
 
 #include <algorithm>
 
-#include "media/input/text_encoding.h"
 #include "media/mp4/movie.h"
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kDefaultCueDuration = 4s;
-
-void ConvertEncoding(CueList& list, std::vector<std::string>& warnings) {
-  std::vector<proto::SubtitleCue*> legacy_cues;
-  std::string legacy_text;
-  for (proto::SubtitleCue& cue : *list.track.mutable_cues()) {
-    if (IsValidUtf8(cue.text())) continue;
-    legacy_cues.push_back(&cue);
-    legacy_text += cue.text() + " ";
-  }
-  if (legacy_cues.empty()) return;
-  const std::string encoding = GuessLegacyEncoding(legacy_text, list.track.label().language());
-  for (proto::SubtitleCue* cue : legacy_cues) cue->set_text(ConvertToUtf8(cue->text(), encoding));
-  warnings.push_back(
-      fmt::format("{} of the cues of {} are not UTF-8 and were read as {}; if that is wrong, convert them to UTF-8",
-                  legacy_cues.size(), list.name, encoding));
-}
 
 // WebVTT forbids a cue that ends when it starts.
 void CompleteDurations(CueList& list, std::vector<std::string>& warnings) {
@@ -52,10 +35,18 @@ void CompleteDurations(CueList& list, std::vector<std::string>& warnings) {
 
 }  // namespace
 
-void CueList::AddCue(Duration start_time, Duration end_time, const std::string& text, const std::string& settings) {
+void CueList::AddCue(Duration start_time, Duration end_time, const std::string& text, CueMarkup markup,
+                     const std::string& settings) {
+  bool has_drawing = false;
+  const std::string cue_text = ConvertToCueText(text, markup, has_drawing);
   // An empty line or an arrow would end the cue.
-  const std::string lines = absl::StrJoin(absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace()), "\n");
-  if (lines.empty()) return;
+  const std::string lines =
+      absl::StrJoin(absl::StrSplit(cue_text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace()), "\n");
+  drawing_count += has_drawing ? 1 : 0;
+  if (lines.empty()) {
+    markup_count += has_drawing || absl::StripAsciiWhitespace(text).empty() ? 0 : 1;
+    return;
+  }
   proto::SubtitleCue& cue = *track.add_cues();
   cue.set_start_us(std::clamp(start_time.count(), -kMaxTicks, kMaxTicks));
   cue.set_end_us(std::clamp(end_time.count(), -kMaxTicks, kMaxTicks));
@@ -68,10 +59,15 @@ void CueList::AddCue(Duration start_time, Duration end_time, const std::string& 
 std::vector<proto::SubtitleTrack> FinishCueLists(std::vector<CueList> lists, std::vector<std::string>& warnings) {
   std::vector<proto::SubtitleTrack> tracks;
   for (CueList& list : lists) {
-    for (const auto& [count, reason] :
-         {std::pair(list.malformed_count, "malformed"), {list.drawing_count, "drawings"}}) {
+    for (const auto& [count, reason] : {std::pair(list.malformed_count, "malformed"),
+                                        {list.drawing_count, "drawings"},
+                                        {list.markup_count, "only comments or style codes"}}) {
       if (count > 0)
         warnings.push_back(fmt::format("{} of the cues of {} are left out: they are {}", count, list.name, reason));
+    }
+    if (list.empty_segment_count > 0) {
+      warnings.push_back(fmt::format("{} of the segments of {} are empty, so cues may be missing",
+                                     list.empty_segment_count, list.name));
     }
     auto& cues = *list.track.mutable_cues();
     if (cues.empty()) {
@@ -80,7 +76,11 @@ std::vector<proto::SubtitleTrack> FinishCueLists(std::vector<CueList> lists, std
     }
     std::stable_sort(cues.pointer_begin(), cues.pointer_end(),
                      [](const auto* first, const auto* second) { return first->start_us() < second->start_us(); });
-    ConvertEncoding(list, warnings);
+    if (list.conversion.text_count > 0) {
+      warnings.push_back(
+          fmt::format("some cues of {} are not UTF-8 and were read as {}; if that is wrong, convert them to UTF-8",
+                      list.name, list.conversion.encoding));
+    }
     CompleteDurations(list, warnings);
     tracks.push_back(std::move(list.track));
   }

@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint32_t kEbmlHeaderId = 0x1a45dfa3;
 constexpr uint32_t kAsfHeaderId = 0x3026b275;
-constexpr uint32_t kSegmentId = 0x18538067;
 
 size_t GetEbmlFieldSize(const ByteReader& reader) {
   return reader.remainder().empty() ? 1 : std::countl_zero(reader.remainder()[0]) + 1;
@@ -21,19 +20,14 @@ Result<> CheckMatroskaLength(const InputFile& file) {
   for (uint64_t offset = 0; offset < file.size();) {
     const Result<Buffer> header = file.ReadRange(offset, 16);
     if (!header) return ForwardError(header);
-    ByteReader reader(header->span());
-    const uint64_t id = reader.ReadInteger(std::min<size_t>(GetEbmlFieldSize(reader), 4));
-    if (id == kEbmlHeaderId && offset > 0) return MakeConcatenationError(offset);
+    const std::optional<EbmlElement> element = ParseEbmlElement(header->span());
+    if (element && element->id == kEbmlHeaderId && offset > 0) return MakeConcatenationError(offset);
     if (is_after_segment) break;
-    const size_t field_size = GetEbmlFieldSize(reader);
-    if (field_size > 8)
+    if (!element && header->size() == 16)
       return MakeError(ErrorCode::kInvalidArgument, "the Matroska element at byte {} is corrupt", offset);
-    const uint64_t unknown_size = (uint64_t{1} << (7 * field_size)) - 1;
-    const uint64_t size = reader.ReadInteger(field_size) & unknown_size;
-    offset += reader.has_failed() ? 16 : header->size() - reader.remainder().size();
-    if (size != unknown_size) offset += size;
+    offset += element ? element->header_size + element->size.value_or(0) : 16;
     if (offset > file.size()) return MakeTruncationError(file, "last Matroska element", offset);
-    is_after_segment = id == kSegmentId && size != unknown_size;
+    is_after_segment = element->id == kEbmlSegmentId && element->size;
   }
   return {};
 }
@@ -72,6 +66,18 @@ Result<> CheckAsfLength(const InputFile& file) {
 }
 
 }  // namespace
+
+std::optional<EbmlElement> ParseEbmlElement(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const size_t id_size = GetEbmlFieldSize(reader);
+  const uint64_t id = reader.ReadInteger(std::min<size_t>(id_size, 4));
+  const size_t field_size = GetEbmlFieldSize(reader);
+  if (id_size > 4 || field_size > 8) return std::nullopt;
+  const uint64_t unknown_size = (uint64_t{1} << (7 * field_size)) - 1;
+  const uint64_t size = reader.ReadInteger(field_size) & unknown_size;
+  if (reader.has_failed()) return std::nullopt;
+  return EbmlElement{id, id_size + field_size, size == unknown_size ? std::nullopt : std::optional(size)};
+}
 
 Result<> CheckDeclaredLength(const InputFile& file) {
   const Result<Buffer> signature = file.ReadRange(0, 4);

@@ -62,17 +62,23 @@ Demuxer::~Demuxer() {
   avio_context_free(&input_);
 }
 
-Result<std::unique_ptr<Demuxer>> Demuxer::OpenHeader(const InputFile& file) {
+Result<std::unique_ptr<Demuxer>> Demuxer::OpenHeader(const InputFile& file, const std::string& options) {
   static std::once_flag log_level_flag;
   std::call_once(log_level_flag, av_log_set_level, AV_LOG_QUIET);
   auto demuxer = std::make_unique<Demuxer>(file);
-  if (const int status = avformat_open_input(&demuxer->context_, "", nullptr, nullptr); status < 0)
-    return MakeFormatError(status);
+  AVDictionary* dictionary = nullptr;
+  av_dict_parse_string(&dictionary, options.c_str(), "=", ":", 0);
+  const int status = avformat_open_input(&demuxer->context_, "", nullptr, &dictionary);
+  av_dict_free(&dictionary);
+  if (status < 0) return MakeFormatError(status);
+  for (const AVStream* stream : demuxer->streams()) {
+    if (!GetMetadata(*stream, "enc_key_id").empty()) return MakeEncryptionError();
+  }
   return demuxer;
 }
 
-Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file) {
-  Result<std::unique_ptr<Demuxer>> opened = OpenHeader(file);
+Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, const std::string& options) {
+  Result<std::unique_ptr<Demuxer>> opened = OpenHeader(file, options);
   if (!opened) return opened;
   std::unique_ptr<Demuxer> demuxer = std::move(*opened);
   if (const int status = avformat_find_stream_info(demuxer->context_, nullptr); status < 0)

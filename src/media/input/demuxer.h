@@ -20,9 +20,10 @@ using Packet = CodecPointer<AVPacket>;
 // Reads one file with libavformat, which gets no file name, no protocol and only self-contained container formats.
 class Demuxer {
  public:
-  static Result<std::unique_ptr<Demuxer>> Open(const InputFile& file);
+  // `options` are libavformat's, as "KEY=VALUE:KEY=VALUE".
+  static Result<std::unique_ptr<Demuxer>> Open(const InputFile& file, const std::string& options = "");
   // Reads no packets, so the result knows its format but may not know its streams.
-  static Result<std::unique_ptr<Demuxer>> OpenHeader(const InputFile& file);
+  static Result<std::unique_ptr<Demuxer>> OpenHeader(const InputFile& file, const std::string& options = "");
   explicit Demuxer(InputFile file);
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;

@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstring>
-#include <map>
 #include <mutex>
 
 #include "base/sha256.h"
@@ -13,9 +13,9 @@ namespace stripecast {
 
 struct InputFile::State {
   // Only the last file stays open, because a package can have more segments than a process has descriptors.
-  Result<std::shared_ptr<std::FILE>> OpenFile(const std::filesystem::path& path) {
+  Result<std::shared_ptr<std::FILE>> OpenFile(const std::string& path) {
     const std::lock_guard lock(mutex);
-    if (open_file && open_path.native() == path.native()) return open_file;
+    if (open_file && open_path == path) return open_file;
     std::FILE* file = std::fopen(path.c_str(), "rbe");
     if (file == nullptr)
       return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", std::strerror(errno));
@@ -24,30 +24,55 @@ struct InputFile::State {
     return open_file;
   }
 
-  std::map<uint64_t, FileRange> ranges;  // By end offset in the concatenation. Each has a size.
+  struct LocatedRange {
+    uint64_t end_offset = 0;  // In the concatenation.
+    const FileRange* range = nullptr;
+  };
+
+  std::vector<SharedRanges> lists;
+  std::vector<LocatedRange> ranges;  // Refers to `lists`.
+  std::string bytes;                 // The content, if there are no ranges.
   std::mutex mutex;
-  std::filesystem::path open_path;
+  std::string open_path;
   std::shared_ptr<std::FILE> open_file;
 };
 
-Result<InputFile> InputFile::Concatenate(std::span<const FileRange> ranges) {
+Result<uint64_t> MeasureRange(const FileRange& range) {
+  std::error_code error;
+  const std::filesystem::path path = range.path;
+  if (!std::filesystem::is_regular_file(path, error) && !error) {
+    return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");
+  }
+  const uint64_t file_size = std::filesystem::file_size(path, error);
+  if (error) return MakeError(ErrorCode::kInvalidArgument, "cannot open the file: {}", error.message());
+  if (range.offset > file_size || range.size > file_size - range.offset) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} is truncated: it has {} bytes, but a segment of {} bytes starts at byte {}", range.path,
+                     file_size, range.size.value_or(0), range.offset);
+  }
+  return range.size.value_or(file_size - range.offset);
+}
+
+Result<InputFile> InputFile::Concatenate(std::span<const SharedRanges> lists) {
   InputFile input;
   input.state_ = std::make_shared<State>();
-  for (const auto& [path, offset, size] : ranges) {
-    std::error_code error;
-    if (!std::filesystem::is_regular_file(path, error) && !error) {
-      return MakeError(ErrorCode::kInvalidArgument, "it is not a regular file");
+  input.state_->lists.assign(lists.begin(), lists.end());
+  for (const SharedRanges& list : lists) {
+    for (const FileRange& range : *list) {
+      const Result<uint64_t> size = MeasureRange(range);
+      if (!size) return ForwardError(size);
+      if (const auto opened = input.state_->OpenFile(range.path); !opened) return ForwardError(opened);
+      input.state_->ranges.push_back({input.size_ += *size, &range});
     }
-    if (const auto opened = input.state_->OpenFile(path); !opened) return ForwardError(opened);
-    const uint64_t file_size = std::filesystem::file_size(path, error);
-    if (offset > file_size || size > file_size - offset) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "{} is truncated: it has {} bytes, but a segment of {} bytes starts at byte {}", path.string(),
-                       file_size, size.value_or(0), offset);
-    }
-    const uint64_t range_size = size.value_or(file_size - offset);
-    input.state_->ranges.try_emplace(input.size_ += range_size, FileRange{path, offset, range_size});
   }
+  return input;
+}
+
+InputFile InputFile::FromBytes(std::string bytes) {
+  InputFile input;
+  input.size_ = bytes.size();
+  input.state_ = std::make_shared<State>();
+  input.state_->bytes = std::move(bytes);
   return input;
 }
 
@@ -62,13 +87,19 @@ InputFile InputFile::Slice(uint64_t begin_offset, uint64_t end_offset) const {
 Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const {
   if (offset + destination.size() > size_)
     return MakeTruncationError(*this, "last element", offset + destination.size());
+  if (!destination.empty() && state_->ranges.empty()) {
+    std::ranges::copy(AsBytes(state_->bytes).subspan(begin_offset_ + offset, destination.size()), destination.begin());
+    return {};
+  }
   while (!destination.empty()) {
-    const auto& [end_offset, range] = *state_->ranges.upper_bound(begin_offset_ + offset);
-    const auto file = state_->OpenFile(range.path);
+    const uint64_t position = begin_offset_ + offset;
+    const auto located = std::ranges::upper_bound(state_->ranges, position, {}, &State::LocatedRange::end_offset);
+    const auto file = state_->OpenFile(located->range->path);
     if (!file) return ForwardError(file);
-    const uint64_t remaining_size = end_offset - begin_offset_ - offset;
-    const ssize_t count = pread(fileno(file->get()), destination.data(), std::min(destination.size(), remaining_size),
-                                static_cast<off_t>(range.offset + *range.size - remaining_size));
+    const uint64_t range_position = position - (located == state_->ranges.begin() ? 0 : located[-1].end_offset);
+    const ssize_t count =
+        pread(fileno(file->get()), destination.data(), std::min(destination.size(), located->end_offset - position),
+              static_cast<off_t>(located->range->offset + range_position));
     if (count <= 0) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot read the file at byte {}: {}", offset,
                        count == 0 ? "it was truncated after it was opened" : std::strerror(errno));
@@ -106,6 +137,11 @@ std::unexpected<Error> MakeConcatenationError(uint64_t offset) {
                    "the file has a second header at byte {}, so it is several files joined; split it there, or join "
                    "them with a muxer",
                    offset);
+}
+
+std::unexpected<Error> MakeEncryptionError() {
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the file is encrypted or scrambled; ingest the clear source, or fragmented MP4 with CENC");
 }
 
 }  // namespace stripecast

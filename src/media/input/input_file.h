@@ -4,26 +4,41 @@
 #include <memory>
 #include <optional>
 #include <stop_token>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/time.h"
 
 namespace stripecast {
 
 struct FileRange {
   auto operator<=>(const FileRange&) const = default;
 
-  std::filesystem::path path;
+  std::string path;
   uint64_t offset = 0;
   std::optional<uint64_t> size;  // If absent, the range ends with the file.
+  Duration duration{};           // That a manifest declares for a media segment; otherwise 0.
 };
+
+// The renditions of a package share the segment lists of their audio and subtitles.
+using SharedRanges = std::shared_ptr<const std::vector<FileRange>>;
+
+inline SharedRanges ShareRanges(std::vector<FileRange> ranges) {
+  return std::make_shared<const std::vector<FileRange>>(std::move(ranges));
+}
+
+// Returns the size of `range`. Fails unless it is inside a regular file.
+Result<uint64_t> MeasureRange(const FileRange& range);
 
 // A regular file, or the concatenation of ranges of such files, open for reading. Copies share one descriptor.
 // Thread-safe.
 class InputFile {
  public:
-  static Result<InputFile> Open(const std::filesystem::path& path) { return Concatenate({{FileRange{path}}}); }
-  static Result<InputFile> Concatenate(std::span<const FileRange> ranges);
+  static Result<InputFile> Open(const std::filesystem::path& path) { return OpenRange({path}); }
+  static Result<InputFile> OpenRange(const FileRange& range) { return Concatenate({{ShareRanges({range})}}); }
+  static Result<InputFile> Concatenate(std::span<const SharedRanges> lists);
+  static InputFile FromBytes(std::string bytes);
 
   // Both offsets are limited to size().
   [[nodiscard]] InputFile Slice(uint64_t begin_offset, uint64_t end_offset) const;
@@ -47,5 +62,7 @@ class InputFile {
 std::unexpected<Error> MakeTruncationError(const InputFile& file, std::string_view element_name, uint64_t end_offset);
 // Returns the error for a file in which another starts at `offset`.
 std::unexpected<Error> MakeConcatenationError(uint64_t offset);
+// Returns the error for a file with encryption that a title cannot keep.
+std::unexpected<Error> MakeEncryptionError();
 
 }  // namespace stripecast

@@ -11,18 +11,22 @@ namespace stripecast {
 
 // Bytes with one header and continuous timestamps: a file, a DASH period, or HLS segments between discontinuities.
 struct InputPart {
-  std::vector<FileRange> ranges;
+  SharedRanges ranges;
   Duration start_time{};   // In the title.
+  Duration duration{};     // As the manifest declares it, or 0.
   Duration time_offset{};  // Added to the timestamps, to synchronize them with those of the other inputs.
 };
 
 // A file, or the segments of one media playlist or representation.
 struct TrackInput {
-  static TrackInput ForFile(const std::filesystem::path& path) { return {path.filename(), {{.ranges = {{path}}}}}; }
+  static TrackInput ForFile(const std::filesystem::path& path) {
+    return {path.filename(), {{.ranges = ShareRanges({{path}})}}};
+  }
 
   std::string name;  // For messages.
   std::vector<InputPart> parts;
-  proto::TrackLabel label;  // Its fields override those of the input's first audio track or of its subtitles.
+  proto::TrackLabel label;   // Its fields override those of the input's first audio track or of its subtitles.
+  bool is_packaged = false;  // A manifest lists it.
 };
 
 // Everything that becomes one rendition.

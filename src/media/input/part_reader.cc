@@ -20,7 +20,7 @@ const AVStream* FindCounterpart(const Demuxer& first, const Demuxer& later, int 
 }  // namespace
 
 Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
-  const Result<InputFile> file = InputFile::Concatenate(part.ranges);
+  const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
   return file ? Demuxer::Open(*file) : ForwardError(file);
 }
 

@@ -1,11 +1,12 @@
 #include "media/input/subtitle_file.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_join.h>
 
 #include "media/input/part_reader.h"
+#include "media/input/subtitle_parsers.h"
 #include "media/input/subtitle_reader.h"
 #include "media/input/text_encoding.h"
+#include "media/input/track_selection.h"
 #include "media/input/webvtt_parser.h"
 #include "media/mp4/movie.h"
 #include "media/ts/ts_packet.h"
@@ -15,44 +16,60 @@ namespace {
 
 constexpr uint64_t kMaxSubtitleInputSize = 64 << 20;
 
-// libavformat takes a SubRip cue with a malformed time for text of the cue before it, or skips it.
-size_t CountMalformedTimings(const std::string& text) {
-  CueList list;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    if (line.size() > 2 && absl::ascii_isdigit(line[0]) && line[2] == ':') ParseWebVtt(std::string(line), list);
+// MicroDVD counts frames, and need not state their rate.
+std::string FormatFrameRateOption(const TrackInput& video) {
+  const Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(video.parts.front());
+  for (AVStream* stream : demuxer ? (*demuxer)->streams() : std::span<AVStream*>()) {
+    const AVRational rate = av_guess_frame_rate(&(*demuxer)->context(), stream, nullptr);
+    if (IsVideoStream(*stream) && rate.num > 0) return fmt::format("subfps={}/{}", rate.num, rate.den);
   }
-  return list.malformed_count;
+  return "";
 }
 
 // Returns the result of ParseWebVtt for that format, and otherwise nullopt.
-Result<std::optional<Duration>> ParseDocument(std::span<const FileRange> ranges, CueList& list) {
-  const Result<InputFile> file = InputFile::Concatenate(ranges);
-  const Result<Buffer> bytes = file ? file->ReadRange(0, file->size()) : ForwardError(file);
+Result<std::optional<Duration>> ParseDocument(const InputFile& file, const TrackInput& input, const TrackInput& video,
+                                              CueList& list) {
+  constexpr size_t kTextProbeSize = 64;
+  const Result<Buffer> bytes = file.ReadRange(0, file.size());
   if (!bytes) return ForwardError(bytes);
-  const std::string text = DecodeByteOrderMark(AsText(bytes->span()));
-  if (text.empty() || text.find("WEBVTT") == text.find_first_not_of(" \t\r\n")) return ParseWebVtt(text, list);
   if (const Result<Movie> movie = Movie::Parse(bytes->span());
       movie && movie->tracks.size() == 1 && movie->tracks[0].sample_entry.type == "wvtt") {
     if (const Result<> parsed = ParseWebVttInMp4(bytes->span(), list); !parsed) return ForwardError(parsed);
     return std::nullopt;
   }
-  if (Result<std::vector<CueList>> lists = ReadSubtitleStreams(*file); lists && lists->size() == 1) {
+  std::string text = DecodeByteOrderMark(AsText(bytes->span()));
+  const bool is_text = !text.substr(0, kTextProbeSize).contains('\0');
+  if (is_text) {
+    std::erase(text, '\0');
+    std::vector<std::string> lines = SplitTextLines(text);
+    list.conversion = ConvertLegacyTexts(lines, input.label.language());
+    text = absl::StrJoin(lines, "\n");
+    if (text.find("WEBVTT") == text.find_first_not_of(" \t\n")) return ParseWebVtt(text, list);
+    if (ParseAss(text, list)) return std::nullopt;
+    if (CueList subrip = list; text.contains("->") && ParseSubRip(text, subrip) && !subrip.track.cues().empty()) {
+      list = std::move(subrip);
+      return std::nullopt;
+    }
+  }
+  Result<std::vector<CueList>> lists =
+      is_text ? ReadSubtitleStreams(InputFile::FromBytes(text), FormatFrameRateOption(video))
+              : ReadSubtitleStreams(file);
+  if (lists && lists->size() == 1) {
+    if (is_text) lists->front().conversion = list.conversion;
     list = std::move(lists->front());
-    list.malformed_count += CountMalformedTimings(text);
     return std::nullopt;
   }
-  ParseWebVtt(text, list);  // Also SubRip that lacks the cue numbers by which libavformat recognizes it.
-  if (!list.track.cues().empty()) return std::nullopt;
+  if (is_text && ParseSubRip(text, list)) return std::nullopt;  // Each of its arrows is misspelled.
   return MakeError(ErrorCode::kInvalidArgument,
                    "it is not in a supported text subtitle format; convert it to SubRip or WebVTT");
 }
 
 // Returns the groups of ranges that are parsed together: MP4 segments with their header, and any other by itself.
-std::vector<std::span<const FileRange>> SplitDocuments(const InputPart& part) {
-  const Result<InputFile> first = InputFile::Concatenate(std::span(part.ranges).first(1));
+std::vector<SharedRanges> SplitDocuments(const InputPart& part) {
+  const Result<InputFile> first = InputFile::OpenRange(part.ranges->front());
   if (first && Movie::Parse(first->ReadRange(0, first->size()).value_or(Buffer()).span())) return {part.ranges};
-  std::vector<std::span<const FileRange>> documents;
-  for (const FileRange& range : part.ranges) documents.emplace_back(&range, 1);
+  std::vector<SharedRanges> documents;
+  for (const FileRange& range : *part.ranges) documents.push_back(ShareRanges({range}));
   return documents;
 }
 
@@ -85,6 +102,8 @@ class CueJoiner {
   void AddCues(const CueList& document, Duration offset) {
     list_.malformed_count += document.malformed_count;
     list_.drawing_count += document.drawing_count;
+    list_.markup_count += document.markup_count;
+    if (document.conversion.text_count > 0) list_.conversion = document.conversion;
     for (proto::SubtitleCue cue : document.track.cues()) {
       cue.set_start_us(cue.start_us() + offset.count());
       cue.set_end_us(cue.end_us() + offset.count());
@@ -106,11 +125,11 @@ class CueJoiner {
 }  // namespace
 
 Result<InputFile> ConcatenateInputs(std::span<const TrackInput> inputs) {
-  std::vector<FileRange> ranges;
+  std::vector<SharedRanges> lists;
   for (const TrackInput& input : inputs) {
-    for (const InputPart& part : input.parts) ranges.insert(ranges.end(), part.ranges.begin(), part.ranges.end());
+    for (const InputPart& part : input.parts) lists.push_back(part.ranges);
   }
-  return InputFile::Concatenate(ranges);
+  return InputFile::Concatenate(lists);
 }
 
 Result<std::string> HashSubtitleInput(const TrackInput& input) {
@@ -131,9 +150,15 @@ Result<CueList> ReadSubtitleInput(const TrackInput& input, const TrackInput& vid
   CueJoiner joiner(list);
   VideoClock clock(video);
   for (size_t part_index = 0; const InputPart& part : input.parts) {
-    for (const std::span<const FileRange> ranges : SplitDocuments(part)) {
+    if (input.is_packaged) {
+      list.empty_segment_count +=
+          std::ranges::count(*part.ranges, 0U, [](const FileRange& range) { return MeasureRange(range).value_or(0); });
+    }
+    for (const SharedRanges& ranges : SplitDocuments(part)) {
       CueList document;
-      const Result<std::optional<Duration>> origin = ParseDocument(ranges, document);
+      const Result<InputFile> file = InputFile::Concatenate({&ranges, 1});
+      const Result<std::optional<Duration>> origin =
+          file ? ParseDocument(*file, input, video, document) : ForwardError(file);
       if (!origin) return ForwardError(origin);
       const Result<Duration> offset = *origin ? clock.ConvertTime(part_index, **origin) : part.time_offset;
       if (!offset) return ForwardError(offset);

@@ -1,47 +1,19 @@
 #include "media/input/subtitle_reader.h"
 
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
-
-#include "media/mp4/movie.h"
-
 namespace stripecast {
 namespace {
 
-// `overrides` is the text between braces, such as "\i1\pos(10,20)".
-std::string ConvertOverrides(absl::string_view overrides, bool& is_drawing) {
-  std::string tags;
-  for (const absl::string_view code : absl::StrSplit(overrides, '\\')) {
-    if (code == "r") tags += "</u></i></b>";  // A style reset. WebVTT ignores an end tag that closes nothing.
-    if (code.size() == 2 && code[0] == 'p') is_drawing = code[1] != '0';
-    if (code.size() != 2 || !std::string_view("ibu").contains(code[0])) continue;
-    tags += fmt::format("<{}{}>", code[1] == '0' ? "/" : "", code[0]);
-  }
-  return tags;
+CueMarkup GetMarkup(AVCodecID codec_id) {
+  if (codec_id == AV_CODEC_ID_WEBVTT) return CueMarkup::kWebVtt;
+  if (codec_id == AV_CODEC_ID_SUBRIP || codec_id == AV_CODEC_ID_TEXT) return CueMarkup::kSubRip;
+  return codec_id == AV_CODEC_ID_ASS || codec_id == AV_CODEC_ID_SSA ? CueMarkup::kAss : CueMarkup::kDecodedAss;
 }
 
-// Converts a dialogue line, as libavcodec's subtitle decoders return it, to WebVTT cue text. It keeps italic, bold and
-// underline, and counts a cue with vector drawings in `drawing_count`.
-std::string ConvertAssToCueText(std::string_view dialogue, size_t& drawing_count) {
+// `dialogue` is a line as libavcodec's subtitle decoders return it.
+std::string GetDialogueText(std::string_view dialogue) {
   constexpr int kFieldCountBeforeText = 8;
   for (int field = 0; field < kFieldCountBeforeText; ++field) dialogue.remove_prefix(dialogue.find(',') + 1);
-  const std::string escaped = absl::StrReplaceAll(
-      std::string(dialogue),
-      {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\\N", "\n"}, {"\\n", "\n"}, {"\\h", " "}, {"\r", ""}});
-  std::string text;
-  bool is_drawing = false;
-  bool has_drawing = false;
-  for (size_t offset = 0; offset < escaped.size();) {
-    const size_t begin = escaped.find('{', offset);
-    const size_t end = escaped.find('}', begin);
-    if (!is_drawing) text += escaped.substr(offset, end == std::string::npos ? end : begin - offset);
-    if (end == std::string::npos) break;
-    text += ConvertOverrides(escaped.substr(begin + 1, end - begin - 1), is_drawing);
-    has_drawing |= is_drawing;
-    offset = end + 1;
-  }
-  drawing_count += has_drawing ? 1 : 0;
-  return text;
+  return std::string(dialogue);
 }
 
 }  // namespace
@@ -78,17 +50,20 @@ void SubtitleReader::AddPacket(AVPacket& packet) {
   const auto convert_time = [&](int64_t time) {
     return Duration(av_rescale_q(time, track.decoder->pkt_timebase, {1, AV_TIME_BASE}));
   };
-  if (track.decoder->codec_id == AV_CODEC_ID_WEBVTT) {
+  // libavcodec's SubRip decoder would remove all text in angle brackets.
+  if (const CueMarkup markup = GetMarkup(track.decoder->codec_id);
+      markup == CueMarkup::kWebVtt || markup == CueMarkup::kSubRip) {
     size_t size = 0;
     const uint8_t* settings = av_packet_get_side_data(&packet, AV_PKT_DATA_WEBVTT_SETTINGS, &size);
-    return track.cues.AddCue(convert_time(packet.pts), convert_time(av_sat_add64(packet.pts, packet.duration)),
-                             std::string(AsText(ByteSpan(packet.data, packet.size))),
-                             std::string(AsText({settings, size})));
+    const std::string_view text = AsText(ByteSpan(packet.data, packet.size));
+    track.texts.emplace_back(text.substr(0, text.find('\0')));
+    track.pending_cues.push_back({convert_time(packet.pts), convert_time(av_sat_add64(packet.pts, packet.duration)),
+                                  std::string(AsText({settings, size}))});
+    return;
   }
   // The packets of a fragmented MP4 have no duration, so their cues end with the next packet.
-  auto& cues = *track.cues.track.mutable_cues();
-  if (is_mp4_ && !cues.empty() && cues.rbegin()->end_us() <= cues.rbegin()->start_us()) {
-    cues.rbegin()->set_end_us(std::clamp(convert_time(packet.pts).count(), -kMaxTicks, kMaxTicks));
+  if (auto& cues = track.pending_cues; is_mp4_ && !cues.empty() && cues.back().end_time <= cues.back().start_time) {
+    cues.back().end_time = convert_time(packet.pts);
   }
   DecodeCues(packet, track);
 }
@@ -104,9 +79,9 @@ void SubtitleReader::DecodeCues(AVPacket& packet, Track& track) {
   const auto convert_time = [&](int64_t time_ms) { return Duration(av_sat_add64(subtitle.pts, time_ms * 1000)); };
   for (const AVSubtitleRect* region : std::span(subtitle.rects, subtitle.num_rects)) {
     if (region->ass == nullptr) continue;
-    track.cues.AddCue(convert_time(subtitle.start_display_time),
-                      convert_time(static_cast<int32_t>(subtitle.end_display_time)),
-                      ConvertAssToCueText(region->ass, track.cues.drawing_count));
+    track.texts.push_back(GetDialogueText(region->ass));
+    track.pending_cues.push_back(
+        {convert_time(subtitle.start_display_time), convert_time(static_cast<int32_t>(subtitle.end_display_time))});
   }
   avsubtitle_free(&subtitle);
 }
@@ -116,13 +91,17 @@ std::vector<CueList> SubtitleReader::TakeTracks() {
   const Packet flush_packet(av_packet_alloc());
   for (auto& [index, track] : tracks_) {
     if (avcodec_is_open(track.decoder.get()) != 0) DecodeCues(*flush_packet, track);
+    track.cues.conversion = ConvertLegacyTexts(track.texts, track.cues.track.label().language());
+    for (auto text = track.texts.begin(); const auto& [start_time, end_time, settings] : track.pending_cues) {
+      track.cues.AddCue(start_time, end_time, *text++, GetMarkup(track.decoder->codec_id), settings);
+    }
     tracks.push_back(std::move(track.cues));
   }
   return tracks;
 }
 
-Result<std::vector<CueList>> ReadSubtitleStreams(const InputFile& file) {
-  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file);
+Result<std::vector<CueList>> ReadSubtitleStreams(const InputFile& file, const std::string& options) {
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file, options);
   if (!demuxer) return ForwardError(demuxer);
   for (AVStream* stream : (*demuxer)->streams()) {
     if (!IsTextSubtitle(*stream)) stream->discard = AVDISCARD_ALL;

@@ -21,9 +21,18 @@ class SubtitleReader {
   std::vector<CueList> TakeTracks();
 
  private:
+  // A cue whose text is not yet converted, because guessing its encoding needs all texts.
+  struct PendingCue {
+    Duration start_time{};
+    Duration end_time{};
+    std::string settings;
+  };
+
   struct Track {
     CodecPointer<AVCodecContext> decoder;
     CueList cues;
+    std::vector<PendingCue> pending_cues;
+    std::vector<std::string> texts;  // Of `pending_cues`.
   };
 
   static void DecodeCues(AVPacket& packet, Track& track);
@@ -32,7 +41,7 @@ class SubtitleReader {
   std::map<int, Track> tracks_;  // By stream index.
 };
 
-// Returns the cues of each text subtitle stream of `file`.
-Result<std::vector<CueList>> ReadSubtitleStreams(const InputFile& file);
+// Returns the cues of each text subtitle stream of `file`. `options` are those of Demuxer::Open.
+Result<std::vector<CueList>> ReadSubtitleStreams(const InputFile& file, const std::string& options = "");
 
 }  // namespace stripecast

@@ -1,5 +1,7 @@
 #include "media/input/text_encoding.h"
 
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <unicode/locid.h>
 #include <unicode/ucnv.h>
 #include <unicode/ucsdet.h>
@@ -29,32 +31,88 @@ std::string GetCodePage(const std::string& language) {
       {"th", "windows-874"},
       {"ja", "Shift_JIS"},
       {"ko", "windows-949"}};
-  const std::string code = icu::Locale::createCanonical(language.c_str()).getLanguage();
+  icu::Locale locale = icu::Locale::createCanonical(language.c_str());
+  const std::string code = locale.getLanguage();
+  if (code == "zh" && (*locale.getCountry() != '\0' || *locale.getScript() != '\0')) {
+    UErrorCode status = U_ZERO_ERROR;
+    locale.addLikelySubtags(status);
+    return locale.getScript() == std::string_view("Hant") ? "Big5" : "GB18030";
+  }
   for (const auto& [languages, code_page] : kCodePages) {
     if (code.size() == 2 && languages.contains(code)) return code_page;
   }
   return "";
 }
 
-}  // namespace
-
-bool IsValidUtf8(std::string_view text) { return ConvertToUtf8(text, "UTF-8") == text; }
-
-std::string GuessLegacyEncoding(std::string_view text, const std::string& language) {
-  if (std::string code_page = GetCodePage(language); !code_page.empty()) return code_page;
-  UErrorCode status = U_ZERO_ERROR;
-  const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
-  ucsdet_setText(detector.getAlias(), text.data(), static_cast<int32_t>(text.size()), &status);
-  const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
-  const bool is_reliable =
-      match != nullptr && ucsdet_getConfidence(match, &status) >= kMinConfidence &&
-      std::ranges::count_if(text, [](unsigned char byte) { return byte >= 0x80; }) >= kMinNonAsciiByteCount;
-  return is_reliable ? ucsdet_getName(match, &status) : "windows-1252";
-}
-
+// `encoding` is one of ICU's names.
 std::string ConvertToUtf8(std::string_view text, const std::string& encoding) {
   std::string converted;
   return icu::UnicodeString(text.data(), static_cast<int32_t>(text.size()), encoding.c_str()).toUTF8String(converted);
+}
+
+bool IsNonAscii(unsigned char byte) { return byte >= 0x80; }
+// ISO 2022 has only ASCII bytes.
+bool HasIso2022Escape(std::string_view text) { return text.contains("\x1b$"); }
+bool IsLegacyText(const std::string& text) { return HasIso2022Escape(text) || ConvertToUtf8(text, "UTF-8") != text; }
+
+// Returns the name of the encoding that ICU finds likeliest among those whose language is `code`, or among all if that
+// is empty. Returns an empty string if its statistics are unreliable.
+std::string DetectEncoding(std::string_view text, std::string_view code) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
+  ucsdet_setText(detector.getAlias(), text.data(), static_cast<int32_t>(text.size()), &status);
+  int32_t match_count = 0;
+  const UCharsetMatch** matches = ucsdet_detectAll(detector.getAlias(), &match_count, &status);
+  if (U_FAILURE(status) != 0 || (code.empty() && std::ranges::count_if(text, IsNonAscii) < kMinNonAsciiByteCount))
+    return "";
+  for (const UCharsetMatch* match : std::span(matches, match_count)) {
+    if (!code.empty() && ucsdet_getLanguage(match, &status) != code) continue;
+    return !code.empty() || ucsdet_getConfidence(match, &status) >= kMinConfidence ? ucsdet_getName(match, &status)
+                                                                                   : "";
+  }
+  return "";
+}
+
+std::string GuessLegacyEncoding(std::string_view text, const std::string& language) {
+  if (HasIso2022Escape(text)) return "ISO-2022-JP";
+  const std::string code = icu::Locale::createCanonical(language.c_str()).getLanguage();
+  const std::string code_page = GetCodePage(language);
+  // Japanese and Chinese have several encodings in common use.
+  const bool is_ambiguous = code == "ja" || (code == "zh" && code_page.empty());
+  std::string encoding = code_page.empty() || is_ambiguous ? DetectEncoding(text, is_ambiguous ? code : "") : "";
+  if (!encoding.empty()) return encoding;
+  return code_page.empty() ? "windows-1252" : code_page;
+}
+
+}  // namespace
+
+LegacyConversion ConvertLegacyTexts(std::span<std::string> texts, const std::string& language) {
+  std::vector<std::string*> legacy_texts;
+  std::vector<std::string*> utf8_texts;
+  std::string sample;
+  for (std::string& text : texts) {
+    const size_t offset = std::ranges::find_if(text, IsNonAscii) - text.begin();
+    if (offset == text.size() && !HasIso2022Escape(text)) continue;
+    const bool is_legacy = IsLegacyText(text);
+    (is_legacy ? legacy_texts : utf8_texts).push_back(&text);
+    // The fields and tags before the words would distort the statistics.
+    if (is_legacy) sample += text.substr(offset == text.size() ? 0 : text.find_last_of(",}>", offset) + 1) + " ";
+  }
+  if (legacy_texts.empty()) return {};
+  const std::string encoding = GuessLegacyEncoding(sample, language);
+  // A short text in a double-byte encoding can be valid UTF-8 by chance, but then has no character of three bytes.
+  const auto has_long_character = [](const std::string* text) {
+    return std::ranges::any_of(*text, [](unsigned char byte) { return byte >= 0xe0; });
+  };
+  const bool is_double_byte =
+      icu::UnicodeString("\xb0\xa1", 2, encoding.c_str()).length() == 1 || encoding == "Shift_JIS";
+  if (is_double_byte) std::ranges::remove_copy_if(utf8_texts, std::back_inserter(legacy_texts), has_long_character);
+  for (std::string* text : legacy_texts) *text = ConvertToUtf8(*text, encoding);
+  return {legacy_texts.size(), encoding};
+}
+
+std::vector<std::string> SplitTextLines(const std::string& text) {
+  return absl::StrSplit(absl::StrReplaceAll(text, {{"\r\r\n", "\n"}, {"\r\n", "\n"}}), absl::ByAnyChar("\r\n"));
 }
 
 std::string DecodeByteOrderMark(std::string_view text) {

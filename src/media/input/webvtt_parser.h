@@ -9,6 +9,9 @@
 // libavformat 5.1 ends a WebVTT file at its first style block or malformed cue, and does not read WebVTT in MP4.
 namespace stripecast {
 
+// Parses "[HOURS:]MINUTES:SECONDS", with an optional fraction after a period or a comma.
+std::optional<Duration> ParseCueTimestamp(const std::string& text);
+
 // Adds the cues of the WebVTT file `text` to `list`. If the file has an X-TIMESTAMP-MAP header, returns the MPEG-TS
 // time of its time 0.
 std::optional<Duration> ParseWebVtt(const std::string& text, CueList& list);

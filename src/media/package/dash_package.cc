@@ -66,7 +66,8 @@ void ReadAdaptationSet(const MpdElement& set, const std::string& base_uri, Perio
         {{fmt::format("representation {:?}", element.GetAttribute("id")),
           {ListDashSegments(element, ResolveBaseUri(base_uri, child), times, builder)},
           type == "video" ? proto::TrackLabel()
-                          : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set)},
+                          : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set),
+          /*is_packaged=*/true},
          builder.ParseInteger(element.GetAttribute("bandwidth", "0")),
          element.GetAttribute("codecs") + " " +
              element.MergeChildren("AudioChannelConfiguration").GetAttribute("value")});

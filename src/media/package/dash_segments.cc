@@ -30,16 +30,20 @@ class SegmentLister {
       AddRange(uri, initialization.GetAttribute("range"));
     }
     if (segment_template.is_present()) {
-      AddTemplateSegments(segment_template, first_ticks,
+      AddTemplateSegments(segment_template, timescale, first_ticks,
                           first_ticks + ConvertDurationToTicks(period.duration, timescale));
     } else if (list.is_present()) {
-      for (const MpdElement& url : list.ListChildren("SegmentURL"))
+      const Duration duration = ConvertTicksToDuration(GetInteger(list, "duration", 0), timescale);
+      for (Duration rest = period.duration; const MpdElement& url : list.ListChildren("SegmentURL")) {
         AddRange(url.GetAttribute("media"), url.GetAttribute("mediaRange"));
+        rest -= ranges_.back().duration = std::min(duration, std::max(rest, Duration::zero()));
+      }
     } else {
       AddRange("");
     }
     if (ranges_.empty()) builder_.Fail("representation {:?} has no segments", representation_.GetAttribute("id"));
-    return {std::move(ranges_), period.start_time, period.start_time - ConvertTicksToDuration(first_ticks, timescale)};
+    return {ShareRanges(std::move(ranges_)), period.start_time, period.duration,
+            period.start_time - ConvertTicksToDuration(first_ticks, timescale)};
   }
 
  private:
@@ -76,16 +80,20 @@ class SegmentLister {
     return uri;
   }
 
-  void AddTemplateSegments(const MpdElement& segment_template, int64_t first_ticks, int64_t end_ticks) {
+  void AddTemplateSegments(const MpdElement& segment_template, uint32_t timescale, int64_t first_ticks,
+                           int64_t end_ticks) {
     const std::string pattern = segment_template.GetAttribute("media");
     int64_t number = GetInteger(segment_template, "startNumber", 1);
+    const int64_t end_number = GetInteger(segment_template, "endNumber", kMaxTicks);
     const std::vector<MpdElement> runs = segment_template.MergeChildren("SegmentTimeline").ListChildren("S");
     int64_t ticks = runs.empty() ? first_ticks : 0;
     const auto add_run = [&](int64_t duration, int64_t count, int64_t limit) {
       if (duration == 0)
         return builder_.Fail("representation {:?} has no segment duration", representation_.GetAttribute("id"));
-      for (; count > 0 && ticks < limit && !builder_.is_full(); --count, ticks += duration) {
+      for (; count > 0 && ticks < limit && number <= end_number && !builder_.is_full(); --count, ticks += duration) {
         AddRange(ExpandTemplate(pattern, number++, ticks));
+        // Without a timeline, the duration is nominal, and the last segment ends with the period.
+        ranges_.back().duration = ConvertTicksToDuration(std::min(duration, limit - ticks), timescale);
       }
     };
     if (runs.empty()) add_run(GetInteger(segment_template, "duration", 0), INT64_MAX, end_ticks);

@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include "media/input/part_reader.h"
+#include "media/input/track_selection.h"
 #include "media/mp4/movie.h"
 #include "media/package/package_builder.h"
 #include "media/tracks/track_roles.h"
@@ -68,19 +70,40 @@ void RemoveId3Tags(InputPart& part) {
   constexpr std::string_view kTimestampOwner = "com.apple.streaming.transportStreamTimestamp";
   constexpr size_t kHeaderSize = 10;
   constexpr size_t kSearchSize = 4096;
-  for (FileRange& range : part.ranges) {
-    const Result<InputFile> file = InputFile::Concatenate({&range, 1});
+  std::vector<FileRange> ranges = *part.ranges;
+  std::optional<int64_t> previous_ticks;
+  for (FileRange& range : ranges) {
+    const Result<InputFile> file = InputFile::OpenRange(range);
     const Buffer start = file ? file->ReadRange(0, kSearchSize).value_or(Buffer()) : Buffer();
-    if (start.size() < kHeaderSize || !AsText(start.span()).starts_with("ID3")) return;
+    if (start.size() < kHeaderSize || !AsText(start.span()).starts_with("ID3")) break;
     uint64_t size = 0;
     for (const uint8_t byte : start.span().subspan(6, 4)) size = size << 7 | byte;
     size = std::min(size + kHeaderSize, file->size());
-    range = {range.path, range.offset + size, file->size() - size};
+    range.offset += size;
+    range.size = file->size() - size;
     const size_t owner = AsText(start.span()).find(kTimestampOwner);
-    if (owner == std::string_view::npos || &range != part.ranges.data()) continue;
-    const uint64_t ticks = ByteReader(start.span()).SkipBytes(owner + kTimestampOwner.size() + 1).ReadInteger(8);
-    part.time_offset = ConvertTicksToDuration(static_cast<int64_t>(ticks), kTsTimescale);
+    if (owner == std::string_view::npos) {
+      previous_ticks.reset();
+      continue;
+    }
+    const auto ticks = static_cast<int64_t>(
+        ByteReader(start.span()).SkipBytes(owner + kTimestampOwner.size() + 1).ReadInteger(8) % kTsWrapTicks);
+    if (&range == ranges.data()) part.time_offset = ConvertTicksToDuration(ticks, kTsTimescale);
+    if (previous_ticks) {
+      Duration& duration = (&range - 1)->duration;
+      duration = std::min(duration, ConvertTicksToDuration(SubtractTimestamps(ticks, *previous_ticks), kTsTimescale));
+    }
+    previous_ticks = ticks;
   }
+  part.ranges = ShareRanges(std::move(ranges));
+}
+
+// A master playlist need not state the codecs of a variant. An input that cannot be read fails later.
+bool LacksVideo(const TrackInput& input) {
+  if (input.parts.empty()) return false;
+  const Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
+  return demuxer &&
+         std::ranges::none_of((*demuxer)->streams(), [](const AVStream* stream) { return IsVideoStream(*stream); });
 }
 
 class HlsReader {
@@ -99,7 +122,10 @@ class HlsReader {
       if (name.ends_with("-STREAM-INF") || name == "#EXT-X-MEDIA") unused_uris_.insert(ParseAttributes(value)["URI"]);
       if (!name.empty()) continue;
       unused_uris_.insert(value);
-      if (IsAudioOnly(variant["CODECS"]) && !variant.contains("RESOLUTION")) continue;
+      if (!variant.contains("RESOLUTION") && (IsAudioOnly(variant["CODECS"]) || LacksVideo(LoadMediaPlaylist(value)))) {
+        unused_uris_.insert(value);
+        continue;
+      }
       if (!groups_by_variant.contains(value)) variant_uris.push_back(value);
       for (const char* type : {"AUDIO", "SUBTITLES"}) groups_by_variant[value].emplace(type, variant[type]);
     }
@@ -124,10 +150,7 @@ class HlsReader {
     AddRendition(std::move(rendition));
   }
 
-  void AddRendition(MediaInput rendition) {
-    for (TrackInput& input : rendition.streams) std::ranges::for_each(input.parts, RemoveId3Tags);
-    builder_.package().renditions.push_back(std::move(rendition));
-  }
+  void AddRendition(MediaInput rendition) { builder_.package().renditions.push_back(std::move(rendition)); }
 
   // Its files belong to the package, but its faults do not matter.
   void OmitPlaylist(const std::string& uri) {
@@ -140,7 +163,10 @@ class HlsReader {
 
   TrackInput LoadMediaPlaylist(const std::string& uri) {
     unused_uris_.erase(uri);
-    return ReadMediaPlaylist(uri, builder_.is_full() ? "" : builder_.ReadManifest(builder_.AddFile(uri)));
+    const auto [entry, is_new] = playlists_.try_emplace(uri);
+    if (is_new)
+      entry->second = ReadMediaPlaylist(uri, builder_.is_full() ? "" : builder_.ReadManifest(builder_.AddFile(uri)));
+    return entry->second;
   }
 
   // `byte_range` is "SIZE[@OFFSET]", or empty for the whole file.
@@ -152,7 +178,8 @@ class HlsReader {
   }
 
   TrackInput ReadMediaPlaylist(const std::string& uri, const std::string& text) {
-    TrackInput input{.name = uri.empty() ? "the playlist" : uri};
+    TrackInput input{.name = uri.empty() ? "the playlist" : uri, .is_packaged = true};
+    std::vector<std::vector<FileRange>> part_ranges;
     std::vector<FileRange> header;
     std::string byte_range;
     uint64_t next_offset = 0;
@@ -173,11 +200,20 @@ class HlsReader {
         starts_part |= std::exchange(header, new_header) != new_header;
       }
       if (!name.empty()) continue;
-      if (std::exchange(starts_part, false)) input.parts.push_back({header, time});
-      const FileRange& range = input.parts.back().ranges.emplace_back(
-          AddRange(ResolveUri(uri, value), std::exchange(byte_range, ""), next_offset));
+      if (std::exchange(starts_part, false)) {
+        input.parts.push_back({.start_time = time});
+        part_ranges.push_back(header);
+      }
+      FileRange& range =
+          part_ranges.back().emplace_back(AddRange(ResolveUri(uri, value), std::exchange(byte_range, ""), next_offset));
+      range.duration = duration;
+      input.parts.back().duration += duration;
       next_offset = range.offset + range.size.value_or(0);
       time += duration;
+    }
+    for (auto ranges = part_ranges.begin(); InputPart & part : input.parts) {
+      part.ranges = ShareRanges(std::move(*ranges++));
+      RemoveId3Tags(part);
     }
     if (input.parts.empty()) builder_.Fail("{} has no segments", input.name);
     if (!text.contains("#EXT-X-ENDLIST")) {
@@ -189,6 +225,7 @@ class HlsReader {
 
   PackageBuilder& builder_;
   std::set<std::string> unused_uris_;
+  std::map<std::string, TrackInput> playlists_;  // By URI.
 };
 
 }  // namespace

@@ -8,10 +8,10 @@ namespace stripecast {
 
 // A title that is packaged as HLS or DASH.
 struct Package {
-  Result<> validity;                      // The first reason why it cannot be saved.
-  std::vector<MediaInput> renditions;     // Complete only if it is valid.
-  std::set<std::filesystem::path> files;  // All that the manifest refers to, also if it is invalid; lexically normal.
-  std::vector<std::string> warnings;      // What the renditions leave out.
+  Result<> validity;                   // The first reason why it cannot be saved.
+  std::vector<MediaInput> renditions;  // Complete only if it is valid.
+  std::set<std::string> files;         // All that the manifest refers to, also if it is invalid; lexically normal.
+  std::vector<std::string> warnings;   // What the renditions leave out.
 };
 
 // Returns nullopt unless `manifest_path` is an MPD, or an HLS playlist rather than a list of films. A package that

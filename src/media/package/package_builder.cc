@@ -27,6 +27,7 @@ std::string ResolveUri(const std::string& base_uri, const std::string& uri) {
 
 fs::path PackageBuilder::AddFile(const std::string& uri) {
   if (++reference_count_ > kMaxReferenceCount) Fail("the package has more than {} segments", kMaxReferenceCount);
+  if (!last_path_.empty() && uri == last_uri_) return last_path_;
   std::error_code error;
   fs::path path = directory_ / uri;
   // FFmpeg does not escape file names. A downloaded package keeps its URLs, with the files beside the manifest.
@@ -47,7 +48,8 @@ fs::path PackageBuilder::AddFile(const std::string& uri) {
   } else if (!fs::is_regular_file(path, error)) {
     Fail("the package is incomplete: {:?} is missing", uri);
   } else {
-    return path;
+    last_uri_ = uri;
+    return last_path_ = path;
   }
   return {};
 }

@@ -34,6 +34,9 @@ class PackageBuilder {
   std::filesystem::path directory_;
   Package package_;
   size_t reference_count_ = 0;
+  // Of the last file that exists. Consecutive segments are often ranges of one file.
+  std::string last_uri_;
+  std::filesystem::path last_path_;
 };
 
 // Resolves `uri` against `base_uri`. Both may be relative.

@@ -7,6 +7,7 @@
 #include <unicode/locid.h>
 
 #include <map>
+#include <optional>
 
 #include "media/tracks/track_roles.h"
 
@@ -26,20 +27,53 @@ std::string ParseLanguage(const std::string& tag) {
   return "";
 }
 
-}  // namespace
-
-proto::TrackLabel ParseSidecarLabel(const std::string& tags) {
+std::optional<proto::TrackRole> FindRole(const std::string& keyword) {
   static const std::map<std::string, proto::TrackRole> kRoles = {
       {"forced", proto::TRACK_ROLE_FORCED},        {"foreign", proto::TRACK_ROLE_FORCED},
       {"sdh", proto::TRACK_ROLE_HEARING_IMPAIRED}, {"cc", proto::TRACK_ROLE_HEARING_IMPAIRED},
       {"hi", proto::TRACK_ROLE_HEARING_IMPAIRED},  {"commentary", proto::TRACK_ROLE_COMMENTARY}};
+  return kRoles.contains(keyword) ? std::optional(kRoles.at(keyword)) : std::nullopt;
+}
+
+bool IsFlag(const std::string& tag) {
+  return FindRole(absl::AsciiStrToLower(tag)) || absl::EqualsIgnoreCase(tag, "default");
+}
+
+}  // namespace
+
+proto::TrackLabel ParseTrailingLabel(const std::string& stem) {
+  const std::vector<std::string> words = absl::StrSplit(stem, '.');
+  const auto first = words.begin() + (words.size() > 1 ? 1 : 0);
+  const auto skip_flags = [&](auto word) {
+    while (word > first && IsFlag(word[-1])) --word;
+    return word;
+  };
+  // The language is the last word that is no flag, or precedes a name such as "Signs". Short words of a title, such as
+  // "No" and "Cat", are capitalized, unlike language codes.
+  const auto is_language = [](const std::string& word) {
+    const bool is_capitalized = word.size() > 1 && absl::ascii_isupper(word[0]) && absl::ascii_islower(word[1]);
+    return !ParseLanguage(word).empty() && (!is_capitalized || word.size() > 3 || word == "Eng");
+  };
+  auto begin = skip_flags(words.end());
+  if (begin > first && is_language(begin[-1])) {
+    begin = skip_flags(begin - 1);
+  } else if (begin > first) {
+    const auto name = skip_flags(begin - 1);
+    const bool has_language = name > first && is_language(name[-1]) && !absl::ascii_isupper(name[-1][0]);
+    if (has_language) begin = name - 1;
+    if (!has_language && name == first && ParseLanguage(begin[-1]).empty()) begin = name;
+  }
+  return ParseSidecarLabel(absl::StrJoin(begin, words.end(), "."));
+}
+
+proto::TrackLabel ParseSidecarLabel(const std::string& tags) {
   proto::TrackLabel label;
   std::vector<std::string> words;
   for (const std::string& tag : std::vector<std::string>(absl::StrSplit(tags, '.', absl::SkipWhitespace()))) {
     const std::string keyword = absl::AsciiStrToLower(tag);
     const bool is_hindi = keyword == "hi" && label.language().empty();
-    if (kRoles.contains(keyword) && !is_hindi) {
-      AddRole(kRoles.at(keyword), label);
+    if (const auto role = FindRole(keyword); role && !is_hindi) {
+      AddRole(*role, label);
     } else if (keyword == "default") {
       label.set_is_default(true);
     } else if (const std::string language = ParseLanguage(tag); !language.empty() && label.language().empty()) {

@@ -10,4 +10,7 @@ namespace stripecast {
 // extension. A tag that is neither a language nor a role becomes part of the label's name.
 proto::TrackLabel ParseSidecarLabel(const std::string& tags);
 
+// Returns the label of a subtitle file with `stem`, which starts with the name of an unknown film, such as "Dr.No.en".
+proto::TrackLabel ParseTrailingLabel(const std::string& stem);
+
 }  // namespace stripecast

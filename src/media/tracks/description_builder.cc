@@ -42,17 +42,29 @@ Result<> DescriptionBuilder::AddUnit(ByteSpan unit) {
     for (const TrackFragment& fragment : *fragments) {
       if (fragment.track_id != track.track_id()) continue;
       AddFragment(fragment, track);
+      if (Result<> checked = CheckFrames(fragment, track); !checked) return checked;
       const std::optional<std::string> change = inspector->InspectFragment(fragment);
-      if (!change) continue;
-      const int64_t ticks = *track.decode_times().rbegin() - starts_.at(track.track_id()).decode_time;
-      warnings_.push_back(
-          fmt::format("near {:.0f} s, {} {}",
-                      ToSeconds(ConvertTicksToDuration(ticks, movie_.FindTrack(track.track_id())->timescale)),
-                      DescribeTrack(track), *change));
+      if (change)
+        warnings_.push_back(fmt::format("near {:.0f} s, {} {}", GetUnitSeconds(track), DescribeTrack(track), *change));
     }
     ++inspector;
   }
   return {};
+}
+
+// Returns the time of the last unit since the start of `track`, for messages.
+double DescriptionBuilder::GetUnitSeconds(const proto::MediaTrack& track) const {
+  const int64_t ticks = *track.decode_times().rbegin() - starts_.at(track.track_id()).decode_time;
+  return ToSeconds(ConvertTicksToDuration(ticks, movie_.FindTrack(track.track_id())->timescale));
+}
+
+Result<> DescriptionBuilder::CheckFrames(const TrackFragment& fragment, const proto::MediaTrack& track) const {
+  const FrameDamageDetector detector(track, *movie_.FindTrack(track.track_id()));
+  if (std::ranges::none_of(fragment.SplitSamples(), [&](ByteSpan frame) { return detector.IsDamaged(frame); }))
+    return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the file is corrupt or incomplete: near {:.0f} s, {} has zeros in place of a frame's data",
+                   GetUnitSeconds(track), DescribeTrack(track));
 }
 
 void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::MediaTrack& track) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "media/tracks/frame_damage.h"
 #include "media/tracks/frame_inspector.h"
 #include "media/tracks/unit_demuxer.h"
 
@@ -29,6 +30,8 @@ class DescriptionBuilder {
     int64_t composition_time = 0;
   };
 
+  [[nodiscard]] Result<> CheckFrames(const TrackFragment& fragment, const proto::MediaTrack& track) const;
+  [[nodiscard]] double GetUnitSeconds(const proto::MediaTrack& track) const;
   void AddFragment(const TrackFragment& fragment, proto::MediaTrack& track);
   [[nodiscard]] Duration FindFirstPresentationTime() const;
   void ShiftTrack(Duration origin, proto::MediaTrack& track) const;

@@ -37,13 +37,18 @@ std::optional<TsPacket> ParseTsPacket(ByteSpan bytes) {
   return TsPacket{.pid = static_cast<uint32_t>((bytes[1] & 0x1f) << 8 | bytes[2]),
                   .starts_payload = has_payload && (bytes[1] & 0x40) != 0,
                   .is_random_access = header_size > 5 && (bytes[5] & 0x40) != 0,
+                  .is_scrambled = has_payload && (bytes[3] & 0xc0) != 0,
+                  .continuity_counter = static_cast<uint8_t>(bytes[3] & 0xf),
                   .payload = has_payload && header_size < kTsPacketSize ? bytes.subspan(header_size) : ByteSpan()};
 }
 
 std::optional<PesHeader> ParsePesHeader(ByteSpan bytes) {
   if (bytes.size() < 9 || bytes[0] != 0 || bytes[1] != 0 || bytes[2] != 1) return std::nullopt;
   const size_t length = bytes[4] << 8 | bytes[5];
-  PesHeader header{.header_size = size_t{9} + bytes[8], .packet_size = length == 0 ? 0 : length + 6};
+  PesHeader header{.stream_id = bytes[3],
+                   .is_scrambled = bytes[6] >> 6 == 2 && (bytes[6] & 0x30) != 0,
+                   .header_size = size_t{9} + bytes[8],
+                   .packet_size = length == 0 ? 0 : length + 6};
   if (bytes.size() < header.header_size) return std::nullopt;
   if ((bytes[7] & 0x80) == 0 || header.header_size < 14) return header;
   const int64_t pts = ReadTimestamp(bytes.subspan(9));

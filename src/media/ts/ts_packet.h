@@ -8,7 +8,11 @@ namespace stripecast {
 
 constexpr size_t kTsPacketSize = 188;
 constexpr uint32_t kTsTimescale = 90'000;
+constexpr int64_t kTsWrapTicks = int64_t{1} << 33;
 constexpr uint32_t kTsStrides[] = {188, 192, 204};
+constexpr size_t kFramingProbeSize = 16 << 10;
+// That of a packet with a PCR. A muxer pads the last packet of a frame, unless the frame happens to fill it.
+constexpr size_t kMinUnpaddedPayloadSize = 176;
 
 // Where the packets are in a file. M2TS adds 4 bytes before each packet, and DVB captures may add 16 after it.
 struct TsFraming {
@@ -23,6 +27,8 @@ struct TsPacket {
   uint32_t pid = 0;
   bool starts_payload = false;
   bool is_random_access = false;
+  bool is_scrambled = false;
+  uint8_t continuity_counter = 0;
   ByteSpan payload;
 };
 
@@ -30,6 +36,13 @@ struct TsPacket {
 std::optional<TsPacket> ParseTsPacket(ByteSpan bytes);
 
 struct PesHeader {
+  [[nodiscard]] bool is_video() const { return stream_id >> 4 == 0xe; }
+  [[nodiscard]] bool is_audio() const { return stream_id >> 5 == 6; }
+  // AC-3, DTS and Opus, but also subtitles and metadata.
+  [[nodiscard]] bool is_private() const { return stream_id == 0xbd || stream_id == 0xfd; }
+
+  uint8_t stream_id = 0;
+  bool is_scrambled = false;
   size_t header_size = 0;
   size_t packet_size = 0;      // Includes the header; 0 if the packet ends only where the next one starts.
   std::optional<int64_t> dts;  // 33 bits. Equal to the PTS if only that is coded.

@@ -1,0 +1,23 @@
+# L23: An HLS package with a truncated segment is saved with a hole
+
+**Found by.** An independent model-run test that followed up the leads of the media test.
+
+**How it showed.** A middle segment that ended at a packet boundary gave 205 of 250 frames without a warning.
+
+**Cause.** Truncation was checked only at the end of each part.
+
+**Fix.** `CheckSegments` reads each part before its upload. MPEG-TS: an incomplete packet, PES packet or last frame, or
+a gap in the timestamps together with a jump of the continuity counter. MP4: a box or fragment that crosses into the
+next segment, or a gap that the declared duration covers. Packed audio: fewer frames than declared. WebM: the cluster
+sizes. A last segment that is cut between frames gives a warning, because manifests often declare a nominal duration for
+it.
+
+**Failed attempts and rejected options.** Checking each segment as a file would refuse packages whose segments are not
+aligned with frames. A gap alone would refuse variable frame rates. A cut exactly between two frames that loses a
+multiple of 16 packets of each PID still looks like a still picture.
+
+**Cost.** One more pass over MPEG-TS and packed audio segments, and over the headers of MP4 segments.
+
+**Tests.** `tests/reproductions/leads/truncated_hls_segment_is_accepted.py`, which fails on 0.2.0 and now passes with
+its control; `tests/cluster/test_damaged_media.py`, which also saves packages with still pictures at the segment
+boundaries.
