@@ -219,8 +219,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/commands:
+    post:
+      summary: Take a number for the `command` parameter, before the first attempt of a request
+      responses:
+        "200":
+          description: A number above that of every acknowledged command.
+          content: {application/json: {schema: {type: object, properties: {command: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}/drain:
-    parameters: [{$ref: "#/components/parameters/Group"}]
+    parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     put:
       summary: Start moving a group's titles and positions to other groups
       responses:
@@ -240,7 +248,7 @@ paths:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/maintenance:
-    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     put:
       summary: Declare a period in which no spare replaces the node
       description: Fails with 409 while another slot of its group is faulty or in maintenance.
@@ -261,7 +269,7 @@ paths:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/replace:
-    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     post:
       summary: Give the node's slot to a spare now
       description: |
@@ -347,6 +355,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Make and keep the copies and mirror layers that an audience needs
+      parameters: [{$ref: "#/components/parameters/Command"}]
       description: It returns before they are complete. If the audience does not fit, the cluster builds all that helps.
       requestBody:
         required: true
@@ -363,6 +372,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: End the preparation, so that the copies and layers follow demand again
+      parameters: [{$ref: "#/components/parameters/Command"}]
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
@@ -438,6 +448,13 @@ components:
     ingest: {type: http, scheme: bearer, description: Saves and exports titles.}
     admin: {type: http, scheme: bearer, description: "Operates the cluster, and has both other roles."}
   parameters:
+    Command:
+      name: command
+      in: query
+      description: >-
+        From `POST /v1/commands`, and the same in each attempt. The request fails with `failed_precondition` if a later
+        command has changed the same setting. Without it, the request is ordered when a head-end executes it.
+      schema: {type: integer}
     TitleName:
       name: name
       in: path
@@ -532,6 +549,7 @@ components:
         node_name: {type: string}
         failure_domain: {type: string}
         needs_rebuild: {type: boolean}
+        command: {type: integer, description: The number of the last maintenance or replacement command.}
         maintenance_end_unix_s: {type: integer}
         mount_point: {type: string, description: Of the file system that holds the node's data directory.}
         former_holders:
@@ -548,6 +566,7 @@ components:
         slots: {type: array, items: {$ref: "#/components/schemas/SlotAssignment"}}
         group_id: {type: string}
         is_draining: {type: boolean}
+        drain_command: {type: integer, description: The number of the last command that set `is_draining`.}
         is_adopted: {type: boolean, description: The configuration was restored from the nodes after a loss of etcd.}
         owner:
           type: object
@@ -620,6 +639,7 @@ components:
         replica_count: {type: integer}
         stored_bytes: {type: integer}
         is_draining: {type: boolean}
+        down_nodes: {type: array, items: {type: string}}
     CatalogSummary:
       type: object
       properties:

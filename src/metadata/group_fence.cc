@@ -13,8 +13,13 @@ Condition MakeAssignmentCondition(const proto::GroupConfig& config) {
   return {fmt::format("fence/slots/{}", config.group()), value};
 }
 
+Condition MakeDrainCondition(const proto::GroupConfig& config) {
+  return {fmt::format("fence/drain/{}", config.group()), config.is_draining() ? "draining" : "active"};
+}
+
 void AddFenceMutations(const proto::GroupConfig& config, Transaction& transaction) {
-  for (const auto& [key, expected] : {MakeOwnerCondition(config), MakeAssignmentCondition(config)}) {
+  for (const auto& [key, expected] :
+       {MakeOwnerCondition(config), MakeAssignmentCondition(config), MakeDrainCondition(config)}) {
     transaction.mutations.push_back({key, std::get<std::string>(expected)});
   }
 }

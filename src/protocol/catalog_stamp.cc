@@ -58,6 +58,18 @@ void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry)
 
 void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
   for (const proto::GroupEntry& entry : other.groups()) MergeGroupEntry(stamp, entry);
+  stamp.set_rebalance_generation(std::max(stamp.rebalance_generation(), other.rebalance_generation()));
+  for (const uint64_t node_id : other.retired_node_ids()) AddRetiredNode(stamp, node_id);
+}
+
+bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id) {
+  return std::ranges::binary_search(stamp.retired_node_ids(), node_id);
+}
+
+void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id) {
+  if (IsNodeRetired(stamp, node_id)) return;
+  stamp.add_retired_node_ids(node_id);
+  std::sort(stamp.mutable_retired_node_ids()->begin(), stamp.mutable_retired_node_ids()->end());
 }
 
 }  // namespace stripecast

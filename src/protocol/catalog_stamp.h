@@ -17,6 +17,10 @@ const proto::GroupEntry* FindGroupEntry(const proto::CatalogStamp& stamp, GroupI
 
 // Stores `entry` unless the one with its index is of a later epoch, or of the same epoch and at least as final.
 void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry);
+// Merges all that outlives an epoch: the group directory, the rebalance and the retired nodes.
 void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other);
+
+bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id);
+void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id);
 
 }  // namespace stripecast

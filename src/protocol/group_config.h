@@ -34,18 +34,41 @@ inline uint64_t GetLastAssignmentEpoch(const proto::GroupConfig& config) {
   return epoch;
 }
 
-// Returns whether `config` lacks an assignment or a term of `other`. After a rollback of etcd, it may do so with any
-// version. A removal reverts nothing.
+// Returns whether `config` lacks the effect of an operator's command on `other`.
+inline bool LacksCommand(const proto::GroupConfig& config, const proto::GroupConfig& other) {
+  for (int slot = 0; slot < std::min(config.slots_size(), other.slots_size()); ++slot) {
+    if (config.slots(slot).command() < other.slots(slot).command()) return true;
+  }
+  return config.drain_command() < other.drain_command();
+}
+
+// Copies to `config` the drain flag and the maintenance periods that later commands have set in `other`.
+inline void MergeCommands(const proto::GroupConfig& other, proto::GroupConfig& config) {
+  if (config.drain_command() < other.drain_command()) {
+    config.set_drain_command(other.drain_command());
+    config.set_is_draining(other.is_draining());
+  }
+  for (int slot = 0; slot < std::min(config.slots_size(), other.slots_size()); ++slot) {
+    proto::SlotAssignment& assignment = *config.mutable_slots(slot);
+    if (assignment.command() >= other.slots(slot).command()) continue;
+    assignment.set_command(other.slots(slot).command());
+    if (assignment.node_id() != other.slots(slot).node_id()) continue;
+    assignment.set_maintenance_end_unix_s(other.slots(slot).maintenance_end_unix_s());
+  }
+}
+
+// Returns whether `config` lacks an assignment, a term or a command of `other`. After a rollback of etcd, it may do so
+// with any version. A removal reverts nothing.
 inline bool WouldRevertConfig(const proto::GroupConfig& config, const proto::GroupConfig& other) {
   return !config.slots().empty() && (GetLastAssignmentEpoch(config) < GetLastAssignmentEpoch(other) ||
-                                     config.owner().term() < other.owner().term());
+                                     config.owner().term() < other.owner().term() || LacksCommand(config, other));
 }
 
 // Distinguishes configurations that were given one version before and after a rollback of etcd. It omits the addresses.
 inline uint64_t HashGroupConfig(const proto::GroupConfig& config) {
   uint64_t hash = MixHash(MixHash(config.version(), config.owner().instance_id()), config.is_draining() ? 1 : 0);
-  for (const auto& slot : config.slots()) hash = MixHash(hash, slot.node_id());
-  return hash;
+  for (const auto& slot : config.slots()) hash = MixHash(MixHash(hash, slot.node_id()), slot.command());
+  return MixHash(hash, config.drain_command());
 }
 
 inline uint64_t HashNodeProperties(const proto::NodeProperties& properties) {

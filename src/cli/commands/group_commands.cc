@@ -6,6 +6,10 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+// Outlasts the assignment of a spare.
+constexpr Duration kBlockedTimeout = 30s;
+// Outlasts the delay with which another head-end learns of a drain.
+constexpr Duration kDrainFlagTimeout = 10s;
 
 proto::CatalogSummary FetchSummary(ClientSession& session) {
   return session.Await<proto::CatalogSummary>(
@@ -46,10 +50,14 @@ struct DrainCommand {
 
   void WaitUntilEmpty(ClientSession& session) const {
     ProgressBar progress_bar("Draining");
+    TimePoint draining_time = session.GetRuntime().loop.Now();
     for (uint64_t total_bytes = 0;; session.Sleep(kPollInterval)) {
       const proto::CatalogSummary summary = FetchSummary(session);
       const auto storage = std::ranges::find(summary.groups(), group, &proto::GroupStorage::group);
       if (storage == summary.groups().end() || storage->replica_count() == 0) return;
+      const TimePoint now = session.GetRuntime().loop.Now();
+      if (storage->is_draining()) draining_time = now;
+      if (now - draining_time > kDrainFlagTimeout) ThrowError("the drain of group {} was cancelled", group);
       total_bytes = std::max(total_bytes, storage->stored_bytes());
       progress_bar.Update(total_bytes - storage->stored_bytes(), total_bytes);
     }
@@ -66,9 +74,29 @@ struct RebalanceCommand {
   void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     session.Await([&](auto done) { CatalogApi(session.GetHeadends()).StartRebalance(std::move(done)); });
-    while (is_waiting && FetchSummary(session).is_rebalancing()) session.Sleep(kPollInterval);
+    if (is_waiting) WaitUntilBalanced(session);
     context.PrintResult({{"is_rebalancing", !is_waiting}},
                         is_waiting ? "The groups are balanced" : "Rebalancing; see `stripecast catalog summary`");
+  }
+
+  static void WaitUntilBalanced(ClientSession& session) {
+    TimePoint progress_time = session.GetRuntime().loop.Now();
+    for (std::vector<uint64_t> previous_bytes;; session.Sleep(kPollInterval)) {
+      const proto::CatalogSummary summary = FetchSummary(session);
+      if (!summary.is_rebalancing()) return;
+      std::vector<uint64_t> stored_bytes;
+      std::vector<std::string> down_nodes;
+      for (const proto::GroupStorage& group : summary.groups()) {
+        stored_bytes.push_back(group.stored_bytes());
+        std::ranges::copy(group.down_nodes(), std::back_inserter(down_nodes));
+      }
+      const TimePoint now = session.GetRuntime().loop.Now();
+      if (down_nodes.empty() || stored_bytes != previous_bytes) progress_time = now;
+      previous_bytes = std::move(stored_bytes);
+      if (now - progress_time < kBlockedTimeout) continue;
+      ThrowError("the rebalance continues, but cannot finish while these nodes are down: {}; start them or add spares",
+                 fmt::join(down_nodes, ", "));
+    }
   }
 
   bool is_waiting = false;

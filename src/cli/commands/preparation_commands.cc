@@ -23,7 +23,8 @@ struct PrepareCommand {
   void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     const std::string path = GetPreparationPath(name);
-    Json status = session.CallApi({.method = "PUT", .target = path, .body = {{"viewers", viewer_count}}});
+    Json status =
+        session.CallApi({.method = "PUT", .target = path, .body = {{"viewers", viewer_count}}, .is_command = true});
     for (uint32_t printed_count = 0; is_waiting && status.at("pending_replica_count") != 0;) {
       const uint32_t pending_count = status.at("pending_replica_count");
       if (std::exchange(printed_count, pending_count) != pending_count && !context.is_json()) {
@@ -56,7 +57,8 @@ struct ReleaseCommand {
   void AddOptions(CLI::App& app) { AddTitleArgument(app, name)->required(); }
 
   void Run(CommandContext& context) const {
-    context.OpenSession(Role::kAdmin).CallApi({.method = "DELETE", .target = GetPreparationPath(name)});
+    context.OpenSession(Role::kAdmin)
+        .CallApi({.method = "DELETE", .target = GetPreparationPath(name), .is_command = true});
     context.PrintResult({{"name", name}},
                         fmt::format("The copies and layers of {} now follow demand", QuoteText(name)));
   }

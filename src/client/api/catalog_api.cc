@@ -97,7 +97,11 @@ void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {
 }
 
 void CatalogApi::SetGroupDraining(GroupIndex group, bool is_draining, Completion<> done) {
-  CallApi(client_, {is_draining ? "PUT" : "DELETE", fmt::format("/v1/groups/{}/drain", group)}, std::move(done));
+  CallApi(client_,
+          {.method = is_draining ? "PUT" : "DELETE",
+           .target = fmt::format("/v1/groups/{}/drain", group),
+           .is_command = true},
+          std::move(done));
 }
 
 void CatalogApi::StartRebalance(Completion<> done) {

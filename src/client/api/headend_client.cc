@@ -31,6 +31,7 @@ class HeadendClientImpl final : public HeadendClient {
   }
 
   void Call(ApiRequest request, Callback<ApiResult> done) override {
+    if (request.is_command) return CallWithCommandNumber(std::move(request), std::move(done));
     const uint64_t id = ++last_call_id_;
     PendingCall& call = calls_[id];
     call.request = std::move(request);
@@ -73,6 +74,17 @@ class HeadendClientImpl final : public HeadendClient {
     Duration probe_timeout = kMinProbeTimeout;  // Doubles after a failure, for a client on a slow network.
     std::set<uint64_t> call_ids;
   };
+
+  void CallWithCommandNumber(ApiRequest request, Callback<ApiResult> done) {
+    ApiRequest number_request{.method = "POST", .target = "/v1/commands", .timeout = request.timeout};
+    Call(std::move(number_request),
+         [this, request = std::move(request), done = std::move(done)](ApiResult number) mutable {
+           if (!number) return done(std::move(number));
+           request.target += "?command=" + (*number)["command"].dump();
+           request.is_command = false;
+           Call(std::move(request), std::move(done));
+         });
+  }
 
   [[nodiscard]] size_t SelectServer() const {
     size_t selected_index = current_index_;
@@ -146,6 +158,10 @@ class HeadendClientImpl final : public HeadendClient {
   }
 
   void ExpireCall(uint64_t id) {
+    // A head-end that answers probes but no calls must not get the next call too.
+    if (!servers_.empty() && servers_[current_index_].call_ids.contains(id)) {
+      current_index_ = (current_index_ + 1) % servers_.size();
+    }
     const PendingCall& call = calls_.at(id);
     const std::string message =
         fmt::format("{} {} failed for {} s: {}", call.request.method, call.request.target,

@@ -15,6 +15,9 @@ struct ApiRequest {
   std::string target;      // The percent-encoded path and query; see EncodeUrlComponent.
   Json body;               // Null sends no body.
   Duration timeout = 15s;  // For all attempts together.
+  // Takes a command number before the first attempt, so that a delayed attempt cannot undo a later command. `target`
+  // must have no query.
+  bool is_command = false;
 };
 
 // Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop. A burst of calls is

@@ -5,7 +5,9 @@
 #include <bit>
 #include <ranges>
 
+#include "headend/catalog/move_planner.h"
 #include "headend/catalog/url_signing.h"
+#include "io/loop_tasks.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 
@@ -13,6 +15,8 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxPageSize = 1000;
+constexpr Duration kLateReportTimeout = 3s;
+constexpr Duration kLateReportPollInterval = 50ms;
 
 Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
   int limit = kMaxPageSize;
@@ -90,25 +94,57 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
   api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared"}}, Role::kAny,
-               MakeReadRoute(HandleList, Requirement::kAllGroups));
+               [this](const ApiCall& call) {
+                 const bool is_damaged_only = call.GetParameter("damaged") == "true";
+                 MakeReadRoute(HandleList, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
+               });
   api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed"}}, Role::kAny, [this](const ApiCall& call) {
     const bool is_confirmed = call.GetParameter("confirmed") == "true";
     MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
   });
-  api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kAllGroups));
+  api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kNodeReports));
   api.AddRoute("POST", {"/v1/urls", {"title", "account", "expires_in_s", "max_streams"}}, Role::kBackend,
                MakeReadRoute(HandleSignUrls, Requirement::kReachableGroups));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
-  api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin, [&context](const ApiCall& call) {
-    const auto start_rebalance = [](CatalogStore::StateDraft& draft) {
-      draft.state.set_is_rebalancing(true);
-      return Result<>();
-    };
-    context.store.UpdateState(start_rebalance, [call](const Result<>& result) {
-      if (!result) return call.Fail(ForwardError(result));
-      call.Reply(Json::object());
-    });
-  });
+  api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin,
+               [this](const ApiCall& call) { calls_.AddTask(StartRebalance(call)); });
+}
+
+Task<> CatalogRoutes::StartRebalance(ApiCall call) {
+  const CatalogStore::StateEdit start_rebalance = [this](CatalogStore::StateDraft& draft) {
+    SetRebalancing(true, draft.state);
+    return context_.CheckComplete();
+  };
+  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, start_rebalance);
+  // The nodes' stamps keep the request through a loss of etcd.
+  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  result ? call.Reply(Json::object()) : call.Fail(ForwardError(result));
+  co_return {};
+}
+
+// After a start or a pause of this process, the view counts the nodes that have yet to report as unreachable.
+Task<> CatalogRoutes::AwaitLateReports() {
+  const auto list_late_groups = [this](RollbackDetector::AcceptingSlots answering_slots) {
+    std::set<GroupIndex> groups;
+    for (const auto& [index, group] : context_.cluster.GetGroups()) {
+      if (std::popcount(group.GetFaultySlots()) > 1 && (group.unreachable_slots & answering_slots[index]) != 0) {
+        groups.insert(index);
+      }
+    }
+    return groups;
+  };
+  RollbackDetector::AcceptingSlots all_slots;
+  for (const GroupIndex index : context_.cluster.GetGroups() | std::views::keys) all_slots[index] = ~SlotMask{0};
+  const std::set<GroupIndex> groups = list_late_groups(all_slots);
+  if (groups.empty()) co_return {};
+  const auto answering_slots = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/false);
+  if (!answering_slots) co_return ForwardError(answering_slots);
+  // If they stay unreachable, it is their group's owner that cannot reach them.
+  const TimePoint deadline = context_.loop.Now() + kLateReportTimeout;
+  while (!list_late_groups(*answering_slots).empty() && context_.loop.Now() < deadline) {
+    co_await SleepFor(context_.loop, kLateReportPollInterval);
+  }
+  co_return context_.CheckComplete();
 }
 
 std::function<void(const ApiCall&)> CatalogRoutes::MakeReadRoute(Handler handler, Requirement requirement) {
@@ -140,7 +176,9 @@ Task<> CatalogRoutes::PrepareRead(Requirement requirement) {
   Result<> result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
   // A head-end that has just started has yet to compare the catalog with the nodes.
   if (result && !check_groups()) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-  co_return result ? check_groups() : result;
+  if (result) result = check_groups();
+  if (result && requirement == Requirement::kNodeReports) result = co_await AwaitLateReports();
+  co_return result;
 }
 
 proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
@@ -151,7 +189,7 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   const size_t lost_count = CountDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged));
   summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
-  summary.set_is_rebalancing(context.store.state().is_rebalancing());
+  summary.set_is_rebalancing(IsRebalancing(context.store.state()));
   for (const auto& [group_index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = index.GetGroupContents(group_index);
     proto::GroupStorage& storage = *summary.add_groups();
@@ -159,6 +197,11 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
     storage.set_replica_count(contents.replicas.size());
     storage.set_stored_bytes(contents.stored_bytes);
     storage.set_is_draining(group.config.is_draining());
+    for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+      if (HasSlot(group.unreachable_slots | group.suspected_slots, slot)) {
+        storage.add_down_nodes(group.config.slots(slot).node_name());
+      }
+    }
     summary.set_stored_bytes(summary.stored_bytes() + contents.stored_bytes);
   }
   return summary;

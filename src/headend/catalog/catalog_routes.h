@@ -14,6 +14,7 @@ class CatalogRoutes {
   enum class Requirement : uint8_t {
     kReachableGroups,  // Their markers. Only kNotFound needs those of the other groups too.
     kAllGroups,
+    kNodeReports,    // Also a report of each node that answers, if it decides whether a group is readable.
     kWitnessQuorum,  // Also the proof that etcd has not been rolled back.
   };
   using Handler = Result<Json> (*)(const CatalogContext&, const ApiCall&);
@@ -21,6 +22,8 @@ class CatalogRoutes {
   std::function<void(const ApiCall&)> MakeReadRoute(Handler handler, Requirement requirement);
   Task<> AnswerCall(ApiCall call, Handler handler, Requirement requirement);
   Task<> PrepareRead(Requirement requirement);
+  Task<> AwaitLateReports();
+  Task<> StartRebalance(ApiCall call);
 
   const CatalogContext& context_;
   RollbackDetector& detector_;

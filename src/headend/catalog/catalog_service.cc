@@ -22,11 +22,11 @@ class CatalogServiceImpl final : public CatalogService {
       : context_(std::move(context)),
         detector_(context_, controller.state()),
         directory_(context_, controller, detector_),
-        planner_(context_, viewer_xor) {
+        planner_(context_, viewer_xor),
+        preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
         Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });
-    AddPreparationRoutes(context_, planner_);
     work_timer_->StartAfter(kWorkInterval);
     monitoring_timer_->StartAfter(kMonitoringInterval);
   }
@@ -84,6 +84,7 @@ class CatalogServiceImpl final : public CatalogService {
   OrphanCollector orphan_collector_{context_, detector_};
   CatalogRoutes catalog_routes_{context_, detector_};
   IngestRoutes ingest_routes_{context_, detector_, marker_sender_};
+  PreparationRoutes preparation_routes_;
   bool is_confirming_ = false;
   std::unique_ptr<Timer> work_timer_ = context_.loop.CreateTimer([this] { StartDueWork(); });
   std::unique_ptr<Timer> monitoring_timer_ = context_.loop.CreateTimer([this] { MonitorCatalog(); });

@@ -6,6 +6,7 @@
 
 #include "headend/catalog/placement.h"
 #include "headend/catalog/refresh.pb.h"
+#include "metadata/group_fence.h"
 #include "protocol/proto_json.h"
 #include "protocol/quorum.h"
 #include "protocol/rpc_tasks.h"
@@ -54,7 +55,9 @@ IngestRoutes::IngestRoutes(const CatalogContext& context, RollbackDetector& dete
   AddRoute("DELETE", {"", {}, {"version"}}, Role::kAdmin, std::bind_front(&IngestRoutes::HandleDelete, this));
   context.headend.rpc_server.AddMethod<proto::RefreshCatalogRequest>(
       Role::kServer, [this](const auto& /*request*/, const RpcResponder& responder) {
-        context_.store.Refresh([responder](const Result<>&) { responder.Reply(proto::Empty()); });
+        context_.store.Refresh([responder](const Result<>& refreshed) {
+          refreshed ? responder.Reply(proto::Empty()) : responder.Fail(ForwardError(refreshed));
+        });
       });
 }
 
@@ -90,15 +93,30 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
 
 Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json response) {
   const proto::TitleRecord& title = *context_.store.index().FindByExactName(name);
-  std::vector<Task<>> refreshes;
+  // Only a group's owner admits viewers to it. One that cannot read the change loses the group within seconds.
+  std::map<std::string, std::optional<GroupIndex>> groups_by_headend;
   if (title.current_version() != 1) {
-    for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
-      refreshes.push_back(
-          CallRpc(context_.headend.rpc_client, headend.rpc_address(), proto::RefreshCatalogRequest(), kRefreshTimeout));
+    for (const auto& headend : context_.cluster.GetLiveHeadends()) groups_by_headend[headend.rpc_address()];
+  }
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const GroupView* group = context_.cluster.FindGroup(replica.info().group());
+    if (group != nullptr && IsRetiring(replica) && replica.version() != title.current_version()) {
+      groups_by_headend[group->config.owner().rpc_address()] = replica.info().group();
     }
   }
-  const Result<> replicated = co_await marker_sender_.SendTitleMarkers(title);
-  for (const Task<>& refresh : refreshes) co_await refresh;
+  std::vector<std::pair<Task<>, std::optional<GroupIndex>>> refreshes;
+  for (const auto& [address, group] : groups_by_headend) {
+    refreshes.emplace_back(
+        CallRpc(context_.headend.rpc_client, address, proto::RefreshCatalogRequest(), kRefreshTimeout), group);
+  }
+  Result<> replicated = co_await marker_sender_.SendTitleMarkers(title);
+  for (const auto& refresh : refreshes) {
+    const Result<> refreshed = co_await refresh.first;
+    if (refreshed || !refresh.second || !replicated) continue;
+    replicated = MakeError(ErrorCode::kUnavailable,
+                           "the change is in the catalog, but the owner of group {} has not read it: {}",
+                           *refresh.second, refreshed.error().message);
+  }
   replicated ? call.Reply(std::move(response)) : call.Fail(ForwardError(replicated));
   co_return {};
 }
@@ -189,6 +207,7 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
   const auto index = ChooseGroup(request);
   if (!index) return MakeError(index.error().code, "cannot save \"{}\": {}", draft.title.name(), index.error().message);
   const proto::GroupConfig& group = *grant.mutable_group() = context_.cluster.FindGroup(*index)->config;
+  draft.conditions.push_back(MakeDrainCondition(group));
   grant.set_ingest_id(context_.loop.GenerateRandom());
   grant.set_name(draft.title.name());
   grant.set_title_id(draft.title.title_id());

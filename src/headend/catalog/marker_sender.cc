@@ -13,10 +13,15 @@ constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 constexpr int kMaxMarkersPerRequest = 256;
 
-// A dead node must not block a drain. If it returns, it gets the tombstones from its peers.
+bool HasWriteQuorum(const GroupView& group, SlotMask missing_slots) {
+  return group.slots.size() - std::popcount(missing_slots) >= GetWriteQuorum(group.slots.size());
+}
+
+// A dead or unreachable node must not block a drain. If it returns, it gets the tombstones from its peers.
 bool IsDelivered(const proto::ReplicaRecord& replica, const GroupView& group, SlotMask missing_slots) {
-  if (group.config.is_draining() && replica.state() == proto::REPLICA_STATE_DELETED) {
-    missing_slots &= ~group.suspected_slots;
+  if (group.config.is_draining() && replica.state() == proto::REPLICA_STATE_DELETED &&
+      HasWriteQuorum(group, missing_slots)) {
+    missing_slots &= ~(group.suspected_slots | group.unreachable_slots);
   }
   return missing_slots == 0;
 }
@@ -103,7 +108,7 @@ void MarkerSender::SendPendingMarkers() {
       request.AddTitle(*this, *title);
     }
     const bool is_delivered = IsDelivered(replica, *group, missing_slots);
-    const bool has_quorum = group->slots.size() - std::popcount(missing_slots) >= GetWriteQuorum(group->slots.size());
+    const bool has_quorum = HasWriteQuorum(*group, missing_slots);
     if ((is_delivered || (has_quorum && replica.needs_marker_quorum())) &&
         !std::exchange(delivery.is_being_recorded, true)) {
       RecordDelivery(id, delivery.revision, is_delivered);

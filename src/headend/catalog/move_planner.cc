@@ -25,7 +25,7 @@ class MovePlanner {
   MovePlan PlanMoves(bool is_rebalancing) {
     std::vector<GroupIndex> sources;
     for (const auto& [index, group] : groups_) {
-      if (group.is_draining || is_rebalancing) sources.push_back(index);
+      if (group.is_draining || (is_rebalancing && group.is_readable)) sources.push_back(index);
     }
     std::ranges::stable_sort(sources, std::greater(), [&](GroupIndex index) {
       return std::pair(groups_[index].is_draining, groups_[index].GetFill());
@@ -39,9 +39,7 @@ class MovePlanner {
         PlanMove(*title, replica);
       }
     }
-    plan_.is_complete = incoming_.empty() && std::ranges::all_of(groups_ | std::views::values, [](const auto& group) {
-                          return group.is_draining || group.refusal_cause.empty();
-                        });
+    plan_.is_complete = incoming_.empty();
     return plan_;
   }
 
@@ -79,7 +77,7 @@ class MovePlanner {
         target = index;
       }
     }
-    if (!target || replica.is_damaged() || IsSaturated(*target)) return;
+    if (!target || replica.is_damaged() || !source.is_readable || IsSaturated(*target)) return;
     const auto moved_bytes = static_cast<double>(byte_count);
     if (!source.is_draining && groups_[*target].GetFill(moved_bytes) > source.GetFill(-moved_bytes / 2)) return;
     plan_.moves.push_back({GetReplicaId(replica), target});
@@ -102,8 +100,26 @@ class MovePlanner {
 
 }  // namespace
 
+bool IsRebalancing(const proto::CatalogState& state) {
+  return state.is_rebalancing() || state.stamp().rebalance_generation() % 2 == 1;
+}
+
+void SetRebalancing(bool is_rebalancing, proto::CatalogState& state) {
+  const uint64_t generation = state.stamp().rebalance_generation() + 1;
+  state.mutable_stamp()->set_rebalance_generation(generation + ((generation % 2 == 1) == is_rebalancing ? 0 : 1));
+  state.clear_is_rebalancing();
+}
+
 MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing) {
-  return MovePlanner(std::move(groups), index).PlanMoves(is_rebalancing);
+  MovePlan plan = MovePlanner(groups, index).PlanMoves(is_rebalancing);
+  if (!is_rebalancing || !plan.is_complete) return plan;
+  for (GroupSpace& group : groups | std::views::values) {
+    if (group.is_draining) continue;
+    if (!group.is_readable) plan.is_complete = false;  // Its size may be unknown.
+    group.refusal_cause.clear();
+  }
+  plan.is_complete = plan.is_complete && MovePlanner(std::move(groups), index).PlanMoves(is_rebalancing).is_complete;
+  return plan;
 }
 
 }  // namespace stripecast

@@ -15,9 +15,13 @@ struct ReplicaMove {
 
 struct MovePlan {
   std::vector<ReplicaMove> moves;
-  // No move is planned or in progress, and no group was left out for being unhealthy.
+  // No move is planned or in progress, and none would be if every group were healthy.
   bool is_complete = false;
 };
+
+bool IsRebalancing(const proto::CatalogState& state);
+// Starts a new rebalance, or ends the present one.
+void SetRebalancing(bool is_rebalancing, proto::CatalogState& state);
 
 // Returns the next moves out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
 MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing);

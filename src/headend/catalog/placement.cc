@@ -57,7 +57,8 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
                            .accepts_copies = is_readable && !group.config.is_draining(),
                            .total_bytes = total_bytes * group_size,
                            .used_bytes = contents.stored_bytes - contents.reclaiming_bytes,
-                           .free_bytes = free_bytes * group_size};
+                           .free_bytes = free_bytes * group_size,
+                           .is_readable = is_readable};
   }
   return spaces;
 }

@@ -23,6 +23,8 @@ struct GroupSpace {
   // Both count the writes in progress as complete.
   uint64_t used_bytes = 0;
   uint64_t free_bytes = 0;
+  // At most one slot is faulty.
+  bool is_readable = true;
 };
 
 using GroupSpaces = std::map<GroupIndex, GroupSpace>;

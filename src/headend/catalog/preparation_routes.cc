@@ -37,31 +37,57 @@ Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& plan
   };
 }
 
-void SetViewerCount(const CatalogContext& context, const ApiCall& call, uint32_t viewer_count, Completion<> done) {
-  const auto edit = [&context, viewer_count](CatalogStore::Draft& draft) {
+// Gives the nodes the markers with the new count, so that it survives a loss of etcd. If they do not answer, the
+// group's owner repeats those markers later.
+Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender, std::string name,
+                      uint32_t viewer_count, uint64_t command) {
+  const CatalogStore::TitleEdit edit = [&context, viewer_count, command](CatalogStore::Draft& draft) {
+    Result<> result = CheckTitle(context, draft.title.name(), &draft.title);
+    if (result) result = CheckCommandOrder(command, draft.title.preparation_command());
     draft.title.set_prepared_viewer_count(viewer_count);
-    return CheckTitle(context, draft.title.name(), &draft.title);
+    draft.title.set_preparation_command(command);
+    return result;
   };
-  context.store.UpdateNamedTitle(call.GetParameter("name"), /*prefers_exact_name=*/false, edit, std::move(done));
+  const Result<> updated =
+      co_await CallAsync(&CatalogStore::UpdateNamedTitle, context.store, name, /*prefers_exact_name=*/false, edit);
+  const proto::TitleRecord* title = context.store.FindByName(name);
+  if (updated && title != nullptr) co_await marker_sender.SendTitleMarkers(*title);
+  co_return updated;
+}
+
+Task<> ReportCompletion(Task<> task, Completion<> done) {
+  done(co_await task);
+  co_return {};
 }
 
 }  // namespace
 
-void AddPreparationRoutes(const CatalogContext& context, ReplicaPlanner& planner) {
+PreparationRoutes::PreparationRoutes(const CatalogContext& context, ReplicaPlanner& planner,
+                                     MarkerSender& marker_sender, CommandOrder& commands) {
+  const auto run_command = [&, this](const ApiCall& call, uint32_t viewer_count, Completion<> done) {
+    const auto shared_done = std::make_shared<Completion<>>(std::move(done));
+    commands.RunCommand(call, [&, this, viewer_count, shared_done](const ApiCall& numbered, uint64_t command) {
+      calls_.AddTask(
+          ReportCompletion(SetViewerCount(context, marker_sender, numbered.GetParameter("name"), viewer_count, command),
+                           std::move(*shared_done)));
+    });
+  };
   JsonApi& api = context.headend.api;
   api.AddRoute("GET", kPattern, Role::kAdmin, [&context, &planner](const ApiCall& call) {
     context.store.Refresh(ReplyWithStatus(context, planner, call));
   });
-  api.AddRoute("PUT", {kPattern, {"viewers"}}, Role::kAdmin, [&context, &planner](const ApiCall& call) {
-    const auto viewer_count = call.GetField<uint32_t>("viewers");
-    if (!viewer_count || *viewer_count == 0 || *viewer_count > kMaxViewerCount) {
-      return call.Fail(MakeError(ErrorCode::kInvalidArgument, "the field \"viewers\" must be an integer from 1 to {}",
-                                 kMaxViewerCount));
-    }
-    SetViewerCount(context, call, *viewer_count, ReplyWithStatus(context, planner, call));
-  });
-  api.AddRoute("DELETE", kPattern, Role::kAdmin, [&context](const ApiCall& call) {
-    SetViewerCount(context, call, 0, [call](const Result<>& result) {
+  api.AddRoute(
+      "PUT", {kPattern, {"viewers"}, {kCommandParameter}}, Role::kAdmin,
+      [&context, &planner, run_command](const ApiCall& call) {
+        const auto viewer_count = call.GetField<uint32_t>("viewers");
+        if (!viewer_count || *viewer_count == 0 || *viewer_count > kMaxViewerCount) {
+          return call.Fail(MakeError(ErrorCode::kInvalidArgument,
+                                     "the field \"viewers\" must be an integer from 1 to {}", kMaxViewerCount));
+        }
+        run_command(call, *viewer_count, ReplyWithStatus(context, planner, call));
+      });
+  api.AddRoute("DELETE", {kPattern, {}, {kCommandParameter}}, Role::kAdmin, [run_command](const ApiCall& call) {
+    run_command(call, 0, [call](const Result<>& result) {
       result ? call.Reply(Json::object()) : call.Fail(ForwardError(result));
     });
   });

@@ -1,10 +1,19 @@
 #pragma once
 
+#include "headend/catalog/marker_sender.h"
 #include "headend/catalog/replica_planner.h"
+#include "headend/cluster/command_order.h"
 
 namespace stripecast {
 
-// Adds the routes of /v1/titles/{name}/preparation. The arguments must outlive the API server's last request.
-void AddPreparationRoutes(const CatalogContext& context, ReplicaPlanner& planner);
+// The HTTP routes that prepare a title for an audience, and release it. The arguments must outlive it.
+class PreparationRoutes {
+ public:
+  PreparationRoutes(const CatalogContext& context, ReplicaPlanner& planner, MarkerSender& marker_sender,
+                    CommandOrder& commands);
+
+ private:
+  TaskGroup calls_;
+};
 
 }  // namespace stripecast

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "headend/catalog/policy/load_forecast.h"
+#include "metadata/group_fence.h"
 
 namespace stripecast {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kMinRoundInterval = 500ms;
 // Keeps planning below a few percent of the event loop's time.
 constexpr Duration kIntervalPerRendition = 200us;
-// A rebalance lasts until this head-end has read any group that another one formed just before the request.
+// Covers a drain that another head-end cancelled just before the request.
 constexpr Duration kMinBalancedDuration = 2s;
 constexpr Duration kDemandTimeout = 1s;
 constexpr size_t kScannedTitlesPerRound = 2000;
@@ -110,7 +111,7 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (!actions.empty()) LogActions(snapshot, actions);
 
   const CatalogIndex& index = context_.store.index();
-  const bool is_rebalancing = context_.store.state().is_rebalancing();
+  const bool is_rebalancing = IsRebalancing(context_.store.state());
   const MovePlan move_plan = PlanMoves(GetGroupSpaces(context_.cluster.GetGroups(), index), index, is_rebalancing);
 
   const Duration interval = std::max(kMinRoundInterval, kIntervalPerRendition * std::ssize(snapshot.renditions));
@@ -119,7 +120,8 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
                       lifetime_.Bind([this, interval](const Result<>&) { timer_->StartAfter(interval); }));
   for (const PolicyAction& action : actions) RecordAction(action, {}, on_recorded);
   for (const ReplicaMove& move : move_plan.moves) RecordMove(move, on_recorded);
-  if (!is_rebalancing || !move_plan.is_complete) {
+  // The catalog is complete only if the view has every group whose formation was acknowledged.
+  if (!is_rebalancing || !move_plan.is_complete || !context_.CheckComplete()) {
     balanced_since_.reset();
     return on_recorded({});
   }
@@ -127,8 +129,8 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (now - *balanced_since_ < kMinBalancedDuration) return on_recorded({});
   balanced_since_.reset();
   context_.store.UpdateState(
-      [](CatalogStore::StateDraft& draft) {
-        draft.state.set_is_rebalancing(false);
+      [generation = context_.store.state().stamp().rebalance_generation()](CatalogStore::StateDraft& draft) {
+        if (draft.state.stamp().rebalance_generation() == generation) SetRebalancing(false, draft.state);
         return Result<>();
       },
       on_recorded);
@@ -163,7 +165,8 @@ void ReplicaPlanner::RecordAction(const PolicyAction& action, ReplicaId replaced
     if (const proto::ReplicaRecord* replica = FindActiveReplica(title, action.rendition, action.group)) {
       if (IsServing(*replica))
         ChangeReplica(context_, action, title, *FindMutableReplica(title, GetReplicaId(*replica)));
-    } else if (action.kind == Kind::kCopy) {
+    } else if (action.kind == Kind::kCopy && !group->config.is_draining()) {
+      draft.conditions.push_back(MakeDrainCondition(group->config));
       auto& copy = AddReplica(title, ReplicaId{context_.loop.GenerateRandom()}, action.rendition, group->config);
       copy.set_version(version);
       copy.set_target_mirror_level(action.mirror_level);

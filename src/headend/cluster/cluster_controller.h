@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "headend/cluster/command_order.h"
 #include "headend/cluster/group_change.h"
 #include "headend/cluster/headend_poller.h"
 #include "headend/cluster/node_poller.h"
@@ -26,6 +27,7 @@ class ClusterController {
   [[nodiscard]] const ClusterState& state() const { return state_; }
   [[nodiscard]] const EventLog& events() const { return events_; }
   [[nodiscard]] ViewPublisher& view() { return view_; }
+  [[nodiscard]] CommandOrder& commands() { return commands_; }
 
   [[nodiscard]] const GroupGuards& group_guards() const { return group_guards_; }
   void SetGroupGuards(GroupGuards guards) { group_guards_ = std::move(guards); }
@@ -59,6 +61,7 @@ class ClusterController {
   NodePoller node_poller_;
   HeadendPoller headend_poller_;
   GroupGuards group_guards_;
+  CommandOrder commands_{context_, state_};
 
   std::unique_ptr<Timer> round_timer_;
   std::vector<Completion<>> state_waiters_;

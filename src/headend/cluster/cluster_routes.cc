@@ -33,8 +33,8 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
   AddRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
   AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
 
-  AddGroupRoute("PUT", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, true); });
-  AddGroupRoute("DELETE", "/v1/groups/{group}/drain", [](const GroupView& group) { return PlanDrain(group, false); });
+  AddDrainRoute("PUT", /*is_draining=*/true);
+  AddDrainRoute("DELETE", /*is_draining=*/false);
   AddRoute("DELETE", "/v1/groups/{group}", std::bind_front(&ClusterRoutes::RemoveGroup, this));
 
   AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}},
@@ -70,8 +70,26 @@ void ClusterRoutes::AddRoute(const std::string& method, const ApiEndpoint& endpo
   });
 }
 
-void ClusterRoutes::AddGroupRoute(const std::string& method, const ApiEndpoint& endpoint, GroupPlanner plan) {
-  AddRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call) { ChangeNamedGroup(call, plan); });
+void ClusterRoutes::AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler) {
+  endpoint.query_parameters.emplace_back(kCommandParameter);
+  AddRoute(method, endpoint, [this, handler = std::move(handler)](const ApiCall& call) {
+    controller_.commands().RunCommand(call, [this, handler](const ApiCall& numbered, uint64_t command) {
+      controller_.view().RefreshView();
+      handler(numbered, command);
+    });
+  });
+}
+
+void ClusterRoutes::AddDrainRoute(const std::string& method, bool is_draining) {
+  AddCommandRoute(method, "/v1/groups/{group}/drain", [this, is_draining](const ApiCall& call, uint64_t command) {
+    ChangeNamedGroup(call, [=](const GroupView& group) -> Result<GroupChange> {
+      if (auto ordered = CheckCommandOrder(command, group.config.drain_command()); !ordered)
+        return ForwardError(ordered);
+      GroupChange change = PlanDrain(group, is_draining);
+      change.config.set_drain_command(command);
+      return change;
+    });
+  });
 }
 
 void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan) {
@@ -99,12 +117,17 @@ void ClusterRoutes::RemoveGroup(const ApiCall& call) {
 }
 
 void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan) {
-  AddRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call) {
+  AddCommandRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
     const std::string name = call.GetParameter("name");
     for (const auto& [index, group] : controller_.view().GetGroups()) {
       for (int slot = 0; slot < group.config.slots_size(); ++slot) {
         if (group.config.slots(slot).node_name() != name) continue;
-        return ChangeGroup(call, group, [&](const GroupView& owned_group) { return plan(call, owned_group, slot); });
+        return ChangeGroup(call, group, [&](const GroupView& owned_group) {
+          const Result<> ordered = CheckCommandOrder(command, owned_group.config.slots(slot).command());
+          Result<GroupChange> change = ordered ? plan(call, owned_group, slot) : ForwardError(ordered);
+          if (change) change->config.mutable_slots(slot)->set_command(command);
+          return change;
+        });
       }
     }
     call.Fail(MakeError(ErrorCode::kNotFound, "no node named \"{}\" holds a slot", name));

@@ -15,7 +15,8 @@ class ClusterRoutes {
   using SlotPlanner = std::function<Result<GroupChange>(const ApiCall&, const GroupView&, int slot)>;
 
   void AddRoute(const std::string& method, const ApiEndpoint& endpoint, std::function<void(const ApiCall&)> handler);
-  void AddGroupRoute(const std::string& method, const ApiEndpoint& endpoint, GroupPlanner plan);
+  void AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler);
+  void AddDrainRoute(const std::string& method, bool is_draining);
   void AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan);
   void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan);
   void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);

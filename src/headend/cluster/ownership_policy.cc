@@ -141,6 +141,10 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     const bool has_later_assignment = GetLastAssignmentEpoch(*recorded) > GetLastAssignmentEpoch(*config);
     GroupChange& change = changes.emplace_back(has_later_assignment ? *recorded : *config, "group_adopted",
                                                fmt::format("restored from version {} on its nodes", config->version()));
+    MergeCommands(*recorded, change.config);
+    for (const proto::NodeReport* report : state.GetGroupReports(*config, now)) {
+      MergeCommands(report->config(), change.config);
+    }
     change.config.set_is_adopted(true);
     change.config.set_version(version + kAdoptionIncrement);
     change.config.mutable_owner()->set_term(std::max(config->owner().term(), recorded->owner().term()) +
