@@ -55,7 +55,7 @@ paths:
   /v1/urls/{link_id}:
     parameters: [{name: link_id, in: path, required: true, schema: {type: string}}]
     delete:
-      summary: Revoke a signed URL and the streams that it started
+      summary: Revoke a signed URL, the streams that it started and those that it resumed last
       description: >-
         It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
         `unavailable`; repeat it until it succeeds.
@@ -67,7 +67,7 @@ paths:
     post:
       summary: Check a URL's claims for revocation, as a gateway does before each playback
       description: >-
-        Fails with 403 if the URL was revoked. The oldest available group decides.
+        Fails with 403 if the URL was revoked.
       security: [{backend: []}]
       requestBody:
         content:
@@ -96,12 +96,27 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Revoke an account's streams and the URLs signed for it so far
+      parameters:
+        - name: revocation_unix_ms
+          in: query
+          description: From `revocation-time`. A delayed or repeated request then revokes nothing that was issued after the first.
+          schema: {type: integer, format: int64}
       description: >-
         It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
         `unavailable`; repeat it until it succeeds.
       security: [{backend: []}]
       responses:
         "200": {$ref: "#/components/responses/StreamList"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/revocation-time:
+    parameters: [{name: account, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Choose the time for an account's next revocation
+      security: [{backend: []}]
+      responses:
+        "200":
+          description: A time that covers every URL and stream of the account so far.
+          content: {application/json: {schema: {type: object, properties: {revocation_unix_ms: {type: integer, format: int64}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/positions:
     parameters: [{name: account, in: path, required: true, schema: {type: string}}]
@@ -158,6 +173,9 @@ paths:
                 is_adaptive: {type: boolean, description: As for an admission. A new reservation starts from the highest rendition.}
                 has_separate_audio: {type: boolean, description: As for an admission.}
                 needs_any_two_renditions: {type: boolean, description: As for an admission.}
+                link_id: {type: string, description: As for an admission.}
+                link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
+                max_streams: {type: integer, description: "As for an admission. Without it, the stream keeps its limit."}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -177,6 +195,10 @@ paths:
               properties:
                 resume_epoch: {type: integer}
                 is_takeover: {type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
+                is_stopping:
+                  type: boolean
+                  default: false
+                  description: The viewer only stores a final position and closes the stream, so `max_streams` does not count it.
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -666,6 +688,10 @@ components:
         account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
         max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
+        link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. Fails with 403 if its account was revoked since.}
+        admission_id:
+          type: string
+          description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one.
         idempotency_key:
           type: string
           description: At most 128 bytes. The same key, account, title and rendition get the same stream.

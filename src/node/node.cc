@@ -53,7 +53,8 @@ class NodeImpl final : public Node {
 
  private:
   void OpenPositions() {
-    positions_ = PositionService::Open(GetContext(), *membership_, ContinueWith(&NodeImpl::StartServices));
+    positions_ =
+        PositionService::Open(GetContext(), *membership_, marker_log_.stamp(), ContinueWith(&NodeImpl::StartServices));
   }
 
   void StartServices() {

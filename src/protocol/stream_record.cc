@@ -10,9 +10,11 @@ namespace stripecast {
 namespace {
 
 auto GetVersion(const proto::StreamRecord& record) {
-  // The last two only break ties, which a repeated write of one resume epoch can cause.
+  // The others only break ties, which a repeated write of one resume epoch can cause. Revocations of URLs have no
+  // epoch, and the last two let such a record win over a copy that has only its id.
   return std::tuple(record.ticket().resume_epoch(), record.generation(), record.sequence(),
-                    record.ticket().replica_id(), record.ticket().mirror_level());
+                    record.ticket().replica_id(), record.ticket().mirror_level(), record.ticket().link_id(),
+                    !record.ticket().account().empty());
 }
 
 PositionVersion GetDefaultPositionVersion(const proto::StreamRecord& record) {
@@ -25,7 +27,7 @@ auto GetVersionedPosition(const proto::StreamRecord& record) {
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
   return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
-                    record.link_revocation_unix_ms());
+                    record.link_revocation_unix_ms(), record.forwarded_epoch());
 }
 
 }  // namespace
@@ -68,6 +70,9 @@ bool HasReservation(const proto::StreamRecord& record, GroupIndex group) {
 bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& target) {
   const auto previous_position = GetVersionedPosition(target);
   const auto position = std::max(previous_position, GetVersionedPosition(source));
+  const bool was_pointer = target.is_pointer();
+  const auto epoch_order = source.ticket().resume_epoch() <=> target.ticket().resume_epoch();
+  if (std::is_gteq(epoch_order)) target.set_is_pointer(source.is_pointer() && (std::is_gt(epoch_order) || was_pointer));
   const bool is_newer = !target.has_ticket() || GetVersion(source) > GetVersion(target);
   if (is_newer) {
     *target.mutable_ticket() = source.ticket();
@@ -83,7 +88,9 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   target.set_is_revoked(target.is_revoked() || source.is_revoked());
   target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));
   target.set_link_revocation_unix_ms(std::max(target.link_revocation_unix_ms(), source.link_revocation_unix_ms()));
-  return is_newer || position != previous_position || GetMonotonicFields(target) != previous_fields;
+  target.set_forwarded_epoch(std::max(target.forwarded_epoch(), source.forwarded_epoch()));
+  return is_newer || position != previous_position || target.is_pointer() != was_pointer ||
+         GetMonotonicFields(target) != previous_fields;
 }
 
 Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {

@@ -11,6 +11,8 @@ namespace stripecast {
 
 // The promised 30 days, and slack for clock skew and for a stream that plays on after its last resume.
 constexpr Duration kPositionRetention = std::chrono::days(32);
+// A revocation of URLs outlasts the records of the stopped streams that it covers.
+constexpr Duration kRevocationRetention = kPositionRetention + std::chrono::days(2);
 // An incremental copy of records reaches back this much further, since their update times come from other clocks.
 constexpr Duration kClockSkewMargin = 30min;
 

@@ -31,7 +31,13 @@ struct ListPositionsCommand : AccountCommand {
 };
 
 struct RevokeAccountCommand : AccountCommand {
-  void Run(CommandContext& context) const { PrintStreams(context, "DELETE", GetPath() + "/streams"); }
+  // The time is fixed before the first attempt, so that a delayed one revokes nothing that was issued since.
+  void Run(CommandContext& context) const {
+    const Json time = context.OpenSession(Role::kBackend).CallApi({.target = GetPath() + "/revocation-time"});
+    PrintStreams(
+        context, "DELETE",
+        fmt::format("{}/streams?revocation_unix_ms={}", GetPath(), time.at("revocation_unix_ms").get<int64_t>()));
+  }
 };
 
 struct RevokeUrlCommand {
@@ -50,7 +56,7 @@ void AddAccountCommands(CLI::App& app, CommandContext& context) {
   AddCommand<ListStreamsCommand>(group, context, "streams", "List an account's active streams");
   AddCommand<ListPositionsCommand>(group, context, "positions", "List an account's position in each title");
   AddCommand<RevokeAccountCommand>(group, context, "revoke", "Revoke an account's streams and signed URLs");
-  AddCommand<RevokeUrlCommand>(group, context, "revoke-url", "Revoke a signed URL and the streams that it started");
+  AddCommand<RevokeUrlCommand>(group, context, "revoke-url", "Revoke a signed URL and its streams");
 }
 
 }  // namespace stripecast

@@ -1,8 +1,10 @@
 #include "client/api/stream_api.h"
 
+#include "base/hash.h"
 #include "client/api/typed_call.h"
 #include "protocol/credentials.h"
 #include "protocol/proto_json.h"
+#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {
@@ -35,22 +37,26 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
+Json DescribeAdaptivity(Adaptivity adaptivity) {
+  return {{"is_adaptive", adaptivity.is_adaptive},
+          {"has_separate_audio", adaptivity.has_separate_audio},
+          {"needs_any_two_renditions", adaptivity.needs_any_two_renditions}};
+}
+
 // The request is conditional on `viewer_epoch`, so it cannot evict a later viewer, however long a paused head-end or
 // the network delays it. Only a caller that is still waiting looks up the current epoch after a conflict, and tries
 // again.
-void AttemptResume(HeadendClient& client, StreamId id, Adaptivity adaptivity, uint64_t viewer_epoch, int attempt_count,
+void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint64_t viewer_epoch, int attempt_count,
                    Callback<AdmissionResult> done) {
   Json body = ConvertMessageToJson(client.GenerateRequestId());
   body["viewer_epoch"] = viewer_epoch;
-  body["is_adaptive"] = adaptivity.is_adaptive;
-  body["has_separate_audio"] = adaptivity.has_separate_audio;
-  body["needs_any_two_renditions"] = adaptivity.needs_any_two_renditions;
+  body.update(fields);
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptResume(client, id, adaptivity, info->viewer_epoch(), attempt_count + 1, std::move(done));
+      AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, std::move(done));
     });
   };
   RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result));
@@ -66,6 +72,9 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_start_s(ToSeconds(request.start_time));
   message.set_account(request.account);
   message.set_link_id(request.link_id);
+  message.set_link_signed_unix_ms(request.link_signed_unix_ms);
+  const proto::RequestId request_id = client_.GenerateRequestId();
+  message.set_admission_id(MixHash(request_id.client_id(), request_id.sequence()));
   message.set_max_streams(request.max_streams);
   message.set_idempotency_key(request.idempotency_key);
   message.set_has_prefix_xor(request.has_prefix_xor);
@@ -76,12 +85,26 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {
-  AttemptResume(client_, id, adaptivity, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+  AttemptResume(client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+}
+
+void StreamApi::ResumeStreamWithLink(StreamId id, Adaptivity adaptivity, const proto::LinkClaims& link,
+                                     Callback<AdmissionResult> done) {
+  Json fields = DescribeAdaptivity(adaptivity);
+  fields["link_id"] = FormatId(LinkId{link.link_id()});
+  fields["link_signed_unix_ms"] = GetSigningTime(link);
+  fields["max_streams"] = link.max_streams();
+  AttemptResume(client_, id, fields, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
 }
 
 void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
   RequestGrant(client_, GetStreamPath(id) + "/renew", {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}},
                std::move(done));
+}
+
+void StreamApi::RenewStreamToStop(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done) {
+  RequestGrant(client_, GetStreamPath(id) + "/renew",
+               {{"resume_epoch", resume_epoch}, {"is_takeover", true}, {"is_stopping", true}}, std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,11 @@ struct AdmissionRequest {
   Adaptivity adaptivity;
   uint64_t link_id = 0;
   uint32_t max_streams = 0;
+  int64_t link_signed_unix_ms = 0;
 };
+
+// Returns AdmissionRequest::link_signed_unix_ms for `link`. The links of 0.1.0 have no time.
+inline int64_t GetSigningTime(const proto::LinkClaims& link) { return std::max<int64_t>(link.signed_unix_ms(), 1); }
 
 struct Admission : StreamGrant {
   double bits_per_second = 0;  // The rendition's mean bitrate.
@@ -53,9 +58,14 @@ class StreamApi {
   // reservation. Fails with kNotFound for an unknown stream or a deleted title, and kPermissionDenied after revocation.
   void ResumeStream(StreamId id, Callback<AdmissionResult> done) { ResumeStreamAs(id, {}, std::move(done)); }
   void ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done);
+  // Resumes for the holder of `link`, whose limit and revocation then apply to the stream.
+  void ResumeStreamWithLink(StreamId id, Adaptivity adaptivity, const proto::LinkClaims& link,
+                            Callback<AdmissionResult> done);
   // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the
   // stream since. With `is_takeover`, the viewer's earlier tickets are fenced.
   void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
+  // Takes the stream over only to store a final position and close it, which does not count toward max_streams.
+  void RenewStreamToStop(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.
   void RevokeStream(StreamId id, Completion<> done);

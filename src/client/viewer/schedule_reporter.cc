@@ -25,7 +25,8 @@ ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, co
 
 void ScheduleReporter::QueueForQuorum() {
   const uint32_t group_size = links_.group_size();
-  const uint32_t recipient_count = GetWriteQuorum(group_size) + (links_.GetFaultySlots() == 0 ? 1 : 0);
+  const uint32_t recipient_count =
+      std::max(GetPositionWriteQuorum(group_size), GetWriteQuorum(group_size) + (links_.GetFaultySlots() == 0 ? 1 : 0));
   SlotMask recipients = 0;
   for (uint32_t i = 0; i < group_size; ++i) {
     last_quorum_slot_ = (last_quorum_slot_ + 1) % group_size;

@@ -87,7 +87,7 @@ bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   if (!position_.needs_acknowledgement() || generation != position_.generation()) return false;
   acknowledging_slots_ |= GetSlotBit(slot);
   position_.set_needs_acknowledgement(
-      std::cmp_less(std::popcount(acknowledging_slots_), GetWriteQuorum(map_.group_size)));
+      std::cmp_less(std::popcount(acknowledging_slots_), GetPositionWriteQuorum(map_.group_size)));
   return !position_.needs_acknowledgement();
 }
 

@@ -85,14 +85,15 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
   if (claims.stream_id() != 0)
-    return api.ResumeStreamAs(StreamId{claims.stream_id()}, start->adaptivity, open_playback);
+    return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->adaptivity, claims.link(), open_playback);
   api.AdmitStream({.title = claims.link().title(),
                    .rendition = *rendition,
                    .title_version = start->title.version(),
                    .account = claims.link().account(),
                    .adaptivity = start->adaptivity,
                    .link_id = claims.link().link_id(),
-                   .max_streams = claims.link().max_streams()},
+                   .max_streams = claims.link().max_streams(),
+                   .link_signed_unix_ms = GetSigningTime(claims.link())},
                   open_playback);
 }
 

@@ -49,6 +49,8 @@ std::string ApiCall::GetParameter(std::string_view name) const {
   return parameter == state_->request.parameters.end() ? "" : parameter->second;
 }
 
+bool ApiCall::IsAborted() const { return state_->request.is_aborted && *state_->request.is_aborted; }
+
 void ApiCall::Reply(Json response) const {
   SendResponse(EncodeApiResult(ApiResult(std::in_place, std::move(response))));
 }

@@ -37,6 +37,8 @@ class ApiCall {
   [[nodiscard]] Result<T> GetField(const std::string& key, std::optional<T> default_value = std::nullopt) const {
     return GetJsonField<T>(body(), key, std::move(default_value));
   }
+  // Returns true if the client has closed the request's connection.
+  [[nodiscard]] bool IsAborted() const;
 
   void Reply(Json response) const;
   void Fail(std::unexpected<Error> error, Duration retry_after = {}) const;

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "headend/catalog/move_planner.h"
-#include "headend/catalog/url_signing.h"
 #include "io/loop_tasks.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
@@ -103,8 +102,6 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
     MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
   });
   api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kNodeReports));
-  api.AddRoute("POST", {"/v1/urls", {"title", "account", "expires_in_s", "max_streams"}}, Role::kBackend,
-               MakeReadRoute(HandleSignUrls, Requirement::kReachableGroups));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
   api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin,
                [this](const ApiCall& call) { calls_.AddTask(StartRebalance(call)); });

@@ -104,6 +104,15 @@ void CatalogStore::Refresh(Completion<> done) {
   ScheduleNextOperation();
 }
 
+// Every transaction is conditional on the state key, so one that rewrites it invalidates those still in transit.
+void CatalogStore::SettleUpdates(Completion<> done) {
+  const auto change_state = [](StateDraft& draft) {
+    draft.state.set_sequence(draft.state.sequence() + 1);
+    return Result<>();
+  };
+  UpdateState(change_state, std::move(done));
+}
+
 void CatalogStore::QueueUpdate(std::function<Result<>()> add_to_batch, Completion<> done) {
   queued_updates_.push_back({std::move(add_to_batch), std::move(done), loop_.Now() + kUpdateTimeout});
   if (queued_updates_.size() == 1) ScheduleNextOperation();

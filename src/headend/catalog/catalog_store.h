@@ -80,6 +80,7 @@ class CatalogStore final : public CatalogView {
   }
   [[nodiscard]] Result<> CheckComplete() const override;
   void Refresh(Completion<> done) override;
+  void SettleUpdates(Completion<> done) override;
 
  private:
   struct Update {

@@ -27,6 +27,9 @@ class CatalogView {
   // that a title does not exist. Concurrent calls share one etcd read.
   virtual void Refresh(Completion<> done) = 0;
 
+  // Like Refresh. In addition, no earlier update of this head-end whose outcome is unknown can take effect afterwards.
+  virtual void SettleUpdates(Completion<> done) { Refresh(std::move(done)); }
+
   // Fails with kUnavailable while titles may be missing because they are being restored after a loss of etcd. Check it
   // before reporting that a title does not exist.
   [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }

@@ -1,8 +1,5 @@
 #include "headend/streams/account_directory.h"
 
-#include <bit>
-
-#include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
 
@@ -11,49 +8,28 @@ namespace {
 
 using Operation = proto::StreamOperation;
 
-void SortByLatestTicket(AccountDirectory::RecordList& records) {
-  std::ranges::sort(records, std::greater(), [](const proto::StreamRecord& record) {
-    return std::pair(record.ticket().resume_epoch(), GetStreamId(record));
-  });
+// A revocation is in effect without its list of stopped streams, so it does not wait longer for that.
+constexpr Duration kRevokedListTimeout = 5s;
+constexpr Duration kRevocationRetryDelay = 500ms;
+
+proto::FindStreams MakeSearch(const proto::StreamRecord& revocation) {
+  proto::FindStreams request;
+  request.set_account(revocation.ticket().account());
+  request.set_link_id(revocation.ticket().link_id());
+  return request;
 }
 
-Task<StreamRecordMap> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
-  request.set_group_id(config.group_id());
-  // Only positions, which viewers write, can be on fewer nodes than a write quorum.
-  return CallAsync<StreamRecordMap>(ReadFromQuorum, context, config, request, request.includes_archive());
+// Keeps the streams that `revocation` covers, and marks them as revoked.
+void KeepCoveredStreams(const proto::StreamRecord& revocation, RecordList& records) {
+  RevocationSet set;
+  set.AddRecord(revocation);
+  std::erase_if(records, [&set](const proto::StreamRecord& record) { return !set.CoversTicket(record.ticket()); });
+  for (proto::StreamRecord& record : records) record.set_is_revoked(true);
 }
 
 }  // namespace
 
-Task<AccountDirectory::SearchResult> AccountDirectory::SearchGroups(proto::FindStreams request,
-                                                                    Duration group_interval) {
-  std::vector<Task<StreamRecordMap>> searches;
-  const auto& groups = context_.cluster.GetGroups();
-  for (auto group = groups.begin(); group != groups.end();) {
-    const GroupIndex index = group->first;
-    searches.push_back(SearchGroup(context_, group->second.config, request));
-    if (group_interval > 0s) co_await SleepFor(context_.loop, group_interval);
-    group = groups.upper_bound(index);  // The groups may have changed.
-  }
-  SearchResult result;
-  StreamRecordMap merged_records;
-  for (const Task<StreamRecordMap>& search : searches) {
-    const Result<StreamRecordMap> records = co_await search;
-    if (!records) {
-      result.completeness = ForwardError(records);
-      continue;
-    }
-    for (const auto& [id, record] : *records) MergeStreamRecord(record, merged_records[id]);
-  }
-  for (auto& [id, record] : merged_records) {
-    if (IsLinkRevocation(record) || !(request.includes_archive() || IsStreamActive(record))) continue;
-    result.streams.push_back(std::move(record));
-  }
-  SortByLatestTicket(result.streams);
-  co_return result;
-}
-
-Task<AccountDirectory::SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records) {
+Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records) {
   std::vector<Task<proto::StreamRecord>> lookups;
   for (const proto::StreamRecord& record : records) {
     lookups.push_back(SendOperation(record.ticket().group(), Operation::LOOK_UP, record));
@@ -66,7 +42,7 @@ Task<AccountDirectory::SearchResult> AccountDirectory::ConfirmActiveStreams(Reco
     if (!current) result.completeness = ForwardError(current);
     if (!current || IsStreamActive(*current)) result.streams.push_back(current.value_or(records[index]));
   }
-  SortByLatestTicket(result.streams);
+  SortByLatestStart(result.streams);
   co_return result;
 }
 
@@ -76,13 +52,35 @@ Task<> AccountDirectory::ConfirmGroups() {
   co_return co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
 }
 
-Task<AccountDirectory::RecordList> AccountDirectory::FindStreams(proto::FindStreams request) {
+Task<RecordList> AccountDirectory::FindStreams(proto::FindStreams request) {
   const Result<> confirmed = co_await ConfirmGroups();
   if (!confirmed) co_return ForwardError(confirmed);
-  auto found = co_await SearchGroups(request);
+  auto found = co_await SearchGroups(context_, request);
   if (!found->completeness) co_return ForwardError(found->completeness);
   if (!request.includes_archive()) found = co_await ConfirmActiveStreams(std::move(found->streams));
+  std::set<StreamId> revocation_ids;
+  for (const proto::StreamRecord& record : found->streams) {
+    for (const StreamId id : ListRevocationIds(record.ticket())) revocation_ids.insert(id);
+  }
+  const std::vector<StreamId> id_list(revocation_ids.begin(), revocation_ids.end());
+  const auto revocations = co_await ReadRevocationSet(id_list);
+  if (!revocations) co_return ForwardError(revocations);
+  for (proto::StreamRecord& record : found->streams) revocations->ApplyToRecord(record);
+  RemoveDuplicateAdmissions(found->streams);
+  if (!request.includes_archive()) std::erase_if(found->streams, std::not_fn(IsStreamActive));
+  // etcd may have been lost meanwhile.
+  const Result<> reconfirmed = co_await ConfirmGroups();
+  if (!reconfirmed) co_return ForwardError(reconfirmed);
   co_return std::move(found->streams);
+}
+
+Task<RevocationSet> AccountDirectory::ReadRevocationSet(std::vector<StreamId> ids) {
+  RevocationSet set;
+  if (ids.empty()) co_return set;
+  const auto records = co_await ReadRevocations(context_, std::move(ids));
+  if (!records) co_return ForwardError(records);
+  set.AddRecords(*records);
+  co_return set;
 }
 
 Task<proto::StreamRecord> AccountDirectory::SendOperation(GroupIndex group, Operation::Kind kind,
@@ -113,57 +111,132 @@ Task<> AccountDirectory::RevokeStreams(RecordList records) {
   co_return result;
 }
 
-Task<AccountDirectory::RecordList> AccountDirectory::RevokeAccess(proto::FindStreams request) {
+// Every group is asked, since a revocation that failed may have reached only some.
+Task<int64_t> AccountDirectory::ChooseRevocationTime(std::string account) {
+  proto::FindStreams request;
+  request.add_stream_ids(std::to_underlying(GetRevocationId(/*link_id=*/0, account)));
+  std::vector<Task<QuorumRead>> searches;
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    searches.push_back(SearchGroup(context_, group.config, request));
+  }
+  RevocationSet set;
+  Result<> result = MakeError(ErrorCode::kUnavailable, "this head-end has not read any group from etcd yet");
+  for (const Task<QuorumRead>& search : searches) {
+    const auto read = co_await search;
+    if (read) set.AddRecords(read->records);
+    if (!result) result = read ? Result<>() : ForwardError(read);
+  }
+  if (!result) co_return ForwardError(result);
+  co_return GetNextRevocationTime(set.GetRevocationTime(account), context_.loop.GetWallTime());
+}
+
+Task<RecordList> AccountDirectory::RevokeAccess(proto::FindStreams request, int64_t revocation_unix_ms) {
   Result<> result = co_await ConfirmGroups();
   proto::StreamRecord revocation;
   revocation.set_is_revoked(true);
-  revocation.set_link_revocation_unix_ms(context_.loop.GetWallTime().time_since_epoch() / 1ms);
+  revocation.set_link_revocation_unix_ms(revocation_unix_ms);
   proto::Ticket& ticket = *revocation.mutable_ticket();
   ticket.set_account(request.account());
   ticket.set_link_id(request.link_id());
-  const std::string key = fmt::format("revocation {} {}", request.link_id(), request.account());
-  ticket.set_stream_id(std::to_underlying(DeriveStreamId(/*home_group=*/0, key)));
-  std::vector<Task<proto::StreamRecord>> writes;
-  for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    writes.push_back(SendOperation(index, Operation::SYNCHRONIZE, revocation));
-  }
-  for (const Task<proto::StreamRecord>& write : writes) {
-    const auto written = co_await write;
-    if (!written) result = ForwardError(written);
-  }
+  ticket.set_stream_id(std::to_underlying(GetRevocationId(request.link_id(), request.account())));
+  std::map<GroupIndex, Task<RecordList>> revocations;
+  for (const auto& [index, group] : context_.cluster.GetGroups())
+    revocations.emplace(index, RevokeInGroup(index, revocation));
 
-  request.set_includes_archive(true);  // The holder of a stopped stream could renew its ticket.
-  auto found = co_await SearchGroups(request);
-  const Result<> revoked = co_await RevokeStreams(found->streams);
-  if (result) result = revoked ? found->completeness : revoked;
+  StreamRecordMap ended_streams;
+  for (const auto& [index, task] : revocations) {
+    const auto records = co_await task;
+    if (records) {
+      for (const proto::StreamRecord& record : *records) MergeStreamRecord(record, ended_streams[GetStreamId(record)]);
+      continue;
+    }
+    result = ForwardError(records);
+    // Otherwise that group would issue links and streams which the others count as revoked.
+    const auto [unstored, is_new] = unstored_revocations_.try_emplace(index);
+    MergeStreamRecord(revocation, unstored->second[GetStreamId(revocation)]);
+    if (is_new) retries_.AddTask(RetryRevocations(index));
+  }
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (revocations.contains(index)) continue;
+    result = MakeError(ErrorCode::kUnavailable, "group {} was added during the revocation; retry", index);
+  }
   if (!result) co_return ForwardError(result);
-  for (proto::StreamRecord& record : found->streams) record.set_is_revoked(true);
-  co_return std::move(found->streams);
+
+  std::unique_ptr<Timer> timer;
+  const auto expiry = CallAsync([&](Callback<> on_expiry) { timer = context_.loop.CreateTimer(std::move(on_expiry)); });
+  timer->StartAfter(kRevokedListTimeout);
+  const Task<> search = AddRevokedStreams(revocation, ended_streams, *timer);
+  co_await expiry;
+  RecordList streams;
+  for (auto& [id, record] : ended_streams) streams.push_back(std::move(record));
+  RemoveDuplicateAdmissions(streams);
+  co_return streams;
 }
 
-// A group has the revocations since its formation, so the oldest group that is available answers.
+Task<RecordList> AccountDirectory::RevokeInGroup(GroupIndex group, proto::StreamRecord revocation) {
+  // From here on, the owner refuses the covered streams, including those whose admission is in progress.
+  const auto stored = co_await SendOperation(group, Operation::SYNCHRONIZE, revocation);
+  if (!stored) co_return ForwardError(stored);
+  const GroupView* view = context_.cluster.FindGroup(group);
+  if (view == nullptr)
+    co_return MakeError(ErrorCode::kUnavailable, "group {} is being removed or restored; retry", group);
+  auto read = co_await SearchGroup(context_, view->config, MakeSearch(revocation));
+  if (!read) co_return ForwardError(read);
+  RecordList streams;
+  for (auto& [id, record] : read->records) {
+    if (HasReservation(record, group)) streams.push_back(std::move(record));
+  }
+  KeepCoveredStreams(revocation, streams);
+  std::vector<Task<proto::StreamRecord>> writes;
+  for (const proto::StreamRecord& record : streams)
+    writes.push_back(SendOperation(group, Operation::SYNCHRONIZE, record));
+  const auto written = co_await CollectResults(std::move(writes));
+  if (!written) co_return ForwardError(written);
+  if (const auto checked = CheckGroupRead(context_.cluster, group, *read); !checked) co_return ForwardError(checked);
+  co_return streams;
+}
+
+Task<> AccountDirectory::AddRevokedStreams(proto::StreamRecord revocation, StreamRecordMap& streams, Timer& timer) {
+  proto::FindStreams request = MakeSearch(revocation);
+  request.set_includes_archive(true);
+  auto found = co_await SearchGroups(context_, request);
+  KeepCoveredStreams(revocation, found->streams);
+  for (const proto::StreamRecord& record : found->streams) MergeStreamRecord(record, streams[GetStreamId(record)]);
+  timer.StartAfter({});
+  co_return {};
+}
+
+Task<> AccountDirectory::RetryRevocations(GroupIndex group) {
+  StreamRecordMap& revocations = unstored_revocations_.at(group);
+  for (bool has_failed = true; !revocations.empty();) {
+    if (has_failed) co_await SleepFor(context_.loop, kRevocationRetryDelay);
+    if (context_.cluster.IsGroupRemoved(group)) break;
+    const proto::StreamRecord revocation = revocations.extract(revocations.begin()).mapped();
+    const auto revoked = co_await RevokeInGroup(group, revocation);
+    has_failed = !revoked;
+    if (has_failed) MergeStreamRecord(revocation, revocations[GetStreamId(revocation)]);
+  }
+  unstored_revocations_.erase(group);
+  co_return {};
+}
+
 Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
-  std::vector<proto::GroupConfig> configs;
-  for (const bool is_reachable : {true, false}) {
-    for (const auto& [index, group] : context_.cluster.GetGroups()) {
-      if ((std::popcount(group.unreachable_slots) <= 1) == is_reachable) configs.push_back(group.config);
-    }
-  }
-  proto::FindStreams request;
-  request.set_account(link.account());
-  request.set_link_id(link.link_id());
-  for (const proto::GroupConfig& config : configs) {
-    const auto records = co_await SearchGroup(context_, config, request);
-    if (!records) continue;
-    for (const auto& [id, record] : *records) {
-      if (IsLinkRevocation(record) &&
-          (record.ticket().link_id() != 0 || link.signed_unix_ms() <= record.link_revocation_unix_ms())) {
-        co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
-      }
-    }
-    co_return {};
-  }
-  co_return MakeError(ErrorCode::kUnavailable, "cannot check the URL for revocation: no group is available");
+  proto::Ticket ticket;
+  ticket.set_account(link.account());
+  ticket.set_link_id(link.link_id());
+  ticket.set_issue_unix_ms(link.signed_unix_ms());
+  const auto revocations = co_await ReadRevocationSet(ListRevocationIds(ticket));
+  if (!revocations) co_return ForwardError(revocations);
+  if (revocations->CoversTicket(ticket)) co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
+  co_return {};
+}
+
+Task<int64_t> AccountDirectory::ChooseSigningTime(std::string account) {
+  proto::Ticket ticket;
+  ticket.set_account(account);
+  const auto revocations = co_await ReadRevocationSet(ListRevocationIds(ticket));
+  if (!revocations) co_return ForwardError(revocations);
+  co_return GetIssueTime(revocations->GetRevocationTime(account), context_.loop.GetWallTime());
 }
 
 }  // namespace stripecast

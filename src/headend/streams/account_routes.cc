@@ -1,15 +1,21 @@
 #include "headend/streams/account_routes.h"
 
+#include <absl/strings/numbers.h>
 #include <google/protobuf/stubs/common.h>
 
 #include <set>
 
 #include "headend/streams/stream_routes.h"
+#include "headend/streams/url_signing.h"
 #include "protocol/proto_json.h"
 #include "protocol/signed_url.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
+
+// A later time could not have come from GET .../revocation-time, and would outlast its record.
+constexpr Duration kMaxRevocationLead = 24h;
 
 Result<proto::FindStreams> ParseAccount(const ApiCall& call) {
   proto::FindStreams request;
@@ -20,13 +26,9 @@ Result<proto::FindStreams> ParseAccount(const ApiCall& call) {
   return request;
 }
 
-Result<proto::FindStreams> ParseLinkId(const ApiCall& call) {
-  const auto id = ParseId<LinkId>(call.GetParameter("link_id"));
-  if (!id) return ForwardError(id);
-  proto::FindStreams request;
-  request.set_link_id(std::to_underlying(*id));
-  return request;
-}
+Result<Json> MakeResponse(Json body) { return Result<Json>(std::in_place, std::move(body)); }
+
+bool HasCurrentVersion(const proto::TitleRecord* title) { return title != nullptr && title->current_version() != 0; }
 
 Task<> AnswerCall(ApiCall call, Task<Json> task) {
   Result<Json> response = co_await task;
@@ -36,39 +38,117 @@ Task<> AnswerCall(ApiCall call, Task<Json> task) {
 
 }  // namespace
 
-AccountRoutes::AccountRoutes(JsonApi& api, StreamContext context, AccountDirectory& directory)
-    : context_(context), directory_(directory) {
-  const auto add_route = [&](const char* method, const char* path, Action action, auto parse_request) {
-    api.AddRoute(method, path, Role::kBackend, [=, this](const ApiCall& call) {
-      calls_.AddTask(AnswerCall(call, PerformAction(action, parse_request(call))));
+AccountRoutes::AccountRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
+                             AccountDirectory& directory)
+    : context_(context), keys_(headend.keys), router_(router), directory_(directory) {
+  const auto add_route = [&](const char* method, const ApiEndpoint& endpoint, auto handler) {
+    headend.api.AddRoute(method, endpoint, Role::kBackend, [handler, this](const ApiCall& call) {
+      calls_.AddTask(AnswerCall(call, std::invoke(handler, this, call)));
     });
   };
-  add_route("GET", "/v1/accounts/{account}/streams", Action::kListStreams, ParseAccount);
-  add_route("GET", "/v1/accounts/{account}/positions", Action::kListPositions, ParseAccount);
-  add_route("DELETE", "/v1/accounts/{account}/streams", Action::kRevoke, ParseAccount);
-  add_route("DELETE", "/v1/urls/{link_id}", Action::kRevoke, ParseLinkId);
-  api.AddRoute("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, Role::kBackend,
-               [this](const ApiCall& call) { calls_.AddTask(AnswerCall(call, CheckLink(call))); });
+  add_route("GET", "/v1/accounts/{account}/streams", &AccountRoutes::ListStreams);
+  add_route("GET", "/v1/accounts/{account}/positions", &AccountRoutes::ListPositions);
+  add_route("GET", "/v1/accounts/{account}/revocation-time", &AccountRoutes::GetRevocationTime);
+  add_route("DELETE", {"/v1/accounts/{account}/streams", {}, {"revocation_unix_ms"}}, &AccountRoutes::RevokeAccount);
+  add_route("DELETE", "/v1/urls/{link_id}", &AccountRoutes::RevokeLink);
+  add_route("POST", {"/v1/urls", {"title", "account", "expires_in_s", "max_streams"}}, &AccountRoutes::SignLink);
+  add_route("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, &AccountRoutes::CheckLink);
 }
 
-Task<Json> AccountRoutes::PerformAction(Action action, Result<proto::FindStreams> request) {
-  if (!request) co_return ForwardError(request);
-  request->set_includes_archive(action == Action::kListPositions);
-  const auto task = action == Action::kRevoke ? directory_.RevokeAccess(*request) : directory_.FindStreams(*request);
-  const auto records = co_await task;
-  if (!records) co_return ForwardError(records);
+Result<Json> AccountRoutes::DescribeStreams(const Result<RecordList>& records) const {
+  if (!records) return ForwardError(records);
   Json response;
   Json& streams = response["streams"] = Json::array();
-  std::set<TitleId> listed_titles;
-  for (const proto::StreamRecord& record : *records) {
-    if (action == Action::kListPositions) {
-      const TitleId title_id{record.ticket().title_id()};
-      const proto::TitleRecord* title = context_.catalog.FindById(title_id);
-      if (title == nullptr || title->current_version() == 0 || !listed_titles.insert(title_id).second) continue;
-    }
-    streams.push_back(DescribeStream(context_.catalog, record));
+  for (const proto::StreamRecord& record : *records) streams.push_back(DescribeStream(context_.catalog, record));
+  return MakeResponse(std::move(response));
+}
+
+Task<Json> AccountRoutes::ListStreams(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  const auto records = co_await directory_.FindStreams(*request);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::ListPositions(ApiCall call) {
+  auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  request->set_includes_archive(true);
+  auto records = co_await directory_.FindStreams(*request);
+  if (!records) co_return ForwardError(records);
+  const auto find_title = [this](const auto& record) {
+    return context_.catalog.FindById(TitleId{record.ticket().title_id()});
+  };
+  const auto is_newer_than_catalog = [&](const proto::StreamRecord& record) {
+    const proto::TitleRecord* title = find_title(record);
+    return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() >= title->last_version());
+  };
+  if (std::ranges::any_of(*records, is_newer_than_catalog)) {
+    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    if (!confirmed) co_return ForwardError(confirmed);
   }
-  co_return Result<Json>(std::in_place, std::move(response));
+  RecordList latest_records;
+  std::set<uint64_t> title_ids;
+  for (proto::StreamRecord& record : *records) {
+    if (!HasCurrentVersion(find_title(record)) || !title_ids.insert(record.ticket().title_id()).second) continue;
+    latest_records.push_back(std::move(record));
+  }
+  co_return DescribeStreams(latest_records);
+}
+
+Task<Json> AccountRoutes::GetRevocationTime(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  const auto time_unix_ms = co_await directory_.ChooseRevocationTime(request->account());
+  if (!time_unix_ms) co_return ForwardError(time_unix_ms);
+  Json response;
+  response["revocation_unix_ms"] = *time_unix_ms;
+  co_return MakeResponse(std::move(response));
+}
+
+Task<Json> AccountRoutes::RevokeAccount(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  int64_t time_unix_ms = 0;
+  if (const std::string text = call.GetParameter("revocation_unix_ms"); text.empty()) {
+    const auto chosen = co_await directory_.ChooseRevocationTime(request->account());
+    if (!chosen) co_return ForwardError(chosen);
+    // The client may have repeated the request elsewhere, and have issued new URLs since.
+    if (call.IsAborted()) co_return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
+    time_unix_ms = *chosen;
+  } else if (!absl::SimpleAtoi(text, &time_unix_ms) || time_unix_ms <= 0 ||
+             time_unix_ms > (context_.loop.GetWallTime() + kMaxRevocationLead).time_since_epoch() / 1ms) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the parameter \"revocation_unix_ms\" must be the result of GET .../revocation-time");
+  }
+  const auto records = co_await directory_.RevokeAccess(*request, time_unix_ms);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::RevokeLink(ApiCall call) {
+  const auto id = ParseId<LinkId>(call.GetParameter("link_id"));
+  if (!id) co_return ForwardError(id);
+  proto::FindStreams request;
+  request.set_link_id(std::to_underlying(*id));
+  const auto records = co_await directory_.RevokeAccess(request, context_.loop.GetWallTime().time_since_epoch() / 1ms);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::SignLink(ApiCall call) {
+  auto link = ParseLinkRequest(call, context_.loop);
+  if (!link) co_return ForwardError(link);
+  const auto has_title = [&] {
+    return link->title().empty() || HasCurrentVersion(context_.catalog.FindByName(link->title()));
+  };
+  if (!has_title()) {
+    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    if (!confirmed && !has_title()) co_return ForwardError(confirmed);
+    if (!has_title()) co_return MakeTitleNotFoundError(link->title());
+  }
+  const auto time_unix_ms = co_await directory_.ChooseSigningTime(link->account());
+  if (!time_unix_ms) co_return ForwardError(time_unix_ms);
+  link->set_signed_unix_ms(*time_unix_ms);
+  co_return MakeResponse(SignLinkPaths(keys_, *link));
 }
 
 Task<Json> AccountRoutes::CheckLink(ApiCall call) {
@@ -76,7 +156,7 @@ Task<Json> AccountRoutes::CheckLink(ApiCall call) {
   Result<> result = ParseMessageFromJson(call.body(), link);
   if (result) result = co_await directory_.CheckLink(link);
   if (!result) co_return ForwardError(result);
-  co_return Result<Json>(std::in_place, Json::value_t::object);
+  co_return MakeResponse(Json::object());
 }
 
 }  // namespace stripecast

@@ -1,23 +1,29 @@
 #pragma once
 
-#include "headend/api/json_api.h"
+#include "headend/headend_context.h"
 #include "headend/streams/account_directory.h"
 
 namespace stripecast {
 
-// The HTTP routes for accounts and for the revocation of signed URLs. Any head-end serves them.
+// The HTTP routes for accounts and signed URLs. Any head-end serves them.
 class AccountRoutes {
  public:
-  // `directory` must outlive this object.
-  AccountRoutes(JsonApi& api, StreamContext context, AccountDirectory& directory);
+  // `router` and `directory` must outlive this object.
+  AccountRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, AccountDirectory& directory);
 
  private:
-  enum class Action : uint8_t { kListStreams, kListPositions, kRevoke };
-
-  Task<Json> PerformAction(Action action, Result<proto::FindStreams> request);
+  Task<Json> ListStreams(ApiCall call);
+  Task<Json> ListPositions(ApiCall call);
+  Task<Json> GetRevocationTime(ApiCall call);
+  Task<Json> RevokeAccount(ApiCall call);
+  Task<Json> RevokeLink(ApiCall call);
+  Task<Json> SignLink(ApiCall call);
   Task<Json> CheckLink(ApiCall call);
+  [[nodiscard]] Result<Json> DescribeStreams(const Result<RecordList>& records) const;
 
   StreamContext context_;
+  const KeyRing& keys_;
+  StreamRouter& router_;
   AccountDirectory& directory_;
   TaskGroup calls_;
 };

@@ -178,6 +178,7 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
   const WallTime now = context_.loop.GetWallTime();
   reservation.resume_epoch = GetNextEpoch(std::max(reservation.resume_epoch, record.ticket().resume_epoch()), now);
   reservation.phase = now - Duration(record.position_us());
+  reservation.pauses_without_connection = PausesWithoutConnection(record.ticket());
   table_.PutReservation(GetStreamId(record), reservation);
   record.mutable_ticket()->set_resume_epoch(reservation.resume_epoch);
   record.mutable_ticket()->set_mirror_level(reservation.profile.mirror_level);
@@ -187,6 +188,7 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
 void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion done) {
   Reservation reservation = *FindReservation(GetStreamId(record));
   reservation.resume_epoch = std::max(reservation.resume_epoch, record.ticket().resume_epoch());
+  reservation.pauses_without_connection = PausesWithoutConnection(record.ticket());
   table_.PutReservation(GetStreamId(record), reservation);
   StoreRecord(std::move(record), std::move(done));
 }
@@ -197,8 +199,6 @@ void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion do
   record.clear_is_paused();
   quorum_.WriteRecord(record, std::move(done));
 }
-
-void GroupAdmission::ReleaseStream(StreamId id) { tracker_.ReleaseStream(id, std::numeric_limits<uint64_t>::max()); }
 
 std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupResources& resources,
                                                                  const StreamLoad& load) const {

@@ -30,7 +30,8 @@ class GroupAdmission {
   void AdoptTicket(proto::StreamRecord record, RecordCompletion done);
   // Restarts the expiry of the stream's reservation, which must exist.
   void ExtendReservation(StreamId id) { table_.PutReservation(id, *FindReservation(id)); }
-  void ReleaseStream(StreamId id);
+  // Ends the stream's reservation, if it has one with at most `resume_epoch`.
+  void ReleaseStream(StreamId id, uint64_t resume_epoch) { tracker_.ReleaseStream(id, resume_epoch); }
 
   [[nodiscard]] proto::AdmissionStatus GetStatus() const;
   [[nodiscard]] proto::GroupDemand GetDemand();

@@ -7,8 +7,9 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kPassTimeout = 1h;
-// After the latest PrepareRemoval; longer than a removal takes to commit.
+// After the latest PrepareRemoval.
 constexpr Duration kFreezeTimeout = 30s;
+constexpr Duration kConfirmationRetryDelay = 500ms;
 
 }  // namespace
 
@@ -16,7 +17,12 @@ PositionExporter::PositionExporter(StreamContext context, GroupIndex group, std:
     : context_(context),
       group_(group),
       is_idle_(std::move(is_idle)),
-      freeze_timer_(context.loop.CreateTimer([this] { AbandonPass(); })) {}
+      freeze_timer_(context.loop.CreateTimer([this] { ConfirmGroupRemains(); })) {
+  // The previous owner may have removed the group, and the catalog may lag behind the change of owner.
+  if (!context.cluster.FindGroup(group)->config.is_draining()) return;
+  is_frozen_ = may_be_removed_ = true;
+  freeze_timer_->StartAfter({});
+}
 
 Result<> PositionExporter::PrepareRemoval() {
   std::vector<GroupIndex> groups;
@@ -42,7 +48,10 @@ Result<> PositionExporter::PrepareRemoval() {
   } else if (!is_idle_()) {
     return MakeError(ErrorCode::kUnavailable, "group {} still has admitted streams", group_);
   } else {
+    is_frozen_ = true;
+    confirmation_lifetime_.Reset();
     freeze_timer_->StartAfter(kFreezeTimeout);
+    may_be_removed_ |= has_final_copy_;
     if (has_final_copy_) return {};
     StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { has_final_copy_ = true; });
   }
@@ -64,9 +73,20 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
 
 void PositionExporter::AbandonPass() {
   pass_lifetime_.Reset();
-  freeze_timer_->Cancel();
   is_copying_ = false;
   has_final_copy_ = false;
+}
+
+void PositionExporter::ConfirmGroupRemains() {
+  auto unfreeze = confirmation_lifetime_.Bind([this](const Result<>& settled) {
+    const uint64_t group_id = context_.cluster.FindGroup(group_)->config.group_id();
+    if (may_be_removed_ && !(settled && context_.catalog.IsGroupRestored(group_id))) {
+      return freeze_timer_->StartAfter(kConfirmationRetryDelay);
+    }
+    AbandonPass();
+    is_frozen_ = may_be_removed_ = false;
+  });
+  may_be_removed_ ? context_.catalog.SettleUpdates(std::move(unfreeze)) : unfreeze(Result<>());
 }
 
 }  // namespace stripecast

@@ -10,14 +10,14 @@ namespace stripecast {
 // Copies the stream records of an owned, draining group to its successor before the group is removed.
 //
 // A first pass copies everything while the group still serves. The records are then frozen, and a second pass copies
-// what has changed. They are unfrozen if the group is not removed soon. Not thread-safe.
+// what has changed. They are unfrozen only when etcd has confirmed that the group was not removed. Not thread-safe.
 class PositionExporter {
  public:
   // `is_idle` returns true if the group has no reservation and no operation in progress.
   PositionExporter(StreamContext context, GroupIndex group, std::function<bool()> is_idle);
 
   // While true, no operation on the group's records may start.
-  [[nodiscard]] bool IsFrozen() const { return freeze_timer_->IsRunning(); }
+  [[nodiscard]] bool IsFrozen() const { return is_frozen_; }
 
   // Succeeds if the group may be removed now. Otherwise it advances the copy; the caller repeats the call.
   Result<> PrepareRemoval();
@@ -25,6 +25,7 @@ class PositionExporter {
  private:
   void StartPass(const proto::GroupConfig& successor, Duration max_age, Callback<> on_copied);
   void AbandonPass();
+  void ConfirmGroupRemains();
 
   StreamContext context_;
   GroupIndex group_;
@@ -34,8 +35,11 @@ class PositionExporter {
   std::optional<TimePoint> full_pass_start_time_;
   bool is_copying_ = false;
   bool has_final_copy_ = false;
+  bool is_frozen_ = false;
+  bool may_be_removed_ = false;  // A removal that lacks later changes may have been sent to etcd.
   std::unique_ptr<Timer> freeze_timer_;
   Lifetime pass_lifetime_;
+  Lifetime confirmation_lifetime_;
 };
 
 }  // namespace stripecast

@@ -20,6 +20,9 @@ constexpr Duration kNodeTimeout = 2s;
 // A viewer's periodic report is on one node fewer than a quorum if it has not yet noticed a fault. A read that has its
 // quorum therefore waits this long for the remaining nodes.
 constexpr Duration kStragglerTimeout = 40ms;
+// A node may read a file for each id, so the ids in flight must be few enough for kNodeTimeout.
+constexpr size_t kMaxReadBatchSize = 64;
+constexpr size_t kMaxPendingReadBatchCount = 4;
 
 // Counts the answers to one request, and completes once.
 class QuorumCounter {
@@ -29,6 +32,7 @@ class QuorumCounter {
 
   [[nodiscard]] bool HasQuorum() const { return success_count_ >= quorum_; }
   [[nodiscard]] bool HasAllAnswers() const { return pending_count_ == 0; }
+  [[nodiscard]] bool IsComplete() const { return !done_; }
 
   // Fails the request when a quorum has become impossible.
   template <typename T>
@@ -57,30 +61,91 @@ class QuorumCounter {
   Completion<> done_;
 };
 
-// Merges the nodes' answers to one read.
-class PageMerger {
+// Sends a ReadStreams or a FindStreams to every node of a group, and merges the answers. Its calls in flight own it.
+template <typename Request>
+class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> {
  public:
-  void AddPage(SlotIndex slot, const proto::StreamPage& page) {
-    answered_slots_ |= GetSlotBit(slot);
-    for (const proto::StreamRecord& record : page.records()) {
-      MergeStreamRecord(record, records_[GetStreamId(record)]);
-      if (record.may_be_stale()) stale_slots_[GetStreamId(record)] |= GetSlotBit(slot);
-    }
+  QuorumReader(StreamContext context, const proto::GroupConfig& config, Request request, Completion<QuorumRead> done)
+      : client_(context.rpc_client),
+        request_(std::move(request)),
+        quorum_(GetReadQuorum(config.slots_size())),
+        counter_(config, quorum_,
+                 [this, done = std::move(done)](const Result<>& result) mutable {
+                   done(result ? Result<QuorumRead>(TakeResult()) : ForwardError(result));
+                 }),
+        straggler_timer_(context.loop.CreateTimer([this] { this->shared_from_this()->counter_.Complete({}); })) {
+    for (const proto::SlotAssignment& slot : config.slots()) addresses_.push_back(slot.internal_address());
   }
 
-  // Sets may_be_stale in each record for which fewer than `quorum` nodes are current.
-  StreamRecordMap TakeRecords(uint32_t quorum) {
-    for (const auto& [id, slots] : stale_slots_) {
-      records_[id].set_may_be_stale(std::cmp_less(std::popcount<SlotMask>(answered_slots_ & ~slots), quorum));
-    }
-    return std::exchange(records_, {});
+  void Start() {
+    for (SlotIndex slot = 0; slot < addresses_.size(); ++slot) RequestPage(slot, /*cursor=*/0);
   }
 
  private:
-  StreamRecordMap records_;
+  static constexpr bool kIsSearch = std::is_same_v<Request, proto::FindStreams>;
+
+  void RequestPage(SlotIndex slot, [[maybe_unused]] uint32_t cursor) {
+    if constexpr (kIsSearch) request_.set_cursor(cursor);
+    client_.Call<proto::StreamPage>(addresses_[slot], request_, kNodeTimeout,
+                                    std::bind_front(&QuorumReader::HandlePage, this->shared_from_this(), slot));
+  }
+
+  void HandlePage(SlotIndex slot, const Result<proto::StreamPage>& page) {
+    if (counter_.IsComplete()) return;
+    if (page) AddPage(slot, *page);
+    if (page && page->next_cursor() != 0) return RequestPage(slot, page->next_cursor());
+    if (page) answered_slots_ |= GetSlotBit(slot);
+    counter_.RecordAnswer(page);
+    if (!counter_.HasQuorum()) return;
+    if (counter_.HasAllAnswers()) return counter_.Complete({});
+    if constexpr (kIsSearch) {
+      if (!HasQuorumWithout(catching_up_slots_)) return;
+      // Only positions, which viewers write, can be on fewer nodes than a write quorum.
+      if (!request_.includes_archive()) return counter_.Complete({});
+    }
+    if (!straggler_timer_->IsRunning()) straggler_timer_->StartAfter(kStragglerTimeout);
+  }
+
+  void AddPage(SlotIndex slot, const proto::StreamPage& page) {
+    if (!page.is_current()) catching_up_slots_ |= GetSlotBit(slot);
+    result_.listed_groups.insert(page.groups().begin(), page.groups().end());
+    for (const proto::StreamRecord& record : page.records()) {
+      if (record.may_be_stale()) {
+        stale_slots_[GetStreamId(record)] |= GetSlotBit(slot);
+      } else {
+        MergeStreamRecord(record, result_.records[GetStreamId(record)]);
+      }
+    }
+  }
+
+  [[nodiscard]] bool HasQuorumWithout(SlotMask slots) const {
+    return std::cmp_greater_equal(std::popcount<SlotMask>(answered_slots_ & ~slots), quorum_);
+  }
+
+  // Sets may_be_stale in each record for which less than a quorum is current.
+  QuorumRead TakeResult() {
+    for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
+    result_.is_current = HasQuorumWithout(catching_up_slots_);
+    return std::move(result_);
+  }
+
+  RpcClient& client_;
+  Request request_;
+  std::vector<std::string> addresses_;
+  uint32_t quorum_;
+  QuorumCounter counter_;
+  std::unique_ptr<Timer> straggler_timer_;
+  QuorumRead result_;
   SlotMask answered_slots_ = 0;
+  SlotMask catching_up_slots_ = 0;
   std::map<StreamId, SlotMask> stale_slots_;
 };
+
+template <typename Request>
+void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config, Request request,
+                    Completion<QuorumRead> done) {
+  std::make_shared<QuorumReader<Request>>(context, config, std::move(request), std::move(done))->Start();
+}
 
 // Returns the addresses of the healthy slots from `first_slot` on, and then those of the faulty ones.
 std::vector<std::string> ListAddresses(const GroupView& view, SlotIndex first_slot) {
@@ -104,7 +169,8 @@ bool FencesTickets(const proto::StreamRecord& record) {
 
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
                      Duration timeout, Completion<> done) {
-  const auto counter = std::make_shared<QuorumCounter>(config, GetWriteQuorum(config.slots_size()), std::move(done));
+  const auto counter =
+      std::make_shared<QuorumCounter>(config, GetPositionWriteQuorum(config.slots_size()), std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
     client.Call<proto::Empty>(slot.internal_address(), request, timeout,
                               std::bind_front(&QuorumCounter::RecordWriteAnswer, counter));
@@ -146,6 +212,7 @@ void PositionQuorum::WriteRecord(const proto::StreamRecord& record, RecordComple
   proto::StreamRecord& written = *writes_.add_records() = record;
   SetUpdateTime(context_.loop.GetWallTime(), written);
   if (done) write_completions_.emplace_back(written, std::move(done));
+  written.set_is_pointer(record.ticket().resume_epoch() != 0 && record.ticket().group() != fence_.group());
   ScheduleFlush();
 }
 
@@ -166,7 +233,7 @@ void PositionQuorum::FlushWrites() {
   const GroupView& view = *context_.cluster.FindGroup(fence_.group());
   const uint32_t group_size = view.config.slots_size();
   QuorumCounter counter(
-      view.config, GetWriteQuorum(group_size),
+      view.config, GetPositionWriteQuorum(group_size),
       lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {
         for (auto& [record, done] : completions) {
           done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
@@ -174,7 +241,7 @@ void PositionQuorum::FlushWrites() {
       }));
 
   const size_t first_count =
-      std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : GetWriteQuorum(group_size) + 1;
+      std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : GetPositionWriteQuorum(group_size) + 1;
   const auto write = std::make_shared<PendingWrite>(
       std::exchange(writes_, {}), ListAddresses(view, context_.loop.GenerateRandom() % group_size), std::move(counter));
   write->hedge_timer = context_.loop.CreateTimer(lifetime_.Bind(
@@ -195,42 +262,41 @@ void PositionQuorum::SendWrite(const std::shared_ptr<PendingWrite>& write, size_
 }
 
 void PositionQuorum::FlushReads() {
-  if (reads_.empty()) return;
+  while (!reads_.empty() && pending_read_batch_count_ < kMaxPendingReadBatchCount) SendReadBatch();
+}
+
+void PositionQuorum::SendReadBatch() {
   proto::ReadStreams request;
-  for (const auto& [id, done] : reads_) request.add_stream_ids(std::to_underlying(id));
-  CallReadQuorum(std::move(request), [reads = std::exchange(reads_, {})](Result<StreamRecordMap> records) mutable {
-    for (auto& [id, done] : reads) done(records ? Result<proto::StreamRecord>((*records)[id]) : ForwardError(records));
+  decltype(reads_) batch;
+  for (; !reads_.empty() && batch.size() < kMaxReadBatchSize; reads_.pop_front()) {
+    request.add_stream_ids(std::to_underlying(reads_.front().first));
+    batch.push_back(std::move(reads_.front()));
+  }
+  ++pending_read_batch_count_;
+  CallReadQuorum(std::move(request), [this, batch = std::move(batch)](Result<StreamRecordMap> records) mutable {
+    --pending_read_batch_count_;
+    // The queued reads would each wait for the same timeout.
+    if (!records) {
+      std::ranges::move(reads_, std::back_inserter(batch));
+      reads_.clear();
+    }
+    if (!reads_.empty()) ScheduleFlush();
+    for (auto& [id, done] : batch) done(records ? Result<proto::StreamRecord>((*records)[id]) : ForwardError(records));
   });
 }
 
 void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done) {
   *request.mutable_fence() = fence_;
   const proto::GroupConfig& config = context_.cluster.FindGroup(fence_.group())->config;
-  ReadFromQuorum(context_, config, request, /*awaits_stragglers=*/true, lifetime_.Bind(std::move(done)));
+  ReadFromQuorum(context_, config, std::move(request),
+                 lifetime_.Bind([done = std::move(done)](Result<QuorumRead> read) mutable {
+                   done(read ? Result<StreamRecordMap>(std::move(read->records)) : ForwardError(read));
+                 }));
 }
 
-void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config,
-                    const google::protobuf::MessageLite& request, bool awaits_stragglers,
-                    Completion<StreamRecordMap> done) {
-  const uint32_t quorum = GetReadQuorum(config.slots_size());
-  const auto merger = std::make_shared<PageMerger>();
-  const auto counter = std::make_shared<QuorumCounter>(
-      config, quorum, [merger, quorum, done = std::move(done)](const Result<>& result) mutable {
-        if (!result) return done(ForwardError(result));
-        done(merger->TakeRecords(quorum));
-      });
-  const std::shared_ptr<Timer> straggler_timer = context.loop.CreateTimer([counter] { counter->Complete({}); });
-  const auto handle_page = [=](SlotIndex slot, const Result<proto::StreamPage>& page) {
-    if (page) merger->AddPage(slot, *page);
-    counter->RecordAnswer(page);
-    if (!counter->HasQuorum()) return;
-    if (counter->HasAllAnswers() || !awaits_stragglers) return counter->Complete({});
-    if (!straggler_timer->IsRunning()) straggler_timer->StartAfter(kStragglerTimeout);
-  };
-  for (int slot = 0; slot < config.slots_size(); ++slot) {
-    context.rpc_client.Call<proto::StreamPage>(config.slots(slot).internal_address(), request, kNodeTimeout,
-                                               std::bind_front(handle_page, slot));
-  }
+Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request) {
+  request.set_group_id(config.group_id());
+  return CallAsync<QuorumRead>(ReadFromQuorum<proto::FindStreams>, context, config, std::move(request));
 }
 
 }  // namespace stripecast

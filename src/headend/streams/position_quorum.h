@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+#include <set>
 #include <vector>
 
+#include "base/task.h"
 #include "base/token_bucket.h"
 #include "headend/streams/stream_context.h"
 
@@ -33,6 +36,7 @@ class PositionQuorum {
   // Sends `write` to further nodes, up to `node_count` in total, and to one more after each failure.
   void SendWrite(const std::shared_ptr<PendingWrite>& write, size_t node_count);
   void FlushReads();
+  void SendReadBatch();
   void CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done);
 
   StreamContext context_;
@@ -41,15 +45,20 @@ class PositionQuorum {
   std::unique_ptr<Timer> flush_timer_;
   proto::WriteStreams writes_;
   std::vector<std::pair<proto::StreamRecord, RecordCompletion>> write_completions_;
-  std::vector<std::pair<StreamId, RecordCompletion>> reads_;
+  std::deque<std::pair<StreamId, RecordCompletion>> reads_;
+  size_t pending_read_batch_count_ = 0;
   Lifetime lifetime_;
 };
 
-// Sends `request`, whose response is StreamPage, to every node of `config`, and merges the records of a read quorum.
-// With `awaits_stragglers`, it waits briefly for the other nodes too.
-void ReadFromQuorum(StreamContext context, const proto::GroupConfig& config,
-                    const google::protobuf::MessageLite& request, bool awaits_stragglers,
-                    Completion<StreamRecordMap> done);
+// The merged answers of a read quorum.
+struct QuorumRead {
+  StreamRecordMap records;
+  bool is_current = false;             // A read quorum has caught up, so no acknowledged record is missing.
+  std::set<GroupIndex> listed_groups;  // See StreamPage.groups.
+};
+
+// Reads all pages of `request` from the nodes of `config`. It needs no owner.
+Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
 
 // Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded.
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,

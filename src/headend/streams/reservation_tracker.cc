@@ -51,7 +51,7 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
           .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead(),
-          .pauses_without_connection = ticket.link_id() != 0};
+          .pauses_without_connection = PausesWithoutConnection(ticket)};
 }
 
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
@@ -81,8 +81,12 @@ void ReservationTracker::RecoverStreams(const Result<StreamRecordMap>& candidate
     is_recovered_ = true;
     PollNextNode();
   };
-  unrecovered_count_ = candidates->size() + 1;
-  for (const auto& [id, record] : *candidates) ReconcileStream(id, recovery_lifetime_.Bind(count_stream));
+  unrecovered_count_ = 1;
+  for (const auto& [id, record] : *candidates) {
+    if (table_.FindReservation(id) != nullptr) continue;  // An earlier attempt has recovered it.
+    ++unrecovered_count_;
+    ReconcileStream(id, recovery_lifetime_.Bind(count_stream));
+  }
   count_stream({});
 }
 

@@ -10,6 +10,9 @@ namespace stripecast {
 // Returns the rendition that `ticket` names, or null if the catalog no longer has it.
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket);
 
+// See Reservation::pauses_without_connection. Only a gateway's viewer has a link.
+inline bool PausesWithoutConnection(const proto::Ticket& ticket) { return ticket.link_id() != 0; }
+
 // Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
                             const proto::RenditionInfo& rendition, uint32_t group_size);

@@ -1,5 +1,8 @@
 #include "headend/streams/stream_coordinator.h"
 
+#include <limits>
+
+#include "headend/streams/account_streams.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/ticket_renditions.h"
@@ -12,10 +15,22 @@ using Operation = proto::StreamOperation;
 constexpr size_t kMaxQueuedOperations = 64;
 constexpr uint32_t kMaxHopCount = 16;
 
-bool HasSameRequest(const proto::Ticket& first, const proto::Ticket& second) {
-  return first.account() == second.account() && first.title_id() == second.title_id() &&
-         first.is_adaptive() == second.is_adaptive() &&
-         (first.is_adaptive() || first.rendition() == second.rendition());
+std::unexpected<Error> MakeUnknownStreamError(StreamId id) {
+  return MakeError(ErrorCode::kNotFound, "stream {} does not exist or has expired", FormatId(id));
+}
+
+std::unexpected<Error> MakeRevokedLinkError() { return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked"); }
+
+// Gives `ticket` the credential and the abilities of the viewer that `request` starts.
+void AdoptViewer(const proto::Ticket& request, bool has_max_streams, proto::Ticket& ticket) {
+  ticket.set_is_adaptive(request.is_adaptive());
+  ticket.set_has_separate_audio(request.has_separate_audio());
+  ticket.set_needs_any_two_renditions(request.needs_any_two_renditions());
+  if (has_max_streams && !ticket.account().empty()) ticket.set_max_streams(request.max_streams());
+  const uint64_t first_link_id = ticket.first_link_id() != 0 ? ticket.first_link_id() : ticket.link_id();
+  ticket.set_first_link_id(first_link_id == request.link_id() ? 0 : first_link_id);
+  ticket.set_link_id(request.link_id());
+  if (request.issue_unix_ms() != 0) ticket.set_issue_unix_ms(std::min(ticket.issue_unix_ms(), request.issue_unix_ms()));
 }
 
 bool IsRepetition(const proto::RequestId& request, const proto::RequestId& previous) {
@@ -49,16 +64,17 @@ Result<> CheckCoveredReplicas(const CatalogView& catalog, const proto::Ticket& t
 }  // namespace
 
 StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum,
-                                     GroupAdmission& admission)
-    : context_(context), group_(quorum.fence().group()), router_(router), quorum_(quorum), admission_(admission) {}
+                                     GroupAdmission& admission, GroupRevocations& revocations)
+    : context_(context),
+      group_(quorum.fence().group()),
+      router_(router),
+      quorum_(quorum),
+      admission_(admission),
+      revocations_(revocations) {}
 
 void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion done) {
-  if (operation.kind() == Operation::RESERVE) {
-    const Result<> checked = CheckCoveredReplicas(context_.catalog, operation.record().ticket(), group_);
-    if (!checked) return done(ForwardError(checked));
-    return admission_.ReserveStream(std::move(*operation.mutable_record()), operation.is_last_replica(),
-                                    std::move(done));
-  }
+  if (operation.kind() == Operation::RESERVE) return AcceptReservation(std::move(operation), std::move(done));
+  if (IsLinkRevocation(operation.record())) return revocations_.StoreRevocation(operation.record(), std::move(done));
   const StreamId id = GetStreamId(operation.record());
   auto& queue = queues_[id];
   if (queue.size() >= kMaxQueuedOperations) {
@@ -69,16 +85,33 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
   if (queue.size() == 1) StartOperation(id);
 }
 
+// It does not wait in the stream's queue, where its sender's operation may be.
+void StreamCoordinator::AcceptReservation(Operation operation, RecordCompletion done) {
+  proto::Ticket& ticket = *operation.mutable_record()->mutable_ticket();
+  if (ticket.issue_unix_ms() == 0 && !ticket.account().empty()) {
+    ticket.set_issue_unix_ms(revocations_.GetAdmissionIssueTime(ticket.account()));
+  }
+  if (revocations_.set().CoversTicket(ticket)) return done(MakeRevokedLinkError());
+  const StreamId id = GetStreamId(operation.record());
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (reservation != nullptr && reservation->resume_epoch >= ticket.resume_epoch()) {
+    return done(MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry", FormatId(id)));
+  }
+  const Result<> checked = CheckCoveredReplicas(context_.catalog, ticket, group_);
+  if (!checked) return done(ForwardError(checked));
+  admission_.ReserveStream(std::move(*operation.mutable_record()), operation.is_last_replica(),
+                           RejectIfRevoked(std::move(done)));
+}
+
 void StreamCoordinator::StartOperation(StreamId id) {
   quorum_.ReadRecord(id, [this, id](Result<proto::StreamRecord> record) {
     if (!record) return PopOperation(id).done(std::move(record));
-    if (const Operation& operation = queues_.at(id).front().operation; operation.kind() == Operation::SYNCHRONIZE) {
-      return SynchronizeStream(operation.record(), std::move(*record), [this, id](Result<proto::StreamRecord> result) {
-        PopOperation(id).done(std::move(result));
-      });
+    const Operation& operation = queues_.at(id).front().operation;
+    if (operation.kind() == Operation::SYNCHRONIZE) {
+      return SynchronizeStream(operation.record(), std::move(*record), MakeOperationCompletion(id));
     }
     const bool is_unknown = record->ticket().resume_epoch() == 0;
-    if (record->may_be_stale() && !(is_unknown && queues_.at(id).front().operation.kind() == Operation::ADMIT_ONCE)) {
+    if (record->may_be_stale() && !(is_unknown && operation.kind() == Operation::ADMIT_ONCE)) {
       return PopOperation(id).done(MakeError(
           ErrorCode::kUnavailable,
           "the latest position of stream {} may be on an unavailable node of group {}; start or replace that node",
@@ -86,14 +119,60 @@ void StreamCoordinator::StartOperation(StreamId id) {
     }
     const GroupIndex holder = is_unknown ? group_ : record->ticket().group();
     router_.ConfirmGroup(
-        holder, lifetime_.Bind([this, id, holder, record = std::move(*record)](const Result<>& confirmed) mutable {
-          if (!confirmed) return PopOperation(id).done(ForwardError(confirmed));
-          if (ResolveGroup(context_.cluster, holder)->config.group() != group_)
-            return FollowPointer(record, PopOperation(id));
-          ApplyOperation(Operation(queues_.at(id).front().operation), std::move(record),
-                         [this, id](Result<proto::StreamRecord> result) { PopOperation(id).done(std::move(result)); });
+        holder, lifetime_.Bind([this, id, record = std::move(*record)](const Result<>& confirmed) mutable {
+          confirmed ? DispatchOperation(id, std::move(record)) : PopOperation(id).done(ForwardError(confirmed));
         }));
   });
+}
+
+void StreamCoordinator::DispatchOperation(StreamId id, proto::StreamRecord record) {
+  const Operation operation = queues_.at(id).front().operation;
+  const bool is_unknown = record.ticket().resume_epoch() == 0;
+  const bool is_lost = !is_unknown && IsPositionLost(context_.cluster, record);
+  if (!is_unknown && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_) {
+    return FollowPointer(record, PopOperation(id));
+  }
+  if (operation.kind() == Operation::ADMIT_ONCE && is_lost && !record.is_revoked()) {
+    record.set_forwarded_epoch(std::max(record.forwarded_epoch(), record.ticket().resume_epoch()));
+    record.clear_ticket();
+  } else if (operation.kind() != Operation::ADMIT_ONCE &&
+             (is_lost ||
+              (is_unknown && (operation.hop_count() > 0 || context_.cluster.IsGroupRemoved(GetHomeGroup(id)))))) {
+    return searches_.AddTask(SearchOtherGroups(id));
+  }
+  if (!is_unknown) ReleaseIfGroupIsRemoved(context_.cluster, record);
+  revocations_.set().ApplyToRecord(record);
+  ApplyOperation(operation, std::move(record), MakeOperationCompletion(id));
+}
+
+Task<> StreamCoordinator::SearchOtherGroups(StreamId id) {
+  proto::FindStreams request;
+  request.add_stream_ids(std::to_underlying(id));
+  request.set_includes_archive(true);
+  const auto found = co_await SearchGroups(context_, request);
+  PendingOperation pending = PopOperation(id);
+  const auto is_elsewhere = [this](const proto::StreamRecord& record) {
+    return !record.is_pointer() && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_;
+  };
+  if (std::ranges::any_of(found->streams, is_elsewhere)) {
+    FollowPointer(found->streams.front(), std::move(pending));
+  } else {
+    pending.done(found->completeness ? MakeUnknownStreamError(id) : ForwardError(found->completeness));
+  }
+  co_return {};
+}
+
+RecordCompletion StreamCoordinator::MakeOperationCompletion(StreamId id) {
+  return [this, id](Result<proto::StreamRecord> result) { PopOperation(id).done(std::move(result)); };
+}
+
+RecordCompletion StreamCoordinator::RejectIfRevoked(RecordCompletion done) {
+  return [this, done = std::move(done)](Result<proto::StreamRecord> record) mutable {
+    if (!record || !revocations_.set().CoversTicket(record->ticket())) return done(std::move(record));
+    RevokeStream(std::move(*record), [done = std::move(done)](const Result<proto::StreamRecord>& revoked) mutable {
+      done(revoked ? MakeRevokedLinkError() : ForwardError(revoked));
+    });
+  };
 }
 
 StreamCoordinator::PendingOperation StreamCoordinator::PopOperation(StreamId id) {
@@ -128,72 +207,96 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const StreamId id = GetStreamId(operation.record());
   const proto::Ticket& request = operation.record().ticket();
   if (record.ticket().resume_epoch() == 0) {
-    if (operation.kind() == Operation::ADMIT_ONCE)
-      return ReserveStream(operation.record(), /*is_new_viewer=*/true, std::move(done));
+    if (operation.kind() == Operation::ADMIT_ONCE) {
+      proto::StreamRecord initial_record = operation.record();
+      initial_record.mutable_ticket()->set_resume_epoch(std::max(record.forwarded_epoch(), record.released_epoch()));
+      return ReserveStream(std::move(initial_record), /*is_new_viewer=*/true, std::move(done));
+    }
     if (operation.kind() == Operation::RENEW && !IsGroupKnown(context_.cluster, GetHomeGroup(id))) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} has not registered yet", GetHomeGroup(id)));
     }
-    return done(MakeError(ErrorCode::kNotFound, "stream {} does not exist or has expired", FormatId(id)));
+    return done(MakeUnknownStreamError(id));
   }
   if (operation.kind() == Operation::LOOK_UP) return done(std::move(record));
   if (operation.kind() == Operation::REVOKE) return RevokeStream(std::move(record), std::move(done));
 
-  if (operation.kind() == Operation::ADMIT_ONCE && !HasSameRequest(request, record.ticket())) {
+  // The id covers the rendition too, which a resume may have changed since.
+  if (operation.kind() == Operation::ADMIT_ONCE &&
+      (request.account() != record.ticket().account() || request.title_id() != record.ticket().title_id())) {
     return done(MakeError(ErrorCode::kAlreadyExists, "idempotency_key collides with another stream; use another key"));
   }
   const bool is_renewal = operation.kind() == Operation::RENEW;
   const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
   if (!checked) return done(ForwardError(checked));
+  GrantStream(operation, std::move(record), RejectIfRevoked(std::move(done)));
+}
 
-  const bool is_new_resume = operation.kind() == Operation::RESUME &&
-                             !IsRepetition(request.resume_request(), record.ticket().resume_request());
-  if (is_new_resume) {
-    const uint64_t expected_epoch = operation.record().viewer_epoch();
-    if (expected_epoch != 0 && expected_epoch < record.viewer_epoch()) {
-      return done(MakeError(ErrorCode::kFailedPrecondition,
-                            "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatId(id),
-                            record.viewer_epoch(), expected_epoch));
-    }
-    *record.mutable_ticket()->mutable_resume_request() = request.resume_request();
-    record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
-    record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
-    record.mutable_ticket()->set_needs_any_two_renditions(request.needs_any_two_renditions());
+void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRecord record, RecordCompletion done) {
+  const StreamId id = GetStreamId(record);
+  const proto::Ticket& request = operation.record().ticket();
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_start_epoch(GetStartEpoch(ticket));
+  if (!ticket.account().empty()) ticket.set_issue_unix_ms(GetTicketIssueTime(ticket));
+  proto::Ticket credential = ticket;
+  AdoptViewer(request, /*has_max_streams=*/false, credential);
+  if (revocations_.set().CoversTicket(credential)) return done(MakeRevokedLinkError());
+
+  const bool is_new_resume =
+      operation.kind() == Operation::RESUME && !IsRepetition(request.resume_request(), ticket.resume_request());
+  const uint64_t expected_epoch = operation.record().viewer_epoch();
+  if (is_new_resume && expected_epoch != 0 && expected_epoch < record.viewer_epoch()) {
+    return done(MakeError(ErrorCode::kFailedPrecondition,
+                          "another request has resumed stream {}: its viewer_epoch is {}, not {}", FormatId(id),
+                          record.viewer_epoch(), expected_epoch));
   }
 
+  // The polls may not have reported the close yet.
+  if (!HasReservation(record, group_)) admission_.ReleaseStream(id, ticket.resume_epoch());
   const Reservation* reservation = admission_.FindReservation(id);
-  if (!is_new_resume && !operation.is_takeover() && reservation != nullptr && HasReservation(record, group_) &&
-      reservation->resume_epoch == record.ticket().resume_epoch()) {
+  if (!is_new_resume && !operation.is_takeover() && !ticket.is_stopping() && reservation != nullptr &&
+      reservation->resume_epoch == ticket.resume_epoch()) {
     admission_.ExtendReservation(id);
     // The write that issued this epoch may have reached too few nodes.
     return quorum_.WriteRecord(record, std::move(done));
   }
-  ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || operation.kind() == Operation::ADMIT_ONCE,
-                 std::move(done));
+
+  const bool is_new_admission = operation.kind() == Operation::ADMIT_ONCE &&
+                                (request.admission_id() == 0 || request.admission_id() != ticket.admission_id());
+  if (is_new_resume) *ticket.mutable_resume_request() = request.resume_request();
+  if (is_new_admission) ticket.set_admission_id(request.admission_id());
+  if (is_new_admission && reservation == nullptr) ticket.set_rendition(request.rendition());
+  if (is_new_resume || is_new_admission) AdoptViewer(request, is_new_admission || operation.has_max_streams(), ticket);
+  ticket.set_is_stopping(request.is_stopping());
+  ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || is_new_admission, std::move(done));
 }
 
 void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, proto::StreamRecord record,
                                           RecordCompletion done) {
   MergeStreamRecord(source, record);
   record.clear_may_be_stale();
+  revocations_.set().ApplyToRecord(record);
+  if (record.is_revoked()) return RevokeStream(std::move(record), std::move(done));
+  // A RESERVE may have given the stream a later reservation since the read.
   const StreamId id = GetStreamId(record);
-  if (!HasReservation(record, group_)) {
-    admission_.ReleaseStream(id);
+  const uint64_t epoch = std::max(record.ticket().resume_epoch(), record.released_epoch());
+  if (!HasReservation(record, group_)) admission_.ReleaseStream(id, epoch);
+  const Reservation* reservation = admission_.FindReservation(id);
+  if (!HasReservation(record, group_) || (reservation != nullptr && reservation->resume_epoch > epoch)) {
     return quorum_.WriteRecord(record, std::move(done));
   }
-  const Reservation* reservation = admission_.FindReservation(id);
   if (reservation != nullptr &&
       reservation->replica.id == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
-    return admission_.AdoptTicket(std::move(record), std::move(done));
+    return admission_.AdoptTicket(std::move(record), RejectIfRevoked(std::move(done)));
   }
   const Result<> checked = CheckCoveredReplicas(context_.catalog, record.ticket(), group_);
   if (!checked) return done(ForwardError(checked));
-  admission_.ReserveStream(std::move(record), /*is_last_replica=*/true, std::move(done));
+  admission_.ReserveStream(std::move(record), /*is_last_replica=*/true, RejectIfRevoked(std::move(done)));
 }
 
 void StreamCoordinator::RevokeStream(proto::StreamRecord record, RecordCompletion done) {
   record.set_is_revoked(true);
   quorum_.WriteRecord(record, [this, done = std::move(done)](Result<proto::StreamRecord> written) mutable {
-    if (written) admission_.ReleaseStream(GetStreamId(*written));
+    if (written) admission_.ReleaseStream(GetStreamId(*written), std::numeric_limits<uint64_t>::max());
     done(std::move(written));
   });
 }
@@ -215,16 +318,23 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
   GetPositionVersion(record).ToProto(*record.mutable_position_version());
   if (is_new_viewer) record.clear_position_version();
   proto::Ticket& ticket = *record.mutable_ticket();
-  ticket.set_resume_epoch(std::max(ticket.resume_epoch(), record.released_epoch()));
-  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
+  ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
+  if (is_new_viewer) {
+    record.set_viewer_epoch(ticket.resume_epoch() + 1);
+    ticket.set_start_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
+  }
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
   // The new reservation may use other secondary groups, and a revocation would then miss these.
-  proto::StreamRecord released_record = record;
-  released_record.set_released_epoch(ticket.resume_epoch());
-  router_.SynchronizeGroups(released_record, [](const Result<proto::StreamRecord>&) {});
+  Operation operation;
+  operation.set_kind(Operation::SYNCHRONIZE);
+  operation.mutable_record()->mutable_ticket()->set_stream_id(ticket.stream_id());
+  operation.mutable_record()->set_released_epoch(ticket.resume_epoch());
+  for (const GroupIndex group : ListSecondaryGroups(ticket)) {
+    router_.SendOperation(group, operation, [](const Result<proto::StreamRecord>&) {});
+  }
   // The old viewer has the old version's timeline.
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (is_new_viewer && title != nullptr) SelectCurrentVersion(*title, ticket);
@@ -233,10 +343,22 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
 
 void StreamCoordinator::ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
   router_.ReserveStream(std::move(record), /*may_downgrade=*/is_new_viewer,
+                        lifetime_.Bind(std::bind_front(&StreamCoordinator::GuardEpoch, this)),
                         lifetime_.Bind([this, done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
                           if (!reserved || reserved->ticket().group() == group_) return done(std::move(reserved));
                           quorum_.WriteRecord(*reserved, std::move(done));
                         }));
+}
+
+// Another group cannot tell that this owner was deposed, and has read the position before a later viewer changed it.
+void StreamCoordinator::GuardEpoch(const proto::Ticket& ticket, Completion<> done) {
+  if (ticket.group() == group_) return done({});
+  proto::StreamRecord record;
+  record.mutable_ticket()->set_stream_id(ticket.stream_id());
+  record.set_forwarded_epoch(ticket.resume_epoch());
+  quorum_.WriteRecord(record, [done = std::move(done)](const Result<proto::StreamRecord>& written) mutable {
+    done(written ? Result<>() : ForwardError(written));
+  });
 }
 
 }  // namespace stripecast

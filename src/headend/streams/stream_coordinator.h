@@ -3,6 +3,7 @@
 #include <list>
 
 #include "headend/streams/group_admission.h"
+#include "headend/streams/group_revocations.h"
 
 namespace stripecast {
 
@@ -14,7 +15,8 @@ namespace stripecast {
 class StreamCoordinator {
  public:
   // The referents must outlive this object.
-  StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum, GroupAdmission& admission);
+  StreamCoordinator(StreamContext context, StreamRouter& router, PositionQuorum& quorum, GroupAdmission& admission,
+                    GroupRevocations& revocations);
 
   void ExecuteOperation(proto::StreamOperation operation, RecordCompletion done);
 
@@ -24,11 +26,23 @@ class StreamCoordinator {
     RecordCompletion done;
   };
 
+  // Performs StreamOperation::RESERVE.
+  void AcceptReservation(proto::StreamOperation operation, RecordCompletion done);
   void StartOperation(StreamId id);
+  // Continues the stream's current operation with this group's copy of its record.
+  void DispatchOperation(StreamId id, proto::StreamRecord record);
+  // Finds a stream whose record or pointer was lost with an abandoned group, and sends its current operation there.
+  Task<> SearchOtherGroups(StreamId id);
+  // Returns a completion that ends the stream's current operation.
+  RecordCompletion MakeOperationCompletion(StreamId id);
+  // Returns a completion that revokes a granted stream instead, if its link or account was revoked during its write.
+  RecordCompletion RejectIfRevoked(RecordCompletion done);
   // Removes the stream's current operation and starts its next one.
   PendingOperation PopOperation(StreamId id);
   void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
   void ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
+  // Performs a resume, a renewal or a repeated admission of the existing stream `record`.
+  void GrantStream(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
   // Performs StreamOperation::SYNCHRONIZE. `record` is this group's copy.
   void SynchronizeStream(const proto::StreamRecord& source, proto::StreamRecord record, RecordCompletion done);
   void RevokeStream(proto::StreamRecord record, RecordCompletion done);
@@ -38,14 +52,18 @@ class StreamCoordinator {
   void IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   // Only a new viewer may get fewer renditions than `record` has.
   void ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
+  // Lets `ticket` go to its group only if every later owner of this group will issue higher resume epochs.
+  void GuardEpoch(const proto::Ticket& ticket, Completion<> done);
 
   StreamContext context_;
   GroupIndex group_;
   StreamRouter& router_;
   PositionQuorum& quorum_;
   GroupAdmission& admission_;
+  GroupRevocations& revocations_;
   std::map<StreamId, std::list<PendingOperation>> queues_;
   Lifetime lifetime_;
+  TaskGroup searches_;
 };
 
 }  // namespace stripecast

@@ -38,4 +38,13 @@ const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group) {
   return view != nullptr ? view : FindSuccessorGroup(cluster.GetGroups(), group);
 }
 
+bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record) {
+  return record.is_pointer() && cluster.IsGroupRemoved(record.ticket().group());
+}
+
+void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record) {
+  if (!cluster.IsGroupRemoved(record.ticket().group())) return;
+  record.set_released_epoch(std::max(record.released_epoch(), record.ticket().resume_epoch()));
+}
+
 }  // namespace stripecast

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
+#include "protocol/position.pb.h"
 
 namespace stripecast {
 
@@ -28,5 +29,11 @@ bool IsGroupKnown(const ClusterView& cluster, GroupIndex group);
 
 // Returns `group`, or its successor if it was removed.
 const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group);
+
+// Returns true if `record` only points to a group that was abandoned with the stream's position.
+bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record);
+
+// A removed group has no reservations, whether or not its successor has learned of their release.
+void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record);
 
 }  // namespace stripecast

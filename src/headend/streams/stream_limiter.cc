@@ -2,22 +2,47 @@
 
 #include <algorithm>
 
-#include "io/loop_tasks.h"
-
 namespace stripecast {
 namespace {
 
 // Spreads a round's requests, so that they delay no admission. A round of 125 groups takes 2.5 s.
 constexpr Duration kGroupInterval = 20ms;
 constexpr Duration kRetryDelay = 5s;
-constexpr int kMaxAttemptCount = 12;
+
+bool MayExceedLimit(const RecordList& streams) {
+  return std::ranges::any_of(streams, [&](const proto::StreamRecord& record) {
+    return record.ticket().max_streams() != 0 && record.ticket().max_streams() < streams.size();
+  });
+}
 
 }  // namespace
 
+StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory)
+    : context_(context), directory_(directory), full_check_timer_(context.loop.CreateTimer([this] {
+        for (const auto& [index, group] : context_.cluster.GetGroups()) {
+          if (group.is_owned) followups_.AddTask(QueueAccountsOfGroup(group.config));
+        }
+      })) {}
+
 void StreamLimiter::EnforceLimit(const proto::Ticket& ticket) {
   if (ticket.max_streams() == 0) return;
-  queued_checks_[ticket.account()] = {ticket.max_streams()};
+  queued_accounts_.insert(ticket.account());
   StartRounds();
+}
+
+void StreamLimiter::ScheduleFullCheck() {
+  if (!full_check_timer_->IsRunning()) full_check_timer_->StartAfter(kRetryDelay);
+}
+
+Task<> StreamLimiter::QueueAccountsOfGroup(proto::GroupConfig config) {
+  proto::FindStreams request;
+  request.set_matches_limited_reservations(true);
+  const auto read = co_await SearchGroup(context_, config, request);
+  if (!read || !read->is_current) ScheduleFullCheck();
+  if (!read) co_return {};
+  for (const auto& [id, record] : read->records) queued_accounts_.insert(record.ticket().account());
+  StartRounds();
+  co_return {};
 }
 
 void StreamLimiter::StartRounds() {
@@ -25,50 +50,45 @@ void StreamLimiter::StartRounds() {
 }
 
 Task<> StreamLimiter::RunRounds() {
-  while (!queued_checks_.empty()) co_await RunRound(std::exchange(queued_checks_, {}));
+  while (!queued_accounts_.empty()) co_await RunRound(std::exchange(queued_accounts_, {}));
   co_return {};
 }
 
-Task<> StreamLimiter::RunRound(CheckMap checks) {
+Task<> StreamLimiter::RunRound(std::set<std::string> accounts) {
   proto::FindStreams request;
-  for (const auto& [account, check] : checks) request.add_account_hashes(HashAccount(account));
+  for (const std::string& account : accounts) request.add_account_hashes(HashAccount(account));
   std::sort(request.mutable_account_hashes()->begin(), request.mutable_account_hashes()->end());
-  auto found = co_await directory_.SearchGroups(request, kGroupInterval);
+  auto found = co_await SearchGroups(context_, request, kGroupInterval);
 
-  std::map<std::string, AccountDirectory::RecordList> streams_by_account;
+  std::map<std::string, RecordList> streams_by_account;
   for (proto::StreamRecord& record : found->streams) {
     auto& streams = streams_by_account[record.ticket().account()];
     streams.push_back(std::move(record));
   }
   for (auto& [account, streams] : streams_by_account) {
-    const auto check = checks.find(account);
-    if (check == checks.end() || streams.size() <= check->second.max_streams) continue;
-    followups_.AddTask(RevokeExcessStreams(account, check->second, std::move(streams)));
+    if (MayExceedLimit(streams)) followups_.AddTask(RevokeExcessStreams(account, std::move(streams)));
   }
-  if (!found->completeness) followups_.AddTask(RetryChecks(std::move(checks)));
+  if (!found->completeness) ScheduleFullCheck();
   co_return {};
 }
 
 // A revocation is final, so it needs every stream that it counts to be confirmed.
-Task<> StreamLimiter::RevokeExcessStreams(std::string account, Check check, AccountDirectory::RecordList streams) {
+Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList streams) {
+  RecordList ended_streams;
+  if (std::ranges::any_of(streams, MayBeDuplicate)) {
+    // The viewer of a delayed admission may have come and gone in another stream.
+    proto::FindStreams request;
+    request.set_account(account);
+    request.set_includes_archive(true);
+    request.set_omits_buckets(true);
+    auto found = co_await SearchGroups(context_, request);
+    std::ranges::copy_if(found->streams, std::back_inserter(ended_streams), std::not_fn(IsStreamActive));
+  }
   auto confirmed = co_await directory_.ConfirmActiveStreams(std::move(streams));
   Result<> result = confirmed->completeness;
-  if (result && confirmed->streams.size() > check.max_streams) {
-    const auto first_excess = confirmed->streams.begin() + static_cast<ptrdiff_t>(check.max_streams);
-    result = co_await directory_.RevokeStreams(AccountDirectory::RecordList(first_excess, confirmed->streams.end()));
-  }
-  if (result) co_return {};
-  CheckMap checks;
-  checks[account] = check;
-  co_return co_await RetryChecks(std::move(checks));
-}
-
-Task<> StreamLimiter::RetryChecks(CheckMap checks) {
-  co_await SleepFor(loop_, kRetryDelay);
-  for (auto& [account, check] : checks) {
-    if (++check.failure_count < kMaxAttemptCount) queued_checks_.try_emplace(account, check);
-  }
-  StartRounds();
+  std::ranges::move(ended_streams, std::back_inserter(confirmed->streams));
+  if (result) result = co_await directory_.RevokeStreams(SelectExcessStreams(std::move(confirmed->streams)));
+  if (!result) ScheduleFullCheck();
   co_return {};
 }
 

@@ -1,40 +1,38 @@
 #pragma once
 
-#include <map>
+#include <set>
 #include <string>
 
 #include "headend/streams/account_directory.h"
 
 namespace stripecast {
 
-// Revokes an account's oldest active streams beyond the max_streams of its latest admission.
+// Revokes an account's oldest active streams beyond the max_streams of the one that started last. The stored records
+// decide, so a late or repeated check is harmless.
 //
 // A search asks every node, so one round searches for all accounts that were admitted during the previous one. The
 // number of requests is therefore independent of the rate of admissions. Not thread-safe.
 class StreamLimiter {
  public:
   // `directory` must outlive this object.
-  StreamLimiter(EventLoop& loop, AccountDirectory& directory) : loop_(loop), directory_(directory) {}
+  StreamLimiter(StreamContext context, AccountDirectory& directory);
 
   // Call it once `ticket` is stored, so that the last search after several concurrent admissions finds them all.
   void EnforceLimit(const proto::Ticket& ticket);
+  // Soon checks every account that has a limited stream in an owned group, and repeats that until it succeeds.
+  void ScheduleFullCheck();
 
  private:
-  struct Check {
-    size_t max_streams = 0;
-    int failure_count = 0;
-  };
-  using CheckMap = std::map<std::string, Check>;  // By account.
-
   void StartRounds();
   Task<> RunRounds();
-  Task<> RunRound(CheckMap checks);
-  Task<> RevokeExcessStreams(std::string account, Check check, AccountDirectory::RecordList streams);
-  Task<> RetryChecks(CheckMap checks);
+  Task<> RunRound(std::set<std::string> accounts);
+  Task<> RevokeExcessStreams(std::string account, RecordList streams);
+  Task<> QueueAccountsOfGroup(proto::GroupConfig config);
 
-  EventLoop& loop_;
+  StreamContext context_;
   AccountDirectory& directory_;
-  CheckMap queued_checks_;
+  std::set<std::string> queued_accounts_;
+  std::unique_ptr<Timer> full_check_timer_;
   TaskGroup followups_;
   TaskGroup rounds_;
 };

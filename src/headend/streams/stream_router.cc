@@ -28,6 +28,15 @@ uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
   return std::max<uint64_t>(epoch + 1, now.time_since_epoch().count());
 }
 
+struct StreamRouter::ReplicaSearch {
+  std::vector<proto::Ticket> candidates;
+  uint32_t requested_rendition = 0;  // That of the very first candidate.
+  proto::StreamRecord record;        // With the ticket of the current candidate.
+  std::optional<Error> refusal;      // The answer for an earlier one.
+  EpochGuard guard;
+  RecordCompletion done;
+};
+
 StreamRouter::StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally)
     : context_(context), topology_(topology), execute_locally_(std::move(execute_locally)) {}
 
@@ -76,18 +85,20 @@ double StreamRouter::GetLoadScore(GroupIndex group) const {
   return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
 }
 
-void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade, RecordCompletion done) {
+void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard,
+                                 RecordCompletion done) {
   proto::Ticket& ticket = *record.mutable_ticket();
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (!IsCurrentVersion(context_.catalog, ticket)) {
     // The head-end that took the request may have a later catalog.
-    return ConfirmCatalog([this, record, may_downgrade, done = std::move(done)](const Result<>& complete) mutable {
-      if (IsCurrentVersion(context_.catalog, record.ticket()))
-        return ReserveStream(std::move(record), may_downgrade, std::move(done));
-      if (!complete) return done(ForwardError(complete));
-      done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
-                     FormatId(TitleId{record.ticket().title_id()})));
-    });
+    return ConfirmCatalog(
+        [this, record, may_downgrade, guard, done = std::move(done)](const Result<>& complete) mutable {
+          if (IsCurrentVersion(context_.catalog, record.ticket()))
+            return ReserveStream(std::move(record), may_downgrade, std::move(guard), std::move(done));
+          if (!complete) return done(ForwardError(complete));
+          done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
+                         FormatId(TitleId{record.ticket().title_id()})));
+        });
   }
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
@@ -102,35 +113,48 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,
   if (candidates.empty())
     return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
   const uint32_t requested_rendition = candidates.front().rendition();
-  TryCandidates(std::move(candidates), requested_rendition, std::move(record), std::nullopt, std::move(done));
+  TryCandidates(std::make_unique<ReplicaSearch>(std::move(candidates), requested_rendition, std::move(record),
+                                                std::nullopt, std::move(guard), std::move(done)));
 }
 
-void StreamRouter::TryCandidates(std::vector<proto::Ticket> candidates, uint32_t requested_rendition,
-                                 proto::StreamRecord record, std::optional<Error> refusal, RecordCompletion done) {
-  proto::Ticket& ticket = *record.mutable_ticket();
-  candidates.front().set_resume_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
-  ticket = std::move(candidates.front());
-  candidates.erase(candidates.begin());
-  const GroupIndex group = ticket.group();
+void StreamRouter::TryCandidates(std::unique_ptr<ReplicaSearch> search) {
+  proto::Ticket& ticket = *search->record.mutable_ticket();
+  const uint64_t epoch = GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime());
+  ticket = std::move(search->candidates.front());
+  search->candidates.erase(search->candidates.begin());
+  ticket.set_resume_epoch(epoch);
+  if (ticket.start_epoch() == 0) ticket.set_start_epoch(epoch);
+  if (!search->guard) return SendReservation(std::move(search));
+  const EpochGuard guard = search->guard;
+  guard(proto::Ticket(ticket), [this, search = std::move(search)](const Result<>& guarded) mutable {
+    guarded ? SendReservation(std::move(search)) : search->done(ForwardError(guarded));
+  });
+}
 
+void StreamRouter::SendReservation(std::unique_ptr<ReplicaSearch> search) {
   proto::StreamOperation operation;
   operation.set_kind(proto::StreamOperation::RESERVE);
-  *operation.mutable_record() = record;
-  operation.set_is_last_replica(ticket.rendition() == requested_rendition &&
-                                (candidates.empty() || candidates.front().rendition() != requested_rendition));
-  auto handle_result = [=, this, candidates = std::move(candidates), record = std::move(record),
-                        refusal = std::move(refusal),
-                        done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
-    if (reserved) return done(std::move(reserved));
-    if (reserved.error().code == ErrorCode::kResourceExhausted) {
-      refusal = reserved.error();
-    } else {
-      std::erase_if(candidates, [group](const proto::Ticket& candidate) { return candidate.group() == group; });
-    }
-    if (candidates.empty()) return done(std::unexpected(refusal.value_or(reserved.error())));
-    TryCandidates(std::move(candidates), requested_rendition, std::move(record), std::move(refusal), std::move(done));
-  };
-  SendOperation(group, std::move(operation), std::move(handle_result));
+  *operation.mutable_record() = search->record;
+  const uint32_t rendition = search->record.ticket().rendition();
+  operation.set_is_last_replica(rendition == search->requested_rendition &&
+                                (search->candidates.empty() || search->candidates.front().rendition() != rendition));
+  const GroupIndex group = search->record.ticket().group();
+  SendOperation(
+      group, std::move(operation), [this, search = std::move(search)](Result<proto::StreamRecord> reserved) mutable {
+        reserved ? search->done(std::move(reserved)) : HandleReservationError(std::move(search), reserved.error());
+      });
+}
+
+void StreamRouter::HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error) {
+  if (error.code == ErrorCode::kPermissionDenied) return search->done(std::unexpected(error));
+  const GroupIndex group = search->record.ticket().group();
+  if (error.code == ErrorCode::kResourceExhausted) {
+    search->refusal = error;
+  } else {
+    std::erase_if(search->candidates, [group](const proto::Ticket& candidate) { return candidate.group() == group; });
+  }
+  if (search->candidates.empty()) return search->done(std::unexpected(search->refusal.value_or(error)));
+  TryCandidates(std::move(search));
 }
 
 void StreamRouter::SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done) {

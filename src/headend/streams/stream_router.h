@@ -13,6 +13,8 @@ namespace stripecast {
 class StreamRouter {
  public:
   using Executor = std::function<void(proto::StreamOperation, RecordCompletion)>;
+  // Runs before a ticket with a new resume epoch is sent to its group, which waits for its success.
+  using EpochGuard = std::function<void(const proto::Ticket&, Completion<>)>;
 
   // `execute_locally` gets the operations for groups that this head-end owns.
   StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally);
@@ -23,7 +25,8 @@ class StreamRouter {
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
   // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
-  void ReserveStream(proto::StreamRecord record, bool may_downgrade, RecordCompletion done);
+  // `guard` may be empty only for a stream that has no id yet.
+  void ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard, RecordCompletion done);
 
   // Sends `record` to its secondary groups. Returns it without the renditions of those that have no reservation for it.
   // Fails only if `record` is revoked and a group has not stored that.
@@ -36,12 +39,15 @@ class StreamRouter {
   void ConfirmGroup(GroupIndex group, Completion<> done);
 
  private:
+  // The state of one call of ReserveStream.
+  struct ReplicaSearch;
+
   void SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
-  // Tries the first of `candidates`, and then the others. `refusal` is the answer for an earlier one.
-  // `requested_rendition` is that of the very first.
-  void TryCandidates(std::vector<proto::Ticket> candidates, uint32_t requested_rendition, proto::StreamRecord record,
-                     std::optional<Error> refusal, RecordCompletion done);
+  // Tries the first of the remaining candidates, and then the others.
+  void TryCandidates(std::unique_ptr<ReplicaSearch> search);
+  void SendReservation(std::unique_ptr<ReplicaSearch> search);
+  void HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error);
 
   StreamContext context_;
   proto::Topology topology_;

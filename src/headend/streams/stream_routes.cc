@@ -3,9 +3,11 @@
 #include <bit>
 
 #include "base/refusal.h"
+#include "headend/streams/account_streams.h"
 #include "headend/streams/group_admission.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "headend/streams/url_signing.h"
 #include "protocol/experience.h"
 #include "protocol/proto_json.h"
 
@@ -16,7 +18,8 @@ using Operation = proto::StreamOperation;
 
 // A viewer needs its ticket to reconnect to a node while every head-end is down.
 constexpr Duration kTicketLifetime = 12h;
-constexpr size_t kMaxReferenceLength = 128;
+// A viewer's own generations stay below 2^48.
+constexpr int kGenerationOffsetShift = 48;
 
 // Returns the record of a new stream, without an id or a replica.
 Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const proto::AdmitRequest& request) {
@@ -41,6 +44,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_account(request.account());
   ticket.set_link_id(request.link_id());
+  ticket.set_issue_unix_ms(request.link_signed_unix_ms());
   ticket.set_max_streams(request.max_streams());
   ticket.set_title_id(title->title_id());
   ticket.set_title_version(version->version());
@@ -103,9 +107,26 @@ SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int6
   return 0;
 }
 
+// Returns where a resume would start: a stopped stream continues in the current version, which may be shorter.
+Duration GetResumePosition(const proto::TitleRecord* title, const proto::StreamRecord& record) {
+  Duration position(record.position_us());
+  const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
+  if (version == nullptr || version->version() == record.ticket().title_version() || IsStreamActive(record))
+    return position;
+  for (const auto& rendition : version->renditions()) position = std::min(position, Duration(rendition.duration_us()));
+  return position;
+}
+
+// Returns Ticket.generation_offset. A second grant of one resume epoch may go to a new process, which numbers its
+// reports from 0. The sessions of an adaptive viewer keep their earlier tickets, so its renewal must not outrank those.
+uint64_t GetGenerationOffset(const proto::StreamRecord& record, bool is_renewal) {
+  const bool may_restart = record.sequence() > 0 && !(is_renewal && record.ticket().is_adaptive());
+  return ((record.generation() >> kGenerationOffsetShift) + (may_restart ? 1 : 0)) << kGenerationOffsetShift;
+}
+
 const char* GetStateName(const proto::StreamRecord& record) {
   if (record.is_revoked()) return "revoked";
-  if (!HasReservation(record, record.ticket().group())) return "stopped";
+  if (!IsStreamActive(record)) return "stopped";
   return record.is_paused() ? "paused" : "playing";
 }
 
@@ -131,9 +152,10 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
     SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call)));
   });
-  api.AddRoute(
-      "POST", {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover"}}, Role::kBackend,
-      [this](const ApiCall& call) { SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_)); });
+  api.AddRoute("POST", {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover", "is_stopping"}},
+               Role::kBackend, [this](const ApiCall& call) {
+                 SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_, /*is_renewal=*/true));
+               });
 }
 
 void StreamRoutes::HandleAdmission(const ApiCall& call) {
@@ -152,8 +174,12 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
 void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
   RecordCompletion done = ReplyWithGrant(call, admission_count_);
   if (request.idempotency_key().empty()) {
-    return router_.ReserveStream(std::move(record), /*may_downgrade=*/true, std::move(done));
+    // A replica that answers too late leaves a second stream, as does a repetition by the client.
+    const uint64_t admission_id = request.admission_id() != 0 ? request.admission_id() : context_.loop.GenerateRandom();
+    if (!request.account().empty()) record.mutable_ticket()->set_admission_id(admission_id);
+    return router_.ReserveStream(std::move(record), /*may_downgrade=*/true, /*guard=*/nullptr, std::move(done));
   }
+  record.mutable_ticket()->set_admission_id(request.admission_id());
   // Every head-end derives the same id, so the owner of its home group sees all repetitions.
   const GroupIndex home_group = GetTitleHomeGroup(*context_.catalog.FindByName(request.title()));
   const Json key = {request.idempotency_key(), request.account(), record.ticket().title_id(), request.rendition()};
@@ -178,6 +204,9 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto is_takeover = call.GetField<bool>("is_takeover", false);
     if (!is_takeover) return call.Fail(ForwardError(is_takeover));
     operation.set_is_takeover(*is_takeover);
+    const auto is_stopping = call.GetField<bool>("is_stopping", false);
+    if (!is_stopping) return call.Fail(ForwardError(is_stopping));
+    record.mutable_ticket()->set_is_stopping(*is_stopping);
   } else if (kind == Operation::RESUME) {
     proto::ResumeRequest request;
     if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
@@ -186,6 +215,10 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
     record.mutable_ticket()->set_has_separate_audio(request.has_separate_audio());
     record.mutable_ticket()->set_needs_any_two_renditions(request.needs_any_two_renditions());
+    record.mutable_ticket()->set_link_id(request.link_id());
+    record.mutable_ticket()->set_issue_unix_ms(request.link_signed_unix_ms());
+    record.mutable_ticket()->set_max_streams(request.max_streams());
+    operation.set_has_max_streams(call.body().contains("max_streams"));
     record.set_viewer_epoch(request.viewer_epoch());
   }
   router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));
@@ -198,8 +231,9 @@ RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
   };
 }
 
-RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
-  return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
+RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count,
+                                              bool is_renewal) {
+  return SynchronizeGroups([this, call, &success_count, is_renewal](Result<proto::StreamRecord> record) {
     if (const auto refusal = record ? std::nullopt : record.error().refusal) {
       GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
       return call.Fail(ForwardError(record), refusal->retry_delay);
@@ -213,6 +247,7 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
           MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title"));
     }
     if (!ticket.is_adaptive()) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
+    ticket.set_generation_offset(GetGenerationOffset(*record, is_renewal));
     ticket.set_expiry_unix_s((context_.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
     const proto::TitleInfo& version =
         *FindVersion(*context_.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
@@ -224,7 +259,7 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
     const StripeMap map{static_cast<uint32_t>(view->config.slots_size()), ticket.seed(), rendition->unit_count()};
     grant.set_deferrable_slots(EstimateDeferrableSlots(map, record->position_us(), rendition->duration_us()));
-    grant.set_start_s(ToSeconds(Duration(record->position_us())));
+    grant.set_start_s(ToSeconds(Duration(std::min(record->position_us(), rendition->duration_us()))));
     grant.set_bits_per_second(GetMeanBitrate(*rendition));
     grant.set_rendition_count(version.renditions_size());
     Json response = ConvertMessageToJson(grant);
@@ -238,6 +273,9 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
 RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
   return [this, call](const Result<proto::StreamRecord>& record) {
     if (!record) return call.Fail(ForwardError(record));
+    if (!record->is_revoked() && context_.catalog.FindById(TitleId{record->ticket().title_id()}) == nullptr) {
+      if (const auto complete = context_.catalog.CheckComplete(); !complete) return call.Fail(ForwardError(complete));
+    }
     call.Reply(DescribeStream(context_.catalog, *record));
   };
 }
@@ -248,11 +286,12 @@ Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& recor
   info.set_stream_id(ticket.stream_id());
   info.set_account(ticket.account());
   info.set_title_id(ticket.title_id());
-  if (const auto* title = catalog.FindById(TitleId{ticket.title_id()})) info.set_title(title->name());
+  const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
+  if (title != nullptr) info.set_title(title->name());
   info.set_title_version(ticket.title_version());
   info.set_rendition(ticket.rendition());
   info.set_group(ticket.group());
-  info.set_position_s(ToSeconds(Duration(record.position_us())));
+  info.set_position_s(ToSeconds(GetResumePosition(title, record)));
   info.set_state(GetStateName(record));
   info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
   info.set_viewer_epoch(record.viewer_epoch());

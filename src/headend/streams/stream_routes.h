@@ -21,7 +21,7 @@ class StreamRoutes {
 
   // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
   RecordCompletion SynchronizeGroups(RecordCompletion done);
-  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
+  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count, bool is_renewal = false);
   RecordCompletion ReplyWithInfo(const ApiCall& call);
 
   StreamContext context_;

@@ -29,13 +29,15 @@ struct OwnedGroup {
   OwnedGroup(StreamContext context, StreamRouter& router, GroupIndex group)
       : quorum(context, group),
         admission(context, quorum),
-        coordinator(context, router, quorum, admission),
+        revocations(context, quorum),
+        coordinator(context, router, quorum, admission, revocations),
         experience(context, group),
         exporter(context, group,
                  [this] { return completions.empty() && admission.GetStatus().admitted_viewers() == 0; }) {}
 
   PositionQuorum quorum;
   GroupAdmission admission;
+  GroupRevocations revocations;
   StreamCoordinator coordinator;
   ExperienceCollector experience;
   PositionExporter exporter;
@@ -51,7 +53,7 @@ class StreamServiceImpl final : public StreamService {
         router_(context_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_),
         accounts_(context_, router_),
-        account_routes_(headend.api, context_, accounts_) {
+        account_routes_(headend, context_, router_, accounts_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
           ExecuteOperation(std::move(operation), [responder](const Result<proto::StreamRecord>& record) {
@@ -85,13 +87,14 @@ class StreamServiceImpl final : public StreamService {
  private:
   OwnedGroup* FindRecoveredGroup(GroupIndex index) {
     const auto group = groups_.find(index);
-    return group != groups_.end() && group->second.admission.IsRecovered() ? &group->second : nullptr;
+    if (group == groups_.end()) return nullptr;
+    return group->second.admission.IsRecovered() && group->second.revocations.is_loaded() ? &group->second : nullptr;
   }
 
   void HandleOwnership(GroupIndex index, bool is_owned) {
     if (is_owned) {
       groups_.try_emplace(index, context_, router_, index);
-      return;
+      return limiter_.ScheduleFullCheck();  // The previous owner's checks may be unfinished.
     }
     auto completions = std::move(groups_.at(index).completions);
     groups_.erase(index);
@@ -102,11 +105,14 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    const bool is_reservation = operation.kind() == proto::StreamOperation::RESERVE;
+    const bool may_activate =
+        operation.kind() != proto::StreamOperation::LOOK_UP && operation.kind() != proto::StreamOperation::SYNCHRONIZE;
+    const GroupIndex index = operation.group();
     group->coordinator.ExecuteOperation(std::move(operation), [=, this](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
-      if (record && is_reservation) limiter_.EnforceLimit(record->ticket());
+      if (record && may_activate && record->ticket().group() == index && IsStreamActive(*record))
+        limiter_.EnforceLimit(record->ticket());
       completion(std::move(record));
     });
   }
@@ -116,7 +122,7 @@ class StreamServiceImpl final : public StreamService {
   StreamRouter router_;
   StreamRoutes routes_;
   AccountDirectory accounts_;
-  StreamLimiter limiter_{context_.loop, accounts_};
+  StreamLimiter limiter_{context_, accounts_};
   AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
 };

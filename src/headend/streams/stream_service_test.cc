@@ -1,140 +1,8 @@
-#include <gtest/gtest.h>
-
-#include "client/api/headend_client.h"
-#include "client/api/stream_api.h"
-#include "headend/streams/stream_test_servers.h"
-#include "protocol/proto_json.h"
+#include "headend/streams/stream_test_fixture.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
-
-constexpr SlotIndex kGroupSize = 8;
-constexpr SlotMask kAllSlots = 0xFF;
-
-// Two groups with one head-end each. The client talks to head-end 1; at first only group 0 serves the title.
-class StreamServiceTest : public testing::Test {
- protected:
-  void SetUp() override {
-    catalog.title.set_name("film");
-    catalog.title.set_current_version(1);
-    proto::TitleInfo& version = *catalog.title.add_versions();
-    version.set_version(1);
-    version.add_renditions()->set_duration_us(6000'000'000);
-    version.mutable_renditions(0)->set_unit_count(3000);
-    version.mutable_renditions(0)->set_data_bytes(3000'000'000);
-    for (GroupIndex group = 0; group < configs.size(); ++group) {
-      headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog);
-      AddGroup(group);
-    }
-    SetServingGroup(0);
-    SetOwner(0, 0);
-    SetOwner(1, 1);
-  }
-
-  void AddGroup(GroupIndex group) {
-    proto::ReplicaRecord& replica = *catalog.title.add_replicas();
-    replica.set_version(1);
-    replica.mutable_info()->set_group(group);
-    replica.mutable_info()->set_replica_id(group + 1);
-    configs[group].set_group(group);
-    configs[group].set_group_id(group + 1);
-    for (SlotIndex slot = 0; slot < group_size; ++slot) {
-      proto::SlotAssignment& assignment = *configs[group].add_slots();
-      assignment.set_node_name(fmt::format("node-{}-{}", group, slot));
-      assignment.set_internal_address(assignment.node_name() + ":1");
-    }
-    for (SlotIndex slot = 0; slot < group_size; ++slot) nodes[group][slot].emplace(world, keys, configs[group], slot);
-  }
-
-  void SetServingGroup(int group) {
-    catalog.title.mutable_replicas(group)->set_state(proto::REPLICA_STATE_SERVING);
-    catalog.title.mutable_replicas(1 - group)->set_state(proto::REPLICA_STATE_RETIRING);
-  }
-
-  void SetOwner(GroupIndex group, size_t headend, bool informs_other = true) {
-    proto::GroupOwner& owner = *configs[group].mutable_owner();
-    owner.set_name(fmt::format("headend-{}", headend));
-    owner.set_rpc_address(owner.name() + ":1");
-    owner.set_term(owner.term() + 1);
-    headends[headend]->InstallConfig(configs[group]);
-    if (informs_other) headends[1 - headend]->InstallConfig(configs[group]);
-    world.RunFor(1s);
-  }
-
-  // Cuts the power of nodes of group 0 and starts them again, on the disk that `get_disk` returns if it is set.
-  void RestartNodes(SlotMask slots, const std::function<SimulatedFileSystem(SlotIndex)>& get_disk = nullptr) {
-    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
-      if (!HasSlot(slots, slot)) continue;
-      nodes[0][slot]->process.CutPower();
-      if (get_disk) nodes[0][slot]->process.host().file_system = get_disk(slot);
-      nodes[0][slot].emplace(world, keys, configs[0], slot);
-    }
-  }
-
-  Result<Admission> AdmitStream(const std::string& idempotency_key = "") {
-    const AdmissionRequest request{
-        .title = "film", .start_time = next_start_time += 20s, .idempotency_key = idempotency_key};
-    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
-  }
-  Result<Admission> ResumeStream(const Admission& admission) {
-    return world.Await<Admission>([&](auto done) { api.ResumeStream(admission.stream_id, done); });
-  }
-  Result<StreamGrant> RenewTicket(const StreamGrant& grant) {
-    return world.Await<StreamGrant>([&](auto done) { api.CreateGrantRenewer()(grant.ticket, done); });
-  }
-  // Returns the request of a client that has looked up the stream before its first resume.
-  static ApiRequest MakeResumeRequest(const Admission& admission) {
-    return {"POST",
-            fmt::format("/v1/streams/{}/resume", FormatId(admission.stream_id)),
-            {{"client_id", "0000000000000001"}, {"sequence", 1}, {"viewer_epoch", 1}}};
-  }
-  Result<Json> SendRequest(const ApiRequest& request) {
-    return world.Await<Json>([&](auto done) { client->Call(request, done); });
-  }
-  size_t FillGroup() {
-    size_t stream_count = 0;
-    for (auto admission = AdmitStream(); admission; admission = AdmitStream(), ++stream_count) AttachViewer(*admission);
-    return stream_count;
-  }
-
-  static proto::Ticket ReadTicket(const StreamGrant& grant) { return *ReadUnverifiedTicket(grant.ticket); }
-  Result<AttachmentId> AttachViewer(const StreamGrant& grant) {
-    return nodes[ReadTicket(grant).group()][7]->positions->AttachViewer(ReadTicket(grant));
-  }
-  void AttachAndReport(const StreamGrant& grant, const PositionReport& report) {
-    nodes[0][7]->positions->RecordPosition(AttachViewer(grant).value(), ReadTicket(grant), report, nullptr);
-  }
-  // Uses a temporary connection to each of `slots`.
-  void ReportPosition(const StreamGrant& grant, PositionReport report, SlotMask slots = kAllSlots) {
-    report.sequence = ++last_sequence;
-    const proto::Ticket ticket = ReadTicket(grant);
-    for (SlotIndex slot = 0; slot < kGroupSize; ++slot) {
-      if (!HasSlot(slots, slot)) continue;
-      PositionService& positions = *nodes[ticket.group()][slot]->positions;
-      const AttachmentId id = positions.AttachViewer(ticket).value();
-      positions.RecordPosition(id, ticket, report, nullptr);
-      positions.DetachViewer(id);
-    }
-    world.RunFor(500ms);
-  }
-  uint32_t CountReservations(size_t headend = 0, GroupIndex group = 0) {
-    return headends[headend]->get_status(group).admitted_viewers();
-  }
-
-  SlotIndex group_size = kGroupSize;
-  SimulatedWorld world;
-  KeyRing keys = KeyRing::Generate();
-  TestCatalog catalog;
-  std::array<proto::GroupConfig, 2> configs;
-  std::array<std::array<std::optional<TestNode>, kGroupSize>, 2> nodes;
-  std::array<std::optional<TestHeadend>, 2> headends;
-  SimulatedProcess client_process{world, "client"};
-  std::unique_ptr<HeadendClient> client =
-      HeadendClient::Create(client_process.runtime(), {"headend-1:2"}, IssueToken(keys, Role::kBackend));
-  StreamApi api{*client};
-  Duration next_start_time{};
-  uint64_t last_sequence = 0;
-};
 
 TEST_F(StreamServiceTest, AResumeKeepsItsReservationWhileTheCatalogIsRestored) {
   const Admission admission = AdmitStream().value();
@@ -224,34 +92,34 @@ TEST_F(StreamServiceTest, ResumeOfACrashedClientDoesNotEvictALaterViewer) {
   }
 }
 
-TEST_F(StreamServiceTest, TwoStaleDisksAlsoCopyFromTheLastPeer) {
+TEST_F(StreamServiceTest, ThreeStaleDisksAlsoCopyFromTheLastPeer) {
   const Admission admission = AdmitStream().value();
   const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
-  ReportPosition(admission, {.media_time = 500s}, 0b111);
-  nodes[0][2]->process.SetPaused(true);
-  RestartNodes(0b011, [&](SlotIndex) { return stale_disk.CreateSnapshot(); });
+  ReportPosition(admission, {.media_time = 500s}, 0b1111);
+  nodes[0][3]->process.SetPaused(true);
+  RestartNodes(0b0111, [&](SlotIndex) { return stale_disk.CreateSnapshot(); });
   world.RunFor(1s);
-  nodes[0][2]->process.SetPaused(false);
+  nodes[0][3]->process.SetPaused(false);
   world.RunFor(1s);
-  nodes[0][2].reset();
+  nodes[0][3].reset();
   EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 
 TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
   for (int round = 0; round < 12; ++round) {
     std::vector<SlotIndex> quorum;
-    while (quorum.size() < 3) {
+    while (quorum.size() < GetPositionWriteQuorum(kGroupSize)) {
       const auto slot = static_cast<SlotIndex>(world.random().DrawInteger(0, kGroupSize - 1));
       if (std::ranges::count(quorum, slot) == 0) quorum.push_back(slot);
     }
     const SlotMask stale_slots = GetSlotBit(quorum[0]) | GetSlotBit(quorum[1]);
-    const SlotMask quorum_slots = stale_slots | GetSlotBit(quorum[2]);
+    const SlotMask quorum_slots = stale_slots | GetSlotBit(quorum[2]) | GetSlotBit(quorum[3]);
     const Admission admission = AdmitStream().value();
     std::map<SlotIndex, SimulatedFileSystem> old_disks;
     for (const SlotIndex slot : quorum) old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
     ReportPosition(admission, {.generation = 1, .media_time = 2s}, quorum_slots);
 
-    nodes[0][quorum[2]].reset();
+    for (const size_t index : {2, 3}) nodes[0][quorum[index]].reset();
     RestartNodes(stale_slots, [&](SlotIndex slot) { return old_disks[slot]; });
     RestartNodes(world.random().DrawInteger(0, kAllSlots) & ~quorum_slots);
     const Result<Admission> early_resume = ResumeStream(admission);
@@ -259,11 +127,13 @@ TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
     nodes[0][quorum[2]].emplace(world, keys, configs[0], quorum[2]);
     const Admission resumed = ResumeStream(admission).value();
     EXPECT_EQ(resumed.start_time, 2s);
+    nodes[0][quorum[3]].emplace(world, keys, configs[0], quorum[3]);
+    world.RunFor(1s);
     ReportPosition(resumed, {.is_closed = true});
   }
 }
 
-TEST_F(StreamServiceTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDead) {
+TEST_F(StreamServiceTest, ServesAllStreamsAfterAPowerLossWithOneNodeDead) {
   const Admission playing = AdmitStream().value();
   const Admission idle = AdmitStream().value();
   nodes[0][1].reset();
@@ -272,16 +142,8 @@ TEST_F(StreamServiceTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDe
   ReportPosition(playing, {.media_time = 500s}, 0xFD);
   EXPECT_EQ(ResumeStream(playing).value().start_time, 500s);
   EXPECT_TRUE(AdmitStream("order-1"));
-
-  world.GetHost("node-0-1").file_system = {};
-  nodes[0][1].emplace(world, keys, configs[0], 1);
   EXPECT_EQ(ResumeStream(idle).value().start_time, idle.start_time);
 }
-
-class GroupOfThreeTest : public StreamServiceTest {
- protected:
-  GroupOfThreeTest() { group_size = 3; }
-};
 
 TEST_F(GroupOfThreeTest, StaleDiskAlsoCopiesFromTheSlowerPeer) {
   for (const Duration outage : {1s, 20s}) {
@@ -490,15 +352,10 @@ TEST_F(StreamServiceTest, StreamMovesBetweenGroupsAndOutlivesItsHomeGroup) {
     EXPECT_EQ(admission.group.group(), group);
     EXPECT_EQ(admission.start_time, position);
   }
-  const auto try_removal = [&] {
-    for (int attempt = 0; attempt < 5 && !headends[0]->check_removal(0); ++attempt) world.RunFor(200ms);
-    return headends[0]->check_removal(0);
-  };
-  EXPECT_FALSE(try_removal());
+  EXPECT_FALSE(PrepareRemoval());
   ReportPosition(admission, {.media_time = 2s, .is_closed = true});
-  ASSERT_TRUE(try_removal());
-  for (auto& headend : headends) headend->InstallConfig({});
-  for (auto& node : nodes[0]) node.reset();
+  ASSERT_TRUE(PrepareRemoval());
+  RemoveGroup(0);
   SetServingGroup(1);
   EXPECT_EQ(ResumeStream(admission).value().start_time, 2s);
 }
@@ -560,6 +417,75 @@ TEST_F(StreamServiceTest, AStreamLimitIgnoresAnEndedStreamThatANodeStillReports)
   admit_stream(2);
   world.RunFor(1s);
   EXPECT_EQ(nodes[0][7]->evictions[playing.stream_id], ErrorCode::kPermissionDenied);
+}
+
+TEST_F(StreamServiceTest, AViewerThatRestartsFromASecondGrantOfOneEpochStoresItsPositions) {
+  const Admission first = AdmitStream("order-1").value();
+  ReportPosition(first, {.generation = 7, .media_time = 500s});
+  last_sequence = 0;
+  ReportPosition(AdmitStream("order-1").value(), {.generation = 1, .media_time = 20s});
+  EXPECT_EQ(LookUpStream(first).value().position_s(), 20);
+  last_sequence = 0;
+  ReportPosition(RenewTicket(first).value(), {.media_time = 40s});
+  EXPECT_EQ(LookUpStream(first).value().position_s(), 40);
+}
+
+TEST_F(StreamServiceTest, ADeposedOwnersReservationInAnotherGroupOverwritesNoPosition) {
+  for (Duration pause_delay{}; pause_delay < 8ms; pause_delay += 100us) {
+    SetServingGroup(0);
+    SetOwner(0, 0);
+    const Admission admission = AdmitStream().value();
+    ReportPosition(admission, {.media_time = 100s, .is_closed = true});
+    SetServingGroup(1);
+    SimulatedProcess process(world, "other-client");
+    const auto other_client =
+        HeadendClient::Create(process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
+    other_client->Call(MakeResumeRequest(admission), [](const ApiResult&) {});
+    world.RunFor(pause_delay);
+    headends[0]->process.SetPaused(true);
+    headends[0]->process.loop().ShiftWallClock(3min);
+    process.CutPower();
+    SetOwner(0, 1, /*informs_other=*/false);
+    ReportPosition(ResumeStream(admission).value(), {.generation = 1, .media_time = 10s, .is_closed = true});
+
+    headends[0]->process.SetPaused(false);
+    world.RunFor(1s);
+    ASSERT_EQ(LookUpStream(admission).value().position_s(), 10) << "after a pause at " << pause_delay.count() << " us";
+    headends[0]->process.loop().ShiftWallClock(-3min);
+  }
+}
+
+TEST_F(StreamServiceTest, RecordsStayFrozenUntilEtcdTellsWhetherTheGroupWasRemoved) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  ASSERT_TRUE(PrepareRemoval());
+  catalog.is_etcd_reachable = false;
+  world.RunFor(1min);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+  configs[0].set_is_draining(true);
+  SetOwner(0, 1);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kUnavailable);
+  catalog.is_etcd_reachable = true;
+  EXPECT_TRUE(ResumeStream(admission));
+}
+
+TEST_F(StreamServiceTest, AStreamOutlivesItsAbandonedHomeGroup) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 50s, .is_closed = true});
+  SetServingGroup(1);
+  ReportPosition(ResumeStream(admission).value(), {.generation = 1, .media_time = 10s});
+  RemoveGroup(0);
+  EXPECT_EQ(LookUpStream(admission).value().position_s(), 10);
+}
+
+TEST_F(StreamServiceTest, APointerToAnAbandonedGroupIsNoPosition) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 50s, .is_closed = true});
+  SetServingGroup(1);
+  ReportPosition(ResumeStream(admission).value(), {.generation = 1, .media_time = 10s});
+  RemoveGroup(1);
+  SetServingGroup(0);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kNotFound);
 }
 
 TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {

@@ -1,4 +1,4 @@
-// Simulated servers for stream_service_test.cc. They run the real stream and position services; the test sets their
+// Simulated servers for stream_test_fixture.h. They run the real stream and position services; the test sets their
 // group configurations and catalog directly.
 #pragma once
 
@@ -24,7 +24,7 @@ struct TestNode : TestServer, Membership {
   TestNode(SimulatedWorld& world, const KeyRing& keys, const proto::GroupConfig& config, SlotIndex slot)
       : TestServer(world, config.slots(static_cast<int>(slot)).node_name(), keys), config(config), slot(slot) {
     positions = PositionService::Open({process.runtime(), process.disk(), options, keys, *rpc_server, *rpc_client},
-                                      *this, [](const Result<>& opened) { opened.value(); });
+                                      *this, stamp, [](const Result<>& opened) { opened.value(); });
     positions->SetEvictionHandler([this](StreamId id, uint64_t, const Error& error) { evictions[id] = error.code; });
   }
 
@@ -44,6 +44,7 @@ struct TestNode : TestServer, Membership {
   const proto::GroupConfig& config;
   SlotIndex slot;
   NodeOptions options;
+  proto::CatalogStamp stamp;
   std::map<StreamId, ErrorCode> evictions;
   std::unique_ptr<PositionService> positions;
 };
@@ -57,6 +58,7 @@ struct TestCatalog : CatalogView {
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId) const override { return &title; }
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId) const override { return &title; }
   void Refresh(Completion<> done) override {
+    if (!is_etcd_reachable) return done(MakeError(ErrorCode::kUnavailable, "etcd does not answer"));
     if (restored_title) title = *restored_title;
     title.set_current_version(title.versions_size());
     done({});
@@ -65,6 +67,7 @@ struct TestCatalog : CatalogView {
   proto::TitleRecord title;
   std::optional<proto::TitleRecord> restored_title;  // Replaces `title` at each refresh.
   bool is_restored = true;
+  bool is_etcd_reachable = true;
 };
 
 struct TestHeadend : TestServer, ClusterView {

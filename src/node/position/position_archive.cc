@@ -6,9 +6,6 @@
 
 #include <bit>
 #include <optional>
-#include <set>
-
-#include "node/position/position_frame.h"
 
 namespace stripecast {
 namespace {
@@ -24,12 +21,16 @@ size_t GetIdFilterIndex(StreamId id) {
   return (std::to_underlying(id) >> (64 - kBitCount)) % kIdFilterSize;
 }
 
-std::vector<uint32_t> HashAccounts(const StreamRecordMap& records) {
-  std::set<uint32_t> hashes;
-  for (const auto& [id, record] : records) {
-    hashes.insert({HashAccount(record.ticket().account()), static_cast<uint32_t>(record.ticket().link_id())});
+std::vector<uint32_t> HashAccounts(const std::vector<EncodedRecord>& records) {
+  std::vector<uint32_t> hashes;
+  for (const EncodedRecord& record : records) {
+    hashes.push_back(HashAccount(record.account));
+    for (const uint64_t link_id : record.link_ids) {
+      if (link_id != 0) hashes.push_back(static_cast<uint32_t>(link_id));
+    }
   }
-  return {hashes.begin(), hashes.end()};
+  std::ranges::sort(hashes);
+  return {hashes.begin(), std::unique(hashes.begin(), hashes.end())};
 }
 
 std::string GetFilePath(uint32_t file_index) {
@@ -44,16 +45,6 @@ std::optional<uint32_t> ParseFileNumber(absl::string_view name, absl::string_vie
   if (!absl::ConsumePrefix(&name, prefix) || !absl::SimpleAtoi(name, &number) || number >= file_count)
     return std::nullopt;
   return number;
-}
-
-Result<StreamRecordMap> DecodeFile(const Result<Buffer>& file) {
-  if (!file) return ForwardError(file);
-  ByteSpan bytes = file->span();
-  auto frame = ConsumePositionFrame(bytes);
-  if (!frame) return ForwardError(frame);
-  StreamRecordMap records;
-  for (auto& record : *frame->mutable_records()) records[GetStreamId(record)].Swap(&record);
-  return records;
 }
 
 }  // namespace
@@ -101,68 +92,108 @@ bool PositionArchive::MayHaveMatch(FileId file, const proto::FindStreams& reques
           std::ranges::binary_search(hashes->second, static_cast<uint32_t>(request.link_id())));
 }
 
+void PositionArchive::ReadFile(FileId file, RecordFilter filter, FileCompletion done) {
+  QueueOperation({.file_index = std::to_underlying(file), .filter = std::move(filter), .done = std::move(done)});
+}
+
 void PositionArchive::UpdateFile(FileId file, Update update, FileCompletion done) {
-  operations_.push_back({std::to_underlying(file), std::move(update), std::move(done)});
+  QueueOperation({.file_index = std::to_underlying(file), .update = std::move(update), .done = std::move(done)});
+}
+
+void PositionArchive::QueueOperation(Operation operation) {
+  operations_.push_back(std::move(operation));
   if (operations_.size() == 1) StartOperation();
 }
 
 void PositionArchive::StartOperation() {
   const uint32_t file_index = operations_.front().file_index;
-  if (!stored_files_[file_index]) return loop_.Post(lifetime_.Bind([this] { ApplyUpdate({}); }));
+  if (!stored_files_[file_index]) return loop_.Post(lifetime_.Bind([this] { ContinueOperation({}); }));
   disk_.ReadFile(GetFilePath(file_index), lifetime_.Bind([this, file_index](const Result<Buffer>& file) {
-    auto records = DecodeFile(file);
-    if (records) return ApplyUpdate(std::move(*records));
+    const auto records = file ? ListEncodedRecords(file->span()) : ForwardError(file);
+    if (records && !account_hashes_.contains(file_index)) IndexFile(file_index, *records);
+    if (records) return ContinueOperation(*records);
     spdlog::error("cannot read {}: {}", GetFilePath(file_index), records.error().message);
     if (records.error().code == ErrorCode::kDataLoss || records.error().code == ErrorCode::kNotFound) {
       stored_files_.reset(file_index);
       on_data_loss_();
     }
-    FinishOperation(std::move(records));
+    FinishOperation(ForwardError(records));
   }));
 }
 
-void PositionArchive::ApplyUpdate(StreamRecordMap records) {
-  Operation& operation = operations_.front();
-  bool has_changed = false;
-  for (const auto& [id, record] : operation.update.merged_records)
-    has_changed |= MergeStreamRecord(record, records[id]);
+void PositionArchive::ContinueOperation(const std::vector<EncodedRecord>& records) {
+  if (operations_.front().filter) return FinishReads(records);
+  auto decoded = DecodeRecords(records, [](const EncodedRecord&) { return true; });
+  if (!decoded) return FinishOperation(decoded);
+  const bool has_expired_records = decoded->size() < records.size();
+  ApplyUpdate(std::move(*decoded), has_expired_records);
+}
+
+Result<StreamRecordMap> PositionArchive::DecodeRecords(const std::vector<EncodedRecord>& records,
+                                                       const RecordFilter& filter) const {
   const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
+  StreamRecordMap decoded;
+  for (const EncodedRecord& encoded : records) {
+    if (!filter(encoded)) continue;
+    proto::StreamRecord record;
+    if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
+      return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
+    }
+    if (GetUpdateTime(record) >= oldest_time) decoded[encoded.id].Swap(&record);
+  }
+  return decoded;
+}
+
+void PositionArchive::IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records) {
+  account_hashes_[file_index] = HashAccounts(records);
+  if (file_index >= kRecentFileCount) return;
+  id_filters_[file_index].assign(kIdFilterSize, false);
+  for (const EncodedRecord& record : records) id_filters_[file_index][GetIdFilterIndex(record.id)] = true;
+}
+
+void PositionArchive::FinishReads(const std::vector<EncodedRecord>& records) {
+  const uint32_t file_index = operations_.front().file_index;
+  std::list<Operation> reads;
+  for (auto next = operations_.begin(); next != operations_.end();) {
+    const auto operation = next++;
+    if (operation->filter && operation->file_index == file_index) reads.splice(reads.end(), operations_, operation);
+  }
+  if (!operations_.empty()) StartOperation();
+  for (Operation& read : reads) read.done(DecodeRecords(records, read.filter));
+}
+
+void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_records) {
+  Operation& operation = operations_.front();
+  const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
+  bool has_changed = false;
+  for (const auto& [id, record] : operation.update.merged_records) {
+    if (records.contains(id) || GetUpdateTime(record) >= oldest_time)
+      has_changed |= MergeStreamRecord(record, records[id]);
+  }
   const auto should_remove = [&](const StreamRecordMap::value_type& entry) {
     const auto removed = operation.update.removed_records.find(entry.first);
-    return GetUpdateTime(entry.second) < oldest_time ||
-           (removed != operation.update.removed_records.end() && !MergeStreamRecord(entry.second, removed->second));
+    return removed != operation.update.removed_records.end() && !MergeStreamRecord(entry.second, removed->second);
   };
   has_changed |= std::erase_if(records, should_remove) > 0;
-  if (!has_changed) return FinishOperation(std::move(records));
+  if (!has_changed && !has_expired_records) return FinishOperation(std::move(records));
 
   std::vector<const proto::StreamRecord*> frame_records;
   for (const auto& [id, record] : records) frame_records.push_back(&record);
-  ReplaceFile(disk_, GetFilePath(operation.file_index),
-              Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records))),
-              lifetime_.Bind([this, records = std::move(records)](const Result<>& replaced) mutable {
-                if (!replaced) return FinishOperation(ForwardError(replaced));
+  const Buffer file = Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records)));
+  ReplaceFile(disk_, GetFilePath(operation.file_index), file,
+              lifetime_.Bind([this, file, has_changed, records = std::move(records)](const Result<>& replaced) mutable {
+                if (!replaced && has_changed) return FinishOperation(ForwardError(replaced));
                 stored_files_.set(operations_.front().file_index);
+                IndexFile(operations_.front().file_index, ListEncodedRecords(file.span()).value());
                 FinishOperation(std::move(records));
               }));
 }
 
-void PositionArchive::FinishOperation(Result<StreamRecordMap> result) {
-  const uint32_t file_index = operations_.front().file_index;
-  if (result && stored_files_[file_index]) account_hashes_[file_index] = HashAccounts(*result);
-  if (result && file_index < kRecentFileCount) {
-    id_filters_[file_index].assign(kIdFilterSize, false);
-    for (const auto& [id, record] : *result) id_filters_[file_index][GetIdFilterIndex(id)] = true;
-  }
-  std::vector<FileCompletion> completions;
-  for (Operation& operation : operations_) {
-    const bool is_read = operation.update.merged_records.empty() && operation.update.removed_records.empty();
-    if (completions.empty() || (result && is_read && operation.file_index == file_index)) {
-      completions.push_back(std::exchange(operation.done, nullptr));
-    }
-  }
-  std::erase_if(operations_, [](const Operation& operation) { return !operation.done; });
+void PositionArchive::FinishOperation(const Result<StreamRecordMap>& result) {
+  FileCompletion done = std::move(operations_.front().done);
+  operations_.pop_front();
   if (!operations_.empty()) StartOperation();
-  for (FileCompletion& done : completions) done(result);
+  done(result);
 }
 
 }  // namespace stripecast

@@ -2,11 +2,13 @@
 
 #include <array>
 #include <bitset>
+#include <functional>
 #include <list>
 #include <vector>
 
 #include "io/disk.h"
 #include "io/event_loop.h"
+#include "node/position/position_frame.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
@@ -14,13 +16,14 @@ namespace stripecast {
 // The records of idle streams: two hash tables on disk. Each file holds one range of ids, whose high bits are uniformly
 // distributed. The recent files are few, so that each can take new records every minute. The bucket files are many, so
 // that each stays small. Memory is 4 bytes for each account and link in each file. Operations run one at a time, and
-// the queued reads of a file share the result of its current operation. Not thread-safe.
+// the queued reads of a file share one disk read. Not thread-safe.
 class PositionArchive {
  public:
   // Recent files sort before bucket files.
   enum class FileId : uint32_t {};
 
   using FileCompletion = Callback<const Result<StreamRecordMap>&>;
+  using RecordFilter = std::function<bool(const EncodedRecord&)>;
 
   struct Update {
     StreamRecordMap merged_records;
@@ -49,21 +52,30 @@ class PositionArchive {
   // Returns false only if `file` has no record that matches `request`.
   [[nodiscard]] bool MayHaveMatch(FileId file, const proto::FindStreams& request) const;
 
-  // Durably applies `update`, which may be empty, to `file` and drops the records that are older than
-  // kPositionRetention. Returns all records of the file.
+  // Returns the records of `file` that pass `filter` and have not expired. It decodes no others, and writes nothing.
+  void ReadFile(FileId file, RecordFilter filter, FileCompletion done);
+  // Durably applies `update`, which may be empty, to `file`. It also drops the records that are older than
+  // kPositionRetention, unless that is the only change and the disk refuses it. Returns all records of the file.
   void UpdateFile(FileId file, Update update, FileCompletion done);
 
  private:
   struct Operation {
     uint32_t file_index = 0;
+    RecordFilter filter;  // Empty for an update.
     Update update;
     FileCompletion done;
   };
 
   void ListFiles(Completion<> done);
+  void QueueOperation(Operation operation);
   void StartOperation();
-  void ApplyUpdate(StreamRecordMap records);
-  void FinishOperation(Result<StreamRecordMap> result);
+  void ContinueOperation(const std::vector<EncodedRecord>& records);
+  [[nodiscard]] Result<StreamRecordMap> DecodeRecords(const std::vector<EncodedRecord>& records,
+                                                      const RecordFilter& filter) const;
+  void IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records);
+  void FinishReads(const std::vector<EncodedRecord>& records);
+  void ApplyUpdate(StreamRecordMap records, bool has_expired_records);
+  void FinishOperation(const Result<StreamRecordMap>& result);
 
   EventLoop& loop_;
   Disk& disk_;

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/util/delimited_message_util.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -50,6 +51,69 @@ void AppendRecords(const std::vector<const proto::StreamRecord*>& records,
   }
 }
 
+std::unexpected<Error> MakeCorruptionError() {
+  return MakeError(ErrorCode::kDataLoss, "a position frame is truncated or fails its checksum");
+}
+
+// Returns the message of the frame at the start of `bytes`, if its checksum matches.
+Result<std::string_view> VerifyFrame(ByteSpan bytes) {
+  const size_t length =
+      kHeaderLength + (bytes.size() < kHeaderLength ? 0 : boost::endian::load_little_u32(&bytes[kChecksumLength]));
+  if (length > bytes.size() ||
+      ComputeChecksum(bytes.first(length).subspan(kChecksumLength)) != boost::endian::load_little_u64(bytes.data())) {
+    return MakeCorruptionError();
+  }
+  return std::string_view(reinterpret_cast<const char*>(bytes.data()) + kHeaderLength, length - kHeaderLength);
+}
+
+Result<> CheckFormatVersion(uint64_t version) {
+  if (version >= kMinFormatVersion && version <= kFormatVersion) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "position files have format version {}, but this build reads {} to {}", version, kMinFormatVersion,
+                   kFormatVersion);
+}
+
+// Calls `visit(field_number, integer, bytes)` for the fields of `message` until that returns false. Returns false if
+// `message` is malformed.
+bool VisitFields(std::string_view message, const auto& visit) {
+  using WireFormat = google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                               static_cast<int>(message.size()));
+  while (const uint32_t tag = input.ReadTagNoLastTag()) {
+    const WireFormat::WireType type = WireFormat::GetTagWireType(tag);
+    uint64_t integer = 0;
+    std::string_view bytes;
+    if (type == WireFormat::WIRETYPE_VARINT || type == WireFormat::WIRETYPE_LENGTH_DELIMITED) {
+      if (!input.ReadVarint64(&integer)) return false;
+    } else if (!(type == WireFormat::WIRETYPE_FIXED64 ? input.ReadLittleEndian64(&integer)
+                                                      : WireFormat::SkipField(&input, tag))) {
+      return false;
+    }
+    if (type == WireFormat::WIRETYPE_LENGTH_DELIMITED) {
+      bytes = message.substr(input.CurrentPosition(), integer);
+      if (bytes.size() != integer || !input.Skip(static_cast<int>(integer))) return false;
+    }
+    if (!visit(WireFormat::GetTagFieldNumber(tag), integer, bytes)) break;
+  }
+  return true;
+}
+
+bool DecodeSearchFields(EncodedRecord& record) {
+  std::string_view ticket;
+  const auto find_ticket = [&ticket](int number, uint64_t /*integer*/, std::string_view bytes) {
+    if (number == proto::StreamRecord::kTicketFieldNumber) ticket = bytes;
+    return ticket.empty();
+  };
+  const auto copy_field = [&record](int number, uint64_t integer, std::string_view bytes) {
+    if (number == proto::Ticket::kStreamIdFieldNumber) record.id = StreamId{integer};
+    if (number == proto::Ticket::kAccountFieldNumber) record.account = bytes;
+    if (number == proto::Ticket::kLinkIdFieldNumber) record.link_ids[0] = integer;
+    if (number == proto::Ticket::kFirstLinkIdFieldNumber) record.link_ids[1] = integer;
+    return true;
+  };
+  return VisitFields(record.bytes, find_ticket) && VisitFields(ticket, copy_field);
+}
+
 }  // namespace
 
 std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records,
@@ -73,21 +137,28 @@ void ApplyPositionUpdate(const proto::PositionUpdate& update, proto::StreamRecor
 }
 
 Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
-  const size_t length =
-      kHeaderLength + (bytes.size() < kHeaderLength ? 0 : boost::endian::load_little_u32(&bytes[kChecksumLength]));
+  const auto message = VerifyFrame(bytes);
   proto::PositionFrame frame;
-  if (length > bytes.size() ||
-      ComputeChecksum(bytes.first(length).subspan(kChecksumLength)) != boost::endian::load_little_u64(bytes.data()) ||
-      !frame.ParseFromArray(bytes.data() + kHeaderLength, static_cast<int>(length - kHeaderLength))) {
-    return MakeError(ErrorCode::kDataLoss, "a position frame is truncated or fails its checksum");
-  }
-  if (frame.format_version() < kMinFormatVersion || frame.format_version() > kFormatVersion) {
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     "position files have format version {}, but this build reads {} to {}", frame.format_version(),
-                     kMinFormatVersion, kFormatVersion);
-  }
-  bytes = bytes.subspan(length);
+  if (!message || !frame.ParseFromArray(message->data(), static_cast<int>(message->size())))
+    return MakeCorruptionError();
+  if (const auto checked = CheckFormatVersion(frame.format_version()); !checked) return ForwardError(checked);
+  bytes = bytes.subspan(kHeaderLength + message->size());
   return frame;
+}
+
+Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes) {
+  uint64_t version = 0;
+  std::vector<EncodedRecord> records;
+  const auto add_field = [&](int number, uint64_t integer, std::string_view field_bytes) {
+    if (number == proto::PositionFrame::kFormatVersionFieldNumber) version = integer;
+    if (number == proto::PositionFrame::kRecordsFieldNumber) records.push_back({.bytes = field_bytes});
+    return true;
+  };
+  const auto message = VerifyFrame(bytes);
+  if (!message || !VisitFields(*message, add_field)) return MakeCorruptionError();
+  if (const auto checked = CheckFormatVersion(version); !checked) return ForwardError(checked);
+  if (!std::ranges::all_of(records, DecodeSearchFields)) return MakeCorruptionError();
+  return records;
 }
 
 }  // namespace stripecast

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "node/position/position_frame.pb.h"
 
@@ -21,5 +24,17 @@ void ApplyPositionUpdate(const proto::PositionUpdate& update, proto::StreamRecor
 // Decodes the frame at the start of `bytes` and removes it from `bytes`. Fails with kDataLoss if it is torn or corrupt,
 // and with kFailedPrecondition if a later version wrote it.
 Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes);
+
+// A record of a frame, of which only the fields that a search compares are decoded. It refers to the frame's bytes.
+struct EncodedRecord {
+  StreamId id{};
+  std::string_view account;
+  std::array<uint64_t, 2> link_ids{};  // Ticket.link_id and Ticket.first_link_id.
+  std::string_view bytes;              // The StreamRecord.
+};
+
+// Returns the records of the frame at the start of `bytes`, about ten times faster than ConsumePositionFrame, and fails
+// as that does.
+Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes);
 
 }  // namespace stripecast

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "protocol/quorum.h"
+#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -10,6 +11,15 @@ namespace {
 constexpr Duration kPageTimeout = 10s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr double kLinkShare = 0.02;  // For each source.
+
+// The end of a reservation in `group` must not end the stream's reservation in the importing group.
+void ClearSecondaryReleases(GroupIndex group, proto::StreamPage& page) {
+  for (proto::StreamRecord& record : *page.mutable_records()) {
+    if (record.ticket().resume_epoch() == 0 || ListSecondaryGroups(record.ticket()).contains(group)) {
+      record.clear_released_epoch();
+    }
+  }
+}
 
 }  // namespace
 
@@ -40,16 +50,17 @@ void PositionImporter::RequestPage(SlotIndex slot) {
   request.set_max_age_ms(plan_.max_age / 1ms);
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
                                               kPageTimeout,
-                                              lifetime_.Bind([this, slot](const Result<proto::StreamPage>& page) {
+                                              lifetime_.Bind([this, slot](Result<proto::StreamPage> page) {
                                                 if (!page) return RetrySource(slot);
-                                                ImportPage(slot, *page);
+                                                ImportPage(slot, std::move(*page));
                                               }));
 }
 
-void PositionImporter::ImportPage(SlotIndex slot, const proto::StreamPage& page) {
+void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
   if (!page.is_current()) sources_[slot].has_stale_page = true;
+  if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
     if (!imported) return RetrySource(slot);
     if (cursor == 0) return FinishSource(slot);

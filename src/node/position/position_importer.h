@@ -17,6 +17,7 @@ class PositionImporter {
     std::function<const proto::GroupConfig&()> get_source_config;
     SlotMask skipped_slots = 0;
     Duration max_age = kPositionRetention;
+    bool is_from_other_group = false;
   };
 
   // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.
@@ -33,7 +34,7 @@ class PositionImporter {
   };
 
   void RequestPage(SlotIndex slot);
-  void ImportPage(SlotIndex slot, const proto::StreamPage& page);
+  void ImportPage(SlotIndex slot, proto::StreamPage page);
   void FinishSource(SlotIndex slot);
   void RetrySource(SlotIndex slot);
 

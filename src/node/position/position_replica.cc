@@ -8,23 +8,22 @@ namespace {
 
 constexpr Duration kMarkInterval = 5min;
 
-Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, std::vector<StreamId> stale_ids = {}) {
-  return [responder, stale_ids = std::move(stale_ids)](Result<proto::StreamPage> page) {
+// Replies with the merge of the store's page and `additions`.
+Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, proto::StreamPage additions) {
+  return [responder, additions = std::move(additions)](Result<proto::StreamPage> page) {
     if (!page) return responder.Fail(ForwardError(page));
-    for (const StreamId id : stale_ids) {
-      proto::StreamRecord& record = *page->add_records();
-      record.mutable_ticket()->set_stream_id(std::to_underlying(id));
-      record.set_may_be_stale(true);
-    }
+    page->MergeFrom(additions);
     responder.Reply(*page);
   };
 }
 
 }  // namespace
 
-PositionReplica::PositionReplica(NodeContext context, Membership& membership, Callback<StreamId> on_written)
+PositionReplica::PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                                 Callback<StreamId> on_written)
     : context_(context),
       membership_(membership),
+      stamp_(stamp),
       on_written_(std::move(on_written)),
       store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
       mark_timer_(context.runtime.loop.CreateTimer([this] { AdvanceCatchUpMark(); })) {}
@@ -82,15 +81,19 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
   }
   std::vector<StreamId> ids;
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
+  proto::StreamPage additions;
   if (request.includes_reserved()) {
     for (const auto& [id, entry] : store_.log().entries()) {
-      if (HasReservation(entry->record, request.fence().group())) ids.push_back(id);
+      if (HasReservation(entry->record, request.fence().group())) *additions.add_records() = entry->record;
     }
   }
-  std::vector<StreamId> stale_ids;
-  std::ranges::copy_if(ids, std::back_inserter(stale_ids),
-                       [this](StreamId id) { return !has_caught_up_ && !confirmed_ids_.contains(id); });
-  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(stale_ids)));
+  for (const StreamId id : ids) {
+    if (has_caught_up_ || confirmed_ids_.contains(id)) continue;
+    proto::StreamRecord& record = *additions.add_records();
+    record.mutable_ticket()->set_stream_id(std::to_underlying(id));
+    record.set_may_be_stale(true);
+  }
+  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(additions)));
 }
 
 // A node that is catching up answers too, since all nodes do so after a power loss.
@@ -101,24 +104,29 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   if (request.requires_current() && !has_caught_up_) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
   }
+  proto::StreamPage additions;
+  additions.set_is_current(has_caught_up_);
   store_.ScanRecords(request.cursor(), std::chrono::milliseconds(request.max_age_ms()),
-                     [responder, is_current = has_caught_up_](Result<proto::StreamPage> page) {
-                       if (page) page->set_is_current(is_current);
-                       ReplyWithPage(responder)(std::move(page));
-                     });
+                     ReplyWithPage(responder, std::move(additions)));
 }
 
 void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
   if (!assignment_ || assignment_->first != request.group_id() || !CanAnswerReads()) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node has not caught up with the requested group"));
   }
-  store_.FindRecords(request, ReplyWithPage(responder));
+  proto::StreamPage additions;
+  additions.set_is_current(has_caught_up_);
+  for (const proto::GroupEntry& entry : stamp_.groups()) {
+    if (!entry.is_removed()) additions.add_groups(entry.group());
+  }
+  store_.FindRecords(request, ReplyWithPage(responder, std::move(additions)));
 }
 
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
   const uint64_t group_id = request.source().group_id();
   PositionImporter::Plan plan{.get_source_config = [source = request.source()]() -> const auto& { return source; },
-                              .max_age = std::chrono::milliseconds(request.max_age_ms())};
+                              .max_age = std::chrono::milliseconds(request.max_age_ms()),
+                              .is_from_other_group = true};
   imports_.erase(group_id);
   imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
     const auto entry = imports_.find(group_id);
@@ -149,7 +157,8 @@ void PositionReplica::StartCatchUp() {
   has_caught_up_ = false;
   confirmed_ids_.clear();
   if (!assignment_) return;
-  // A write that this node has lost is on GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers intersect.
+  // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
+  // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
                               .skipped_slots = GetSlotBit(*membership_.GetSlot())};
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
@@ -162,12 +171,13 @@ void PositionReplica::StartCatchUp() {
 
 void PositionReplica::HandleCatchUpProgress() {
   if (has_caught_up_) return;
-  has_caught_up_ = catch_up_->IsComplete();
+  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  const bool has_spare_copy = GetPositionWriteQuorum(group_size) > GetWriteQuorum(group_size);
+  has_caught_up_ = catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
   if (has_caught_up_) {
     confirmed_ids_.clear();
     AdvanceCatchUpMark();
-  } else if (!HasCopiedRecords() &&
-             catch_up_->CountCopiedSources() >= GetReadQuorum(membership_.GetGroupConfig().slots_size())) {
+  } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= GetReadQuorum(group_size)) {
     // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.
     SetCatchUpMark(WallTime());
   }

@@ -5,6 +5,7 @@
 
 #include "node/membership/membership.h"
 #include "node/position/position_importer.h"
+#include "protocol/catalog.pb.h"
 
 namespace stripecast {
 
@@ -13,13 +14,15 @@ namespace stripecast {
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
 // archived records, it therefore copies from its peers before it answers a quorum read.
 //
-// That needs every peer in a group of three, and when several nodes start together. The group must admit viewers with
-// one of them dead, so a node answers once it has copied from all peers but one, and marks the records that may be
-// stale. Not thread-safe.
+// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum). A smaller group needs every
+// peer when several nodes start together, and a group of three always. It must admit viewers with one of them dead, so
+// a node answers once it has copied from all peers but one, and marks the records that may be stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
-  PositionReplica(NodeContext context, Membership& membership, Callback<StreamId> on_written);
+  // `stamp` is the node's catalog stamp, and must outlive this object.
+  PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                  Callback<StreamId> on_written);
 
   // Call once, before any other method.
   void Open(Completion<> done);
@@ -55,6 +58,7 @@ class PositionReplica {
 
   NodeContext context_;
   Membership& membership_;
+  const proto::CatalogStamp& stamp_;
   Callback<StreamId> on_written_;
   PositionStore store_;
 

@@ -15,18 +15,18 @@ constexpr Duration kCloseRetention = 2s;
 
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
+  const uint64_t generation = ticket.generation_offset() + report.generation;
   const uint64_t sequence = report.sequence + 1;  // The owner writes sequence 0.
   const uint32_t mirror_level = std::max(ticket.mirror_level(), report.mirror_level);
-  if (std::tuple(report.generation, sequence, mirror_level) <=
+  if (std::tuple(generation, sequence, mirror_level) <=
       std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
     return false;
   }
   const PositionVersion stored_version = GetPositionVersion(record);
-  PositionVersion version =
-      report.version.value_or(PositionVersion{ticket.resume_epoch(), report.generation, sequence});
+  PositionVersion version = report.version.value_or(PositionVersion{ticket.resume_epoch(), generation, sequence});
   version.epoch = std::min(version.epoch, ticket.resume_epoch());
   record.mutable_ticket()->set_mirror_level(mirror_level);
-  record.set_generation(report.generation);
+  record.set_generation(generation);
   record.set_sequence(sequence);
   if (version >= stored_version) record.set_position_us(report.media_time.count());
   SetPositionVersion(std::max(version, stored_version), record);
@@ -40,9 +40,11 @@ char EncodeViewerState(const proto::StreamRecord& record, bool uses_look_ahead =
 
 class PositionServiceImpl final : public PositionService {
  public:
-  PositionServiceImpl(NodeContext context, Membership& membership, Completion<> on_opened)
+  PositionServiceImpl(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                      Completion<> on_opened)
       : loop_(context.runtime.loop),
-        replica_(context, membership, [this](StreamId id) { EvictFencedViewers(id); }),
+        membership_(membership),
+        replica_(context, membership, stamp, [this](StreamId id) { EvictFencedViewers(id); }),
         log_(replica_.store().log()) {
     context.rpc_server.AddMethod<proto::PollViewers>(Role::kServer,
                                                      std::bind_front(&PositionServiceImpl::HandlePoll, this));
@@ -81,6 +83,8 @@ class PositionServiceImpl final : public PositionService {
       proto::StreamRecord initial_record;
       *initial_record.mutable_ticket() = ticket;
       initial_record.mutable_ticket()->clear_expiry_unix_s();
+      initial_record.mutable_ticket()->clear_generation_offset();
+      initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
       SetPositionVersion({}, initial_record);
       entry = log_.MergeRecord(initial_record);
       EvictFencedViewers(attachment.stream_id);
@@ -179,6 +183,7 @@ class PositionServiceImpl final : public PositionService {
   }
 
   EventLoop& loop_;
+  const Membership& membership_;
   PositionReplica replica_;
   PositionLog& log_;
   std::vector<Attachment> attachments_;  // By AttachmentId.
@@ -191,8 +196,9 @@ class PositionServiceImpl final : public PositionService {
 
 }  // namespace
 
-std::unique_ptr<PositionService> PositionService::Open(NodeContext context, Membership& membership, Completion<> done) {
-  return std::make_unique<PositionServiceImpl>(context, membership, std::move(done));
+std::unique_ptr<PositionService> PositionService::Open(NodeContext context, Membership& membership,
+                                                       const proto::CatalogStamp& stamp, Completion<> done) {
+  return std::make_unique<PositionServiceImpl>(context, membership, stamp, std::move(done));
 }
 
 }  // namespace stripecast

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "node/membership/membership.h"
 #include "node/node_context.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
@@ -33,8 +34,10 @@ enum class AttachmentId : uint32_t {};
 // group's owner derives reservations.
 class PositionService {
  public:
-  // Starts recovery. Viewers may be attached once `done` has succeeded.
-  static std::unique_ptr<PositionService> Open(NodeContext context, Membership& membership, Completion<> done);
+  // Starts recovery. Viewers may be attached once `done` has succeeded. `stamp` is the node's catalog stamp, and must
+  // outlive the service.
+  static std::unique_ptr<PositionService> Open(NodeContext context, Membership& membership,
+                                               const proto::CatalogStamp& stamp, Completion<> done);
   virtual ~PositionService() = default;
 
   // False while the node copies its group's records to a new disk. Its slot must not count as rebuilt until then.

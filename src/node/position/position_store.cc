@@ -17,6 +17,8 @@ constexpr Duration kReservationResidency = 24h;
 // Bucket files have no younger record, so the catch-up after a short outage reads none of them.
 constexpr Duration kMinBucketAge = 1h;
 constexpr int kPageRecordCount = 1000;
+// Few enough for a request's timeout, even if each needs a seek.
+constexpr size_t kPageFileCount = 32;
 
 // Returns the entries that belong in the recent file of `bucket`.
 auto GetRecentFileRange(const PositionLog::EntryMap& entries, uint32_t bucket) {
@@ -27,11 +29,12 @@ auto GetRecentFileRange(const PositionLog::EntryMap& entries, uint32_t bucket) {
                                is_last ? entries.end() : entries.lower_bound(PositionArchive::GetFirstId(end_bucket)));
 }
 
-Completion<> CompleteWithPage(std::shared_ptr<proto::StreamPage> page, Completion<proto::StreamPage> done) {
-  return [page = std::move(page), done = std::move(done)](const Result<>& result) mutable {
-    if (!result) return done(ForwardError(result));
-    done(std::move(*page));
-  };
+bool MatchesAccountOrLink(const proto::FindStreams& request, std::string_view account,
+                          std::array<uint64_t, 2> link_ids) {
+  const auto& hashes = request.account_hashes();
+  return (!request.account().empty() && account == request.account()) ||
+         (!hashes.empty() && std::ranges::binary_search(hashes, HashAccount(account))) ||
+         (request.link_id() != 0 && std::ranges::count(link_ids, request.link_id()) != 0);
 }
 
 }  // namespace
@@ -54,85 +57,131 @@ void PositionStore::Open(Completion<> done) {
 }
 
 void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done) {
-  const auto page = std::make_shared<proto::StreamPage>();
-  std::set<StreamId> archived_ids;
-  FileMap files;
+  proto::StreamPage page;
+  const auto archived_ids = std::make_shared<std::set<StreamId>>();
+  FileSet files;
   for (const StreamId id : ids) {
     const PositionLog::EntryHandle entry = log_.FindEntry(id);
-    if (entry) *page->add_records() = entry->record;
+    if (entry) *page.add_records() = entry->record;
     const uint32_t bucket = PositionArchive::GetBucket(id);
     // A delayed write or an import can put an earlier state in memory than the recent file has.
     const bool needs_recent_file = archive_.MayHaveRecentRecord(id);
     // A ticket that an owner has written includes all state that is old enough for a bucket.
     const bool needs_bucket = !(entry && entry->record.viewer_epoch() != 0 && IsReserved(entry->record)) &&
                               (needs_recent_file || archive_.HasFile(PositionArchive::GetBucketFile(bucket)));
-    if (needs_recent_file) files.try_emplace(PositionArchive::GetRecentFile(bucket));
-    if (needs_bucket) files.try_emplace(PositionArchive::GetBucketFile(bucket));
-    if (needs_recent_file || needs_bucket) archived_ids.insert(id);
+    if (needs_recent_file) files.insert(PositionArchive::GetRecentFile(bucket));
+    if (needs_bucket) files.insert(PositionArchive::GetBucketFile(bucket));
+    if (needs_recent_file || needs_bucket) archived_ids->insert(id);
   }
-  auto add_records = [page, archived_ids = std::move(archived_ids)](const StreamRecordMap& records) {
-    for (const StreamId id : archived_ids) {
-      if (const auto entry = records.find(id); entry != records.end()) *page->add_records() = entry->second;
-    }
-  };
-  MergeFiles(std::move(files), std::move(add_records), CompleteWithPage(page, std::move(done)));
+  const auto is_requested = [archived_ids](const EncodedRecord& record) { return archived_ids->contains(record.id); };
+  ReadFiles(std::move(files), is_requested, std::move(page), std::move(done));
 }
 
 // A cursor is a bucket. The first bucket of a recent file also stands for that file and for its range in memory.
 void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done) {
-  const auto page = std::make_shared<proto::StreamPage>();
-  FileMap files;
+  proto::StreamPage page;
+  FileSet files;
   const auto add_file = [&](PositionArchive::FileId file) {
-    return archive_.HasFile(file) && files.try_emplace(file).second;
+    return archive_.HasFile(file) && files.insert(file).second;
   };
   for (bool has_bucket = false; cursor < PositionArchive::kBucketCount && !has_bucket; ++cursor) {
     if (cursor % PositionArchive::kBucketsPerRecentFile == 0) {
-      if (!files.empty() || page->records_size() >= kPageRecordCount) break;
-      for (const auto& [id, entry] : GetRecentFileRange(log_.entries(), cursor)) *page->add_records() = entry->record;
+      if (!files.empty() || page.records_size() >= kPageRecordCount) break;
+      for (const auto& [id, entry] : GetRecentFileRange(log_.entries(), cursor)) *page.add_records() = entry->record;
       add_file(PositionArchive::GetRecentFile(cursor));
     }
     has_bucket = max_age >= kMinBucketAge && add_file(PositionArchive::GetBucketFile(cursor));
   }
-  page->set_next_cursor(cursor < PositionArchive::kBucketCount ? cursor : 0);
-  auto add_records = [page, oldest_time = loop_.GetWallTime() - max_age](const StreamRecordMap& records) {
-    for (const auto& [id, record] : records) {
-      if (GetUpdateTime(record) >= oldest_time) *page->add_records() = record;
+  page.set_next_cursor(cursor < PositionArchive::kBucketCount ? cursor : 0);
+  auto omit_old_records = [resident_count = page.records_size(), oldest_time = loop_.GetWallTime() - max_age,
+                           done = std::move(done)](Result<proto::StreamPage> result) mutable {
+    if (result) {
+      auto& records = *result->mutable_records();
+      const auto is_old = [oldest_time](const auto& record) { return GetUpdateTime(record) < oldest_time; };
+      records.erase(std::remove_if(records.begin() + resident_count, records.end(), is_old), records.end());
     }
+    done(std::move(result));
   };
-  MergeFiles(std::move(files), std::move(add_records), CompleteWithPage(page, std::move(done)));
+  ReadFiles(std::move(files), [](const EncodedRecord&) { return true; }, std::move(page), std::move(omit_old_records));
 }
 
+// A cursor below kBucketCount is a bucket's range in memory. The following ones are the archive's files.
 void PositionStore::FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done) {
-  const auto page = std::make_shared<proto::StreamPage>();
-  const auto add_match = [page, request](const proto::StreamRecord& record) {
-    const std::string& account = record.ticket().account();
-    const auto& hashes = request.account_hashes();
-    if ((!request.account().empty() && account == request.account()) ||
-        (!hashes.empty() && std::ranges::binary_search(hashes, HashAccount(account))) ||
-        (request.link_id() != 0 && record.ticket().link_id() == request.link_id())) {
-      *page->add_records() = record;
+  proto::StreamPage page;
+  if (!request.stream_ids().empty()) {
+    std::vector<StreamId> ids;
+    for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
+    if (request.includes_archive()) return ReadRecords(ids, std::move(done));
+    for (const StreamId id : ids) {
+      if (const PositionLog::EntryHandle entry = log_.FindEntry(id)) *page.add_records() = entry->record;
     }
-  };
-  for (const auto& [id, entry] : log_.entries()) add_match(entry->record);
-  FileMap files;
-  constexpr uint32_t kFileCount = PositionArchive::kRecentFileCount + PositionArchive::kBucketCount;
-  for (uint32_t index = 0; request.includes_archive() && index < kFileCount; ++index) {
-    const PositionArchive::FileId file{index};
-    if (archive_.MayHaveMatch(file, request)) files.try_emplace(file);
+    return ReadFiles({}, nullptr, std::move(page), std::move(done));
   }
-  auto add_matches = [add_match](const StreamRecordMap& records) {
-    std::ranges::for_each(records | std::views::values, add_match);
+
+  constexpr uint32_t kFirstFileCursor = PositionArchive::kBucketCount;
+  const uint32_t file_count =
+      PositionArchive::kRecentFileCount + (request.omits_buckets() ? 0 : PositionArchive::kBucketCount);
+  const uint32_t end_cursor = kFirstFileCursor + (request.includes_archive() ? file_count : 0);
+  uint32_t cursor = request.cursor() < kFirstFileCursor ? FindResidentRecords(request, page) : request.cursor();
+  FileSet files;
+  for (; cursor >= kFirstFileCursor && cursor < end_cursor && files.size() < kPageFileCount; ++cursor) {
+    const PositionArchive::FileId file{cursor - kFirstFileCursor};
+    // A record that leaves a recent file during this page must be found in its bucket, whose index may not have it yet.
+    if (file == PositionArchive::GetBucketFile(0) && !files.empty()) break;
+    if (archive_.MayHaveMatch(file, request)) files.insert(file);
+  }
+  page.set_next_cursor(cursor < end_cursor ? cursor : 0);
+  const auto is_match = [shared_request = std::make_shared<proto::FindStreams>(request)](const EncodedRecord& record) {
+    return MatchesAccountOrLink(*shared_request, record.account, record.link_ids);
   };
-  MergeFiles(std::move(files), std::move(add_matches), CompleteWithPage(page, std::move(done)));
+  ReadFiles(std::move(files), is_match, std::move(page), std::move(done));
+}
+
+uint32_t PositionStore::FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const {
+  const PositionLog::EntryMap& entries = log_.entries();
+  uint32_t bucket = request.cursor();
+  for (auto next = entries.lower_bound(PositionArchive::GetFirstId(bucket)); next != entries.end(); ++next) {
+    const uint32_t previous_bucket = std::exchange(bucket, PositionArchive::GetBucket(next->first));
+    if (bucket != previous_bucket && page.records_size() >= kPageRecordCount) return bucket;
+    const proto::StreamRecord& record = next->second->record;
+    const proto::Ticket& ticket = record.ticket();
+    if (MatchesAccountOrLink(request, ticket.account(), {ticket.link_id(), ticket.first_link_id()}) ||
+        (request.matches_revocations() && IsLinkRevocation(record)) ||
+        (request.matches_limited_reservations() && ticket.max_streams() != 0 && IsReserved(record))) {
+      *page.add_records() = record;
+    }
+  }
+  return PositionArchive::kBucketCount;
 }
 
 void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> done) {
+  if (!is_disk_full_) return StoreImportedRecords(page, std::move(done));
+  // A record that the store already has, in whichever file, must need no space.
+  std::vector<StreamId> ids;
+  for (const proto::StreamRecord& record : page.records()) ids.push_back(GetStreamId(record));
+  ReadRecords(ids, [this, page, done = std::move(done)](const Result<proto::StreamPage>& stored) mutable {
+    if (!stored) return done(ForwardError(stored));
+    StreamRecordMap stored_records;
+    for (const auto& record : stored->records()) MergeStreamRecord(record, stored_records[GetStreamId(record)]);
+    proto::StreamPage changes;
+    for (const proto::StreamRecord& record : page.records()) {
+      proto::StreamRecord& stored_record = stored_records[GetStreamId(record)];
+      // Each node takes the time of a viewer's report from its own clock.
+      stored_record.set_update_unix_ms(record.update_unix_ms());
+      if (MergeStreamRecord(record, stored_record)) *changes.add_records() = record;
+    }
+    StoreImportedRecords(changes, std::move(done));
+  });
+}
+
+void PositionStore::StoreImportedRecords(const proto::StreamPage& page, Completion<> done) {
   FileMap files;
   for (const proto::StreamRecord& record : page.records()) {
     const StreamId id = GetStreamId(record);
     const uint32_t bucket = PositionArchive::GetBucket(id);
     const bool is_recent = GetAge(record) < kMinBucketAge;
-    if (log_.entries().contains(id) || IsLinkRevocation(record) || (is_recent && (is_disk_full_ || !IsIdle(record)))) {
+    const bool fits_log = is_disk_full_ && (is_recent || log_.entries().size() < kPageRecordCount);
+    if (log_.entries().contains(id) || IsLinkRevocation(record) || fits_log || (is_recent && !IsIdle(record))) {
       log_.MergeRecord(record);
     } else {
       const auto file = is_recent ? PositionArchive::GetRecentFile(bucket) : PositionArchive::GetBucketFile(bucket);
@@ -144,7 +193,7 @@ void PositionStore::ImportRecords(const proto::StreamPage& page, Completion<> do
     is_disk_full_ |= !merged && merged.error().code == ErrorCode::kResourceExhausted;
     done(std::move(merged));
   };
-  MergeFiles(std::move(files), [](const StreamRecordMap&) {}, std::move(finish));
+  MergeFiles(std::move(files), std::move(finish));
 }
 
 Duration PositionStore::GetAge(const proto::StreamRecord& record) const {
@@ -156,21 +205,36 @@ bool PositionStore::IsReserved(const proto::StreamRecord& record) const {
 }
 
 bool PositionStore::IsIdle(const proto::StreamRecord& record) const {
-  if (IsLinkRevocation(record)) return GetAge(record) > kPositionRetention;
+  if (IsLinkRevocation(record)) return GetAge(record) > kRevocationRetention;
   if (IsReserved(record)) return GetAge(record) >= kReservationResidency;
   return GetAge(record) >= (record.is_revoked() ? kRevokedResidency : kEndedResidency);
 }
 
-void PositionStore::MergeFiles(FileMap files, Callback<const StreamRecordMap&> on_file, Completion<> done) {
+void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
+                              Completion<proto::StreamPage> done) {
+  if (files.empty()) {
+    return PostResult(loop_, Completion<proto::StreamPage>(lifetime_.Bind(std::move(done))),
+                      Result<proto::StreamPage>(std::move(page)));
+  }
+  const PositionArchive::FileId file = files.extract(files.begin()).value();
+  archive_.ReadFile(file, filter,
+                    [this, files = std::move(files), filter, page = std::move(page),
+                     done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
+                      if (!records) return done(ForwardError(records));
+                      for (const auto& [id, record] : *records) *page.add_records() = record;
+                      ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done));
+                    });
+}
+
+void PositionStore::MergeFiles(FileMap files, Completion<> done) {
   if (files.empty()) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), Result<>());
   auto file = files.extract(files.begin());
-  archive_.UpdateFile(file.key(), {.merged_records = std::move(file.mapped())},
-                      [this, files = std::move(files), on_file = std::move(on_file),
-                       done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
-                        if (!records) return done(ForwardError(records));
-                        on_file(*records);
-                        MergeFiles(std::move(files), std::move(on_file), std::move(done));
-                      });
+  archive_.UpdateFile(
+      file.key(), {.merged_records = std::move(file.mapped())},
+      [this, files = std::move(files), done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
+        if (!records) return done(ForwardError(records));
+        MergeFiles(std::move(files), std::move(done));
+      });
 }
 
 void PositionStore::ArchiveIdleRecords() {
@@ -184,7 +248,9 @@ void PositionStore::ArchiveIdleRecords() {
   for (const auto& [id, record] : update.merged_records) {
     if (GetAge(record) > kPositionRetention) log_.EraseRecord(id);
   }
-  auto on_updated = [this, bucket](const Result<StreamRecordMap>& records) {
+  auto on_updated = [this, bucket,
+                     has_writes = !update.merged_records.empty()](const Result<StreamRecordMap>& records) {
+    if (records && has_writes) is_disk_full_ = false;
     if (!records) return archive_timer_->StartAfter(kArchiveInterval);
     StreamRecordMap old_records;
     for (const auto& [id, record] : *records) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "node/position/position_archive.h"
@@ -32,21 +33,29 @@ class PositionStore {
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
   // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
   void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
-  // Returns the records that match `request`. A stream may have several, which the caller merges.
+  // Returns the page of matching records at request.cursor(). A page reads a bounded number of files. A stream may have
+  // several, which the caller merges.
   void FindRecords(const proto::FindStreams& request, Completion<proto::StreamPage> done);
   // Merges a page of another node. It is durable after `done` and a sync of the log.
   void ImportRecords(const proto::StreamPage& page, Completion<> done);
 
  private:
   using FileMap = std::map<PositionArchive::FileId, StreamRecordMap>;
+  using FileSet = std::set<PositionArchive::FileId>;
 
   [[nodiscard]] Duration GetAge(const proto::StreamRecord& record) const;
   [[nodiscard]] bool IsReserved(const proto::StreamRecord& record) const;
   // Returns true if `record` may leave memory.
   [[nodiscard]] bool IsIdle(const proto::StreamRecord& record) const;
 
-  // Merges each entry into the archive, in order, and passes all records of its file to `on_file`.
-  void MergeFiles(FileMap files, Callback<const StreamRecordMap&> on_file, Completion<> done);
+  // Adds the matches in memory from request.cursor() on to `page`. Returns the next cursor.
+  uint32_t FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const;
+  // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it.
+  void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
+                 Completion<proto::StreamPage> done);
+  // Merges each entry into the archive, in order.
+  void MergeFiles(FileMap files, Completion<> done);
+  void StoreImportedRecords(const proto::StreamPage& page, Completion<> done);
   void ArchiveIdleRecords();
   void MoveToBucket(uint32_t bucket, const StreamRecordMap& records);
 
@@ -56,7 +65,7 @@ class PositionStore {
   std::unique_ptr<Timer> archive_timer_;
   uint32_t archive_step_;
   std::optional<GroupIndex> group_;
-  bool is_disk_full_ = false;  // An import has found so since the last archive step.
+  bool is_disk_full_ = false;  // An import has found so since the last write to a recent file.
   Lifetime lifetime_;
 };
 

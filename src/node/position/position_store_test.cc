@@ -273,6 +273,45 @@ TEST_F(PositionStoreTest, KeepsOnlyReservationsOfItsOwnGroupInMemory) {
   EXPECT_EQ(store->log().FindEntry(MakeId(1)), nullptr);
 }
 
+TEST_F(PositionStoreTest, AFullDiskServesReadsScansAndRepeatedImportsOfFilesWithExpiredRecords) {
+  proto::StreamPage page;
+  *page.add_records() = MakeRecord(StreamId{1}, 7);
+  process->loop().ShiftWallClock(std::chrono::days(20));
+  *page.add_records() = MakeRecord(StreamId{2}, 8);
+  process->loop().ShiftWallClock(std::chrono::days(1));
+  ASSERT_TRUE(ImportPage(page));
+  world.RunFor(5s);
+  GetFileSystem().SetCapacity(GetUsedBytes());
+  process->loop().ShiftWallClock(std::chrono::days(12));
+
+  EXPECT_EQ(ReadPosition(StreamId{1}), 0);
+  EXPECT_EQ(ReadPosition(StreamId{2}), 8);
+  EXPECT_EQ(ScanIds(kPositionRetention, 0s), std::set{StreamId{2}});
+  EXPECT_TRUE(ImportPage(page));
+}
+
+TEST_F(PositionStoreTest, ASearchOfManyFilesTakesSeveralPagesAndMissesNothing) {
+  proto::StreamPage archived;
+  for (uint64_t index = 0; index < 300; ++index) *archived.add_records() = MakeRecord(MakeId(index), 7);
+  process->loop().ShiftWallClock(2h);
+  ASSERT_TRUE(ImportPage(archived));
+  for (uint64_t index = 300; index < 3000; ++index) WriteRecord(MakeId(index), 7);
+
+  proto::FindStreams request;
+  request.set_account(archived.records(0).ticket().account());
+  request.set_includes_archive(true);
+  std::set<StreamId> ids;
+  for (bool has_more = true; has_more; world.RunFor(20s)) {
+    const TimePoint start_time = process->loop().Now();
+    const auto page = world.Await<proto::StreamPage>([&](auto done) { store->FindRecords(request, done); }).value();
+    EXPECT_LT(process->loop().Now() - start_time, 50 * process->host().max_disk_latency);
+    for (const auto& record : page.records()) ids.insert(GetStreamId(record));
+    request.set_cursor(page.next_cursor());
+    has_more = page.next_cursor() != 0;
+  }
+  EXPECT_EQ(ids.size(), 3000);
+}
+
 TEST_F(PositionStoreTest, ImportsEndedStreamsIntoMemoryOnlyOnAFullDisk) {
   std::array<proto::StreamPage, 2> pages;
   *pages[0].add_records() = MakeRecord(MakeId(0), 7);

@@ -15,6 +15,7 @@ class SimulatedLoop final : public EventLoop {
 
   [[nodiscard]] TimePoint Now() const override;
   [[nodiscard]] WallTime GetWallTime() const override { return wall_origin_ + (Now() - origin_); }
+  void ShiftWallClock(Duration offset) { wall_origin_ += offset; }
   uint64_t GenerateRandom() override { return world_.random().Generate(); }
   std::unique_ptr<Timer> CreateTimer(Callback<> on_expiry) override {
     return timers_.CreateTimer(std::move(on_expiry));

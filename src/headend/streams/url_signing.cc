@@ -1,13 +1,15 @@
-#include "headend/catalog/url_signing.h"
+#include "headend/streams/url_signing.h"
 
+#include "base/ids.h"
 #include "protocol/signed_url.h"
-#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
 
 constexpr Duration kDefaultUrlLifetime = 24h;
 constexpr Duration kMaxUrlLifetime = std::chrono::days(30);
+
+}  // namespace
 
 Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop) {
   const auto title = call.GetField<std::string>("title", "");
@@ -17,6 +19,10 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
   }
   const auto account = call.GetField<std::string>("account", "");
   if (!account) return ForwardError(account);
+  if (account->size() > kMaxReferenceLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"account\" may have at most {} bytes",
+                     kMaxReferenceLength);
+  }
   const auto lifetime_s = call.GetField<double>("expires_in_s", ToSeconds(kDefaultUrlLifetime));
   if (!lifetime_s || *lifetime_s <= 0 || *lifetime_s > ToSeconds(kMaxUrlLifetime)) {
     return MakeError(ErrorCode::kInvalidArgument, "the field \"expires_in_s\" must be a number above 0 and up to {}",
@@ -32,22 +38,15 @@ Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop)
   link.set_expiry_unix_s(std::chrono::ceil<std::chrono::seconds>(expiry_time.time_since_epoch()).count());
   link.set_account(*account);
   link.set_max_streams(*max_streams);
-  link.set_signed_unix_ms(loop.GetWallTime().time_since_epoch() / 1ms);
   link.set_title(*title);
   return link;
 }
 
-}  // namespace
-
-Result<Json> HandleSignUrls(const CatalogContext& context, const ApiCall& call) {
-  const Result<proto::LinkClaims> link = ParseLinkRequest(call, context.headend.runtime.loop);
-  if (!link) return ForwardError(link);
-  const std::string token = SignClaims(context.headend.keys, *link);
+Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link) {
+  const std::string token = SignClaims(keys, link);
   Json paths = {{"page_path", "/player/#" + token}, {"link_path", fmt::format("/links/{}/", token)}};
-  paths["link_id"] = FormatId(LinkId{link->link_id()});
-  if (link->title().empty()) return paths;
-  const proto::TitleRecord* title = context.store.FindByName(link->title());
-  if (title == nullptr || FindCurrentVersion(*title) == nullptr) return MakeTitleNotFoundError(link->title());
+  paths["link_id"] = FormatId(LinkId{link.link_id()});
+  if (link.title().empty()) return paths;
   paths["hls_path"] = fmt::format("/links/{}/{}", token, kHlsFileName);
   paths["dash_path"] = fmt::format("/links/{}/{}", token, kDashFileName);
   return paths;

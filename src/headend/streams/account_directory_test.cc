@@ -1,0 +1,220 @@
+#include "headend/streams/revocation_set.h"
+#include "headend/streams/stream_test_fixture.h"
+#include "protocol/rpc.pb.h"
+#include "protocol/signed_url.h"
+
+namespace stripecast {
+namespace {
+
+class AccountTest : public StreamServiceTest {
+ protected:
+  proto::LinkClaims SignLink(uint32_t max_streams = 0) {
+    const std::string path = SendRequest({"POST", "/v1/urls", {{"account", "customer"}, {"max_streams", max_streams}}})
+                                 .value()
+                                 .at("page_path");
+    return VerifyLinkToken(keys, path.substr(path.find('#') + 1), client_process.loop().GetWallTime()).value();
+  }
+  ErrorCode CheckLink(const proto::LinkClaims& link) {
+    const Result<> checked = world.Await([&](auto done) { api.CheckLink(link, done); });
+    return checked ? ErrorCode{} : checked.error().code;
+  }
+  Result<Admission> AdmitWithLink(const proto::LinkClaims& link) {
+    const AdmissionRequest request{.title = "film",
+                                   .account = link.account(),
+                                   .link_id = link.link_id(),
+                                   .max_streams = link.max_streams(),
+                                   .link_signed_unix_ms = link.signed_unix_ms()};
+    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
+  }
+  Result<Admission> ResumeWithLink(const Admission& admission, const proto::LinkClaims& link) {
+    return world.Await<Admission>([&](auto done) { api.ResumeStreamWithLink(admission.stream_id, {}, link, done); });
+  }
+  // Returns a stream that has a viewer.
+  Admission StartViewer(uint32_t max_streams) {
+    const Admission admission = AdmitWithLink(SignLink(max_streams)).value();
+    ReportPosition(admission, {});
+    AttachViewer(admission).value();
+    return admission;
+  }
+  Result<Json> RevokeAccount(const std::string& query = "") {
+    return SendRequest({"DELETE", "/v1/accounts/customer/streams" + query});
+  }
+  Result<Json> RevokeLink(const proto::LinkClaims& link) {
+    return SendRequest({"DELETE", "/v1/urls/" + FormatId(LinkId{link.link_id()})});
+  }
+  std::string GetState(const Admission& admission) { return LookUpStream(admission).value().state(); }
+  void SetGroupPaused(GroupIndex group, bool is_paused) {
+    for (auto& node : nodes[group]) node->process.SetPaused(is_paused);
+  }
+};
+
+class AccountInGroupsOfThreeTest : public AccountTest {
+ protected:
+  AccountInGroupsOfThreeTest() { group_size = 3; }
+};
+
+TEST_F(AccountTest, ARevocationThatWasStoredWithOnlyItsIdIsInEffect) {
+  const proto::LinkClaims link = SignLink();
+  proto::WriteStreams request;
+  request.mutable_fence()->set_term(configs[0].owner().term());
+  proto::StreamRecord& record = *request.add_records();
+  record.mutable_ticket()->set_stream_id(std::to_underlying(GetRevocationId(0, "customer")));
+  record.set_is_revoked(true);
+  SetUpdateTime(client_process.loop().GetWallTime(), record);
+  record.set_link_revocation_unix_ms(record.update_unix_ms());
+  for (const auto& slot : configs[0].slots()) {
+    ASSERT_TRUE(world.Await<proto::Empty>(
+        [&](auto done) { headends[0]->rpc_client->Call<proto::Empty>(slot.internal_address(), request, 1s, done); }));
+  }
+  SetOwner(0, 0);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(AdmitWithLink(link).error().code, ErrorCode::kPermissionDenied);
+  const proto::LinkClaims later_link = SignLink();
+  EXPECT_EQ(CheckLink(later_link), ErrorCode{});
+  ASSERT_TRUE(RevokeAccount());
+  EXPECT_EQ(CheckLink(later_link), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccountInGroupsOfThreeTest, ARevocationOnNodesThatHaveNotCaughtUpTakesEffectAndFails) {
+  const proto::LinkClaims link = SignLink();
+  nodes[0][1].reset();
+  RestartNodes(0b101);
+  EXPECT_EQ(RevokeLink(link).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(SendRequest({.target = "/v1/accounts/customer/positions"}).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(AdmitWithLink(link).error().code, ErrorCode::kPermissionDenied);
+  nodes[0][1].emplace(world, keys, configs[0], 1);
+  world.RunFor(2s);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccountTest, ANewGroupAnswersOnlyAfterItHasCopiedTheEarlierRevocations) {
+  const proto::LinkClaims link = SignLink();
+  ASSERT_TRUE(RevokeLink(link));
+  SetGroupPaused(0, true);
+  for (auto& node : nodes[1]) {
+    node->process.CutPower();
+    node->process.host().file_system = {};
+  }
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) nodes[1][slot].emplace(world, keys, configs[1], slot);
+  SetOwner(1, 1);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kUnavailable);
+  SetGroupPaused(0, false);
+  world.RunFor(5s);
+  SetGroupPaused(0, true);
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccountTest, AHeadendThatLacksAGroupNeitherListsNorAcknowledges) {
+  for (auto& node : nodes[0]) node->stamp.add_groups()->set_group(2);
+  EXPECT_EQ(RevokeAccount().error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(SendRequest({.target = "/v1/accounts/customer/streams"}).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(AccountTest, NoAdmissionEscapesAConcurrentRevocation) {
+  for (Duration delay{}; delay < 10ms; delay += 200us) {
+    const proto::LinkClaims link = SignLink();
+    client->Call({"DELETE", "/v1/accounts/customer/streams"}, [](const ApiResult& result) { EXPECT_TRUE(result); });
+    world.RunFor(delay);
+    const Result<Admission> admission = AdmitWithLink(link);
+    world.RunFor(1s);
+    ASSERT_FALSE(admission && AttachViewer(*admission)) << "after " << delay.count() << " us";
+  }
+}
+
+TEST_F(AccountTest, ARevocationCoversStoppedStreamsAndNoLaterOnesWhateverTheClocks) {
+  for (const Duration skew : {Duration(1h), Duration(-1h), Duration(1h)}) {
+    headends[1]->process.loop().ShiftWallClock(skew);
+    const proto::LinkClaims link = SignLink();
+    EXPECT_EQ(CheckLink(link), ErrorCode{});
+    const AdmissionRequest request{.title = "film", .account = "customer"};
+    const Admission admission = world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); }).value();
+    ReportPosition(admission, {.is_closed = true});
+    world.RunFor(2min);
+    EXPECT_EQ(GetState(admission), "stopped");
+
+    headends[1]->process.loop().ShiftWallClock(-skew);
+    EXPECT_TRUE(RevokeAccount().value().dump().contains(FormatId(admission.stream_id)));
+    EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+    EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kPermissionDenied);
+  }
+}
+
+TEST_F(AccountTest, ARepeatedRevocationWithTheSameTimeSparesLaterLinks) {
+  const Json time = SendRequest({.target = "/v1/accounts/customer/revocation-time"}).value();
+  const std::string query = "?revocation_unix_ms=" + time.at("revocation_unix_ms").dump();
+  const Admission earlier = StartViewer(0);
+  ASSERT_TRUE(RevokeAccount(query));
+  const Admission later = StartViewer(0);
+  ASSERT_TRUE(RevokeAccount(query));
+  EXPECT_EQ(GetState(earlier), "revoked");
+  EXPECT_EQ(GetState(later), "playing");
+}
+
+TEST_F(AccountTest, AFailedRevocationReachesAGroupThatReturns) {
+  SetServingGroup(1);
+  const Admission admission = StartViewer(0);
+  world.GetHost("headend-1").blocked_destinations = {"node-1-0", "node-1-1", "node-1-2"};
+  EXPECT_FALSE(RevokeAccount());
+  world.GetHost("headend-1").blocked_destinations.clear();
+  world.RunFor(15s);
+  EXPECT_EQ(nodes[1][7]->evictions[admission.stream_id], ErrorCode::kPermissionDenied);
+}
+
+TEST_F(AccountTest, TheLinksThatStartedAndThatLastResumedAStreamEachRevokeIt) {
+  for (const size_t revoked_index : {0, 1, 2}) {
+    const std::array links{SignLink(), SignLink(), SignLink()};
+    const Admission admission = AdmitWithLink(links[0]).value();
+    ASSERT_TRUE(ResumeWithLink(admission, links[1]));
+    const Admission resumed = ResumeWithLink(admission, links[2]).value();
+    ASSERT_TRUE(RevokeLink(links[revoked_index]));
+    EXPECT_EQ(ResumeWithLink(admission, links[revoked_index]).error().code, ErrorCode::kPermissionDenied);
+    EXPECT_EQ(AttachViewer(resumed).has_value(), revoked_index == 1);
+  }
+}
+
+TEST_F(AccountTest, TheLimitHoldsAfterALongOutageAndAChangeOfOwner) {
+  SetServingGroup(1);
+  const Admission first = StartViewer(1);
+  SetGroupPaused(1, true);
+  SetServingGroup(0);
+  const Admission second = StartViewer(1);
+  world.RunFor(1min);
+  SetOwner(0, 1);
+  world.RunFor(2min);
+  SetGroupPaused(1, false);
+  world.RunFor(15s);
+  EXPECT_EQ(GetState(first), "revoked");
+  EXPECT_EQ(GetState(second), "playing");
+}
+
+TEST_F(AccountTest, ADelayedAttemptOfAnAdmissionRevokesNoViewer) {
+  const ApiRequest request{
+      "POST",
+      "/v1/streams",
+      {{"title", "film"}, {"account", "customer"}, {"max_streams", 1}, {"admission_id", "0000000000000007"}}};
+  ReportPosition({.ticket = SendRequest(request).value().at("ticket")}, {.is_closed = true});
+  world.RunFor(2min);
+  const Admission viewer = StartViewer(1);
+  ASSERT_TRUE(SendRequest(request));
+  world.RunFor(2s);
+  EXPECT_EQ(GetState(viewer), "playing");
+  EXPECT_EQ(SendRequest({.target = "/v1/accounts/customer/positions"}).value().at("streams").at(0).at("stream_id"),
+            FormatId(viewer.stream_id));
+}
+
+TEST_F(AccountTest, ARenewalThatOnlyStopsCountsTowardNoLimit) {
+  const Admission oldest = StartViewer(2);
+  const Admission finished = AdmitWithLink(SignLink(2)).value();
+  ReportPosition(finished, {.is_closed = true});
+  StartViewer(2);
+  const uint64_t epoch = ReadTicket(finished).resume_epoch();
+  ASSERT_TRUE(world.Await<Admission>([&](auto done) { api.RenewStreamToStop(finished.stream_id, epoch, done); }));
+  world.RunFor(2s);
+  EXPECT_EQ(GetState(oldest), "playing");
+  ASSERT_TRUE(RenewTicket(finished));
+  world.RunFor(2s);
+  EXPECT_EQ(GetState(oldest), "revoked");
+}
+
+}  // namespace
+}  // namespace stripecast

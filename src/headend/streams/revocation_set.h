@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "protocol/stream_record.h"
+
+namespace stripecast {
+
+// Returns the id of the record that revokes `link_id`, or else `account`. Exactly one of them is set.
+StreamId GetRevocationId(uint64_t link_id, std::string_view account);
+
+// Returns the ids of the revocations that can cover `ticket`.
+std::vector<StreamId> ListRevocationIds(const proto::Ticket& ticket);
+
+// Returns the issue time of a link or a stream whose account was last revoked at `revocation_unix_ms`, or never if that
+// is 0. No earlier revocation covers it, and every later one does, even if the head-ends' clocks differ by two hours.
+int64_t GetIssueTime(int64_t revocation_unix_ms, WallTime now);
+
+// Returns the time for an account's next revocation, which covers everything that has been issued for it.
+int64_t GetNextRevocationTime(int64_t revocation_unix_ms, WallTime now);
+
+// Returns Ticket.issue_unix_ms, which 0.2.0 did not set.
+int64_t GetTicketIssueTime(const proto::Ticket& ticket);
+
+// Revocations of links and accounts. A stream that one of them covers is revoked, whatever its own record says.
+class RevocationSet {
+ public:
+  // Ignores the record of a stream.
+  void AddRecord(const proto::StreamRecord& record);
+  void AddRecords(const StreamRecordMap& records);
+  void EraseExpired(WallTime now);
+
+  // Returns 0 if the account was not revoked.
+  [[nodiscard]] int64_t GetRevocationTime(std::string_view account) const;
+  [[nodiscard]] bool CoversTicket(const proto::Ticket& ticket) const;
+  // Sets is_revoked if `record` is that of a covered stream.
+  void ApplyToRecord(proto::StreamRecord& record) const;
+
+ private:
+  std::map<StreamId, int64_t> times_unix_ms_;
+};
+
+}  // namespace stripecast
