@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/checksum.h"
 #include "gateway/routes.h"
 #include "gateway/status_reporter.h"
 #include "protocol/address.h"
@@ -10,26 +11,37 @@
 namespace stripecast {
 namespace {
 
-bool HasValidToken(const Shard& shard, const HttpRequest& request) {
+// An account is one client, however many links it has.
+ClientKey GetClientKey(const proto::LinkClaims& link) {
+  return link.account().empty() ? link.link_id() : ComputeChecksum(AsBytes(link.account()));
+}
+
+std::optional<ClientKey> AuthenticatePlayer(const Shard& shard, const HttpRequest& request) {
   const std::vector<std::string> segments = absl::StrSplit(request.target, absl::MaxSplits('/', 3));
-  if (segments.size() < 3) return false;
+  if (segments.size() < 3) return std::nullopt;
   const WallTime now = shard.runtime.loop.GetWallTime();
-  return segments[1] == "links" ? VerifyLinkToken(shard.keys, segments[2], now).has_value()
-                                : VerifyPlaybackToken(shard.keys, segments[2], now).has_value();
+  if (segments[1] == "links") {
+    const auto link = VerifyLinkToken(shard.keys, segments[2], now);
+    return link ? std::optional(GetClientKey(*link)) : std::nullopt;
+  }
+  const auto playback = VerifyPlaybackToken(shard.keys, segments[2], now);
+  return playback ? std::optional(GetClientKey(playback->link())) : std::nullopt;
 }
 
 class GatewayImpl : public Gateway {
  public:
   GatewayImpl(Runtime runtime, const KeyRing& keys, const GatewayOptions& options, std::span<const Runtime> workers)
-      : pool_(runtime, keys, options, workers), status_reporter_(runtime, keys, options) {}
+      : pool_(runtime, keys, options, workers),
+        response_budget_(options.max_playbacks_per_url),
+        status_reporter_(runtime, keys, options) {}
 
   Result<> StartServers(const std::string& address) {
     for (const Shard& shard : pool_.shards()) {
       auto server = HttpServer::Listen(shard.runtime, address);
       if (!server) return ForwardError(server);
-      (*server)->SetAuthenticator(std::bind_front(HasValidToken, std::cref(shard)));
-      AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_});
-      AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_});
+      (*server)->SetAuthenticator(std::bind_front(AuthenticatePlayer, std::cref(shard)));
+      AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
+      AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddWebAssetRoutes(**server, "/player/", GetPlayerAssets());
       AddMonitoringRoutes(**server, shard.runtime, [] { return true; });
       servers_.push_back(std::move(*server));
@@ -39,6 +51,7 @@ class GatewayImpl : public Gateway {
 
  private:
   ShardPool pool_;
+  ResponseBudget response_budget_;
   StatusReporter status_reporter_;
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };

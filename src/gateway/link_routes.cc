@@ -18,7 +18,7 @@ Json DescribeTitle(const proto::TitleInfo& title) {
   return {{"name", title.name()}, {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
 }
 
-void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {
+void SendTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {
   CatalogApi catalog(shard.playbacks.headend());
   if (!link.title().empty()) {
     const auto send_title = [call, link](const proto::TitleLocation& location) {
@@ -34,6 +34,13 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
     call.ReplyJson({{"account", link.account()}, {"titles", titles}, {"has_more", titles.size() == kTitlesPerPage}});
   };
   catalog.ListTitles(call.GetParameter("after"), kTitlesPerPage, call.ContinueWith(send_page));
+}
+
+void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {
+  StreamApi(shard.playbacks.headend()).CheckLink(link, [&shard, call, link](const Result<>& checked) {
+    if (!checked) return call.Fail(ForwardError(checked));
+    SendTitles(shard, call, link);
+  });
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
@@ -72,9 +79,10 @@ void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const P
 
 void AddLinkRoutes(HttpServer& server, RouteContext context) {
   const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
-    const auto authorize_call = [context, handler](const PlayerCall& call) {
+    const auto authorize_call = [context, handler, is_download = method == "GET"](const PlayerCall& call) {
       const auto link = VerifyLinkToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!link) return call.Fail(ForwardError(link));
+      if (is_download) call.ChargeReplyTo(context.response_budget, link->link_id(), StreamId{});
       context.shards.PostTask(link->link_id(), [=](Shard& shard) { handler(shard, call, *link); });
     };
     AddPlayerRoute(server, context.runtime, method, "/links/{token}/" + std::string(path), authorize_call);

@@ -103,10 +103,12 @@ void ReportPosition(const PlayerCall& call, Playback& playback) {
 
 void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
   const auto add_route = [&](const std::string& method, std::string_view path, auto handler) {
-    const auto authorize_call = [context, handler](const PlayerCall& call) {
+    const auto authorize_call = [context, handler, is_download = method == "GET"](const PlayerCall& call) {
       auto claims = VerifyPlaybackToken(context.keys, call.GetParameter("token"), context.runtime.loop.GetWallTime());
       if (!claims) return call.Fail(ForwardError(claims));
       const uint64_t link_id = claims->link().link_id();
+      // The answer to a report is short, and must not fail after the position is stored.
+      if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
       context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
         Playback& playback = shard.playbacks.GetPlayback(claims);
         if (call.IsHeadRequest() && !playback.has_reservation()) return call.Reply("application/octet-stream", {});

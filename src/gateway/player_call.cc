@@ -3,12 +3,19 @@
 #include "protocol/json_fields.h"
 
 namespace stripecast {
+namespace {
+
+// A paused player stops reading inside a segment, and some take a truncated segment for the end of the title.
+constexpr Duration kPausedDownloadTimeout = 12h;
+
+}  // namespace
 
 struct PlayerCall::State {
   EventLoop& server_loop;
   HttpRequest request;
   HttpResponder responder;
   Counters counters;
+  std::function<std::shared_ptr<void>(uint64_t byte_count)> reserve_memory;
 };
 
 PlayerCall::Counters::Counters(prometheus::Registry& registry)
@@ -33,8 +40,24 @@ TimePoint PlayerCall::GetReceiveTime() const { return state_->request.receive_ti
 
 std::shared_ptr<const std::atomic<bool>> PlayerCall::GetAbortFlag() const { return state_->request.is_aborted; }
 
+void PlayerCall::ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const {
+  state_->reserve_memory = [=](uint64_t byte_count) { return budget.TryReserve(byte_count, link_id, stream); };
+}
+
 void PlayerCall::Reply(std::string content_type, std::vector<Buffer> body_parts) const {
-  SendResponse({.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)});
+  uint64_t byte_count = 0;
+  for (const Buffer& part : body_parts) byte_count += part.size();
+  HttpResponse response{.headers = {{"content-type", std::move(content_type)}}, .body_parts = std::move(body_parts)};
+  if (state_->reserve_memory) {
+    response.write_timeout = kPausedDownloadTimeout;
+    response.reservation = state_->reserve_memory(byte_count);
+    if (!response.reservation) {
+      return Fail(MakeRetryable(MakeError(ErrorCode::kUnavailable,
+                                          "too many responses for this URL are unread; read or close them first"))
+                      .error());
+    }
+  }
+  SendResponse(std::move(response));
 }
 
 void PlayerCall::ReplyText(std::string content_type, std::string_view text) const {

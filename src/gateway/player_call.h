@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/playback/retryable.h"
+#include "gateway/response_budget.h"
 
 namespace stripecast {
 
@@ -28,6 +29,8 @@ class PlayerCall {
   [[nodiscard]] TimePoint GetReceiveTime() const;
   [[nodiscard]] std::shared_ptr<const std::atomic<bool>> GetAbortFlag() const;
 
+  // Makes a later Reply fail with kUnavailable if its body does not fit in `budget`.
+  void ChargeReplyTo(const ResponseBudget& budget, uint64_t link_id, StreamId stream) const;
   void Reply(std::string content_type, std::vector<Buffer> body_parts) const;
   void ReplyText(std::string content_type, std::string_view text) const;
   void ReplyJson(const Json& body) const;

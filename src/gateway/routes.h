@@ -11,6 +11,7 @@ struct RouteContext {
   Runtime runtime;
   const KeyRing& keys;
   ShardPool& shards;
+  const ResponseBudget& response_budget;
 };
 
 // Adds the routes under /links/{token}/, which list the catalog and start playbacks.

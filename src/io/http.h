@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,11 @@ constexpr size_t kMaxHttpRequestBodyLength = size_t{1} << 20;
 // The limit for a request without a valid credential.
 constexpr size_t kMaxAnonymousBodyLength = size_t{8} << 10;
 constexpr size_t kMaxHttpResponseBodyLength = size_t{512} << 20;
-// A server closes further connections at once.
+// At this number, a further connection displaces the oldest of the client that has the most, if that client has more
+// than kMinDisplacedClientConnectionCount. Otherwise the server closes it at once.
 constexpr size_t kMaxHttpConnectionCount = 16384;
-// A server closes a connection that takes longer to send a request, or to accept any more of a response.
+constexpr size_t kMinDisplacedClientConnectionCount = 16;
+// A server closes a connection that takes longer to send a request.
 constexpr Duration kHttpIdleTimeout = 60s;
 // A server closes a connection whose handler takes longer to respond.
 constexpr Duration kHttpHandlerTimeout = 10min;
@@ -42,13 +45,18 @@ struct HttpResponse {
   unsigned status = 200;
   StringMap headers;  // Names are lowercase.
   Buffer body;
-  std::vector<Buffer> body_parts;  // A server sends them after `body`, without copying them.
+  std::vector<Buffer> body_parts;             // A server sends them after `body`, without copying them.
+  std::shared_ptr<void> reservation;          // A server keeps it for as long as it holds any of the body.
+  Duration write_timeout = kHttpIdleTimeout;  // A server closes a connection that accepts nothing for this long.
 };
 
 // Sends the response. It may be called at once or later, also after the connection or the server is gone.
 using HttpResponder = Callback<HttpResponse>;
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
-using HttpAuthenticator = std::function<bool(const HttpRequest&)>;
+// Identifies the holder of a credential.
+using ClientKey = uint64_t;
+// Returns nothing for a request without a valid credential.
+using HttpAuthenticator = std::function<std::optional<ClientKey>(const HttpRequest&)>;
 
 // An HTTP/1.1 server with keep-alive on a Transport.
 class HttpServer {
@@ -58,9 +66,9 @@ class HttpServer {
   // `pattern` is a path whose segments may be placeholders, such as "/v1/titles/{name}". The first matching route
   // wins. A GET route also serves HEAD.
   virtual void AddRoute(const std::string& method, const std::string& pattern, HttpHandler handler) = 0;
-  // `has_credential` sees a request without its body and parameters, and lifts the limits on anonymous bodies and
+  // `authenticate` sees a request without its body and parameters, and lifts the limits on anonymous bodies and
   // connections. Handlers still authorize each request.
-  virtual void SetAuthenticator(HttpAuthenticator has_credential) = 0;
+  virtual void SetAuthenticator(HttpAuthenticator authenticate) = 0;
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 };
 

@@ -1,5 +1,6 @@
 #include <optional>
 
+#include "io/client_connections.h"
 #include "io/http.h"
 #include "io/http_connection.h"
 #include "io/http_router.h"
@@ -17,12 +18,12 @@ constexpr Duration kHalfCloseTimeout = 5s;
 // Serves the requests of one connection, one at a time.
 class ServerSession {
  public:
-  // `destroy` must destroy the session. It is called only from the session's timer.
-  ServerSession(EventLoop& loop, const HttpRouter& router, const HttpAuthenticator& has_credential,
+  // `destroy` must destroy the session. The session calls it only from its timer.
+  ServerSession(EventLoop& loop, const HttpRouter& router, std::function<bool(const HttpRequest&)> has_credential,
                 std::unique_ptr<Connection> connection, Callback<> destroy)
       : loop_(loop),
         router_(router),
-        has_credential_(has_credential),
+        has_credential_(std::move(has_credential)),
         http_(std::move(connection)),
         close_timer_(loop.CreateTimer(std::move(destroy))) {
     WaitForRequest();
@@ -134,7 +135,11 @@ class ServerSession {
     if (!head) return SendResponse(MakeProtocolErrorResponse(500, "internal", head.error().message));
     if (is_head_request_ || response.status == 204) response.body_parts.clear();
     http_.SetOutput(*head, std::move(response.body_parts));
+    write_timeout_ = response.write_timeout;
+    output_reservation_ = std::move(response.reservation);
     WriteOutput([this] {
+      output_reservation_.reset();
+      write_timeout_ = kHttpIdleTimeout;
       if (!close_delay_) return WaitForRequest();
       close_timer_->StartAfter(*close_delay_);
       WaitForInput(&ServerSession::DiscardInput);
@@ -145,19 +150,21 @@ class ServerSession {
     const auto is_written = http_.FlushOutput();
     if (!is_written) return close_timer_->StartAfter({});
     if (*is_written) return on_written();
-    close_timer_->StartAfter(kHttpIdleTimeout);
+    close_timer_->StartAfter(write_timeout_);
     http_.connection().WaitWritable(
         [this, on_written = std::move(on_written)]() mutable { WriteOutput(std::move(on_written)); });
   }
 
   EventLoop& loop_;
   const HttpRouter& router_;
-  const HttpAuthenticator& has_credential_;
+  std::function<bool(const HttpRequest&)> has_credential_;
   HttpConnection http_;
   void (ServerSession::*on_input_)() = nullptr;
   bool is_waiting_for_input_ = false;
   bool is_authenticated_ = false;
   std::shared_ptr<std::atomic<bool>> is_aborted_;  // Set while a handler has not responded.
+  std::shared_ptr<void> output_reservation_;
+  Duration write_timeout_ = kHttpIdleTimeout;
   std::unique_ptr<HttpParser<true>> parser_;
   bool is_head_request_ = false;
   std::optional<Duration> close_delay_;  // Set if the connection ends after the current response.
@@ -169,10 +176,14 @@ class HttpServerImpl final : public HttpServer {
  public:
   Result<> StartListening(Runtime runtime, const std::string& address) {
     auto listener = runtime.transport.Listen(address, [this, runtime](std::unique_ptr<Connection> connection) {
-      if (sessions_.size() >= kMaxHttpConnectionCount) return;
+      if (sessions_.size() >= kMaxHttpConnectionCount) {
+        const auto excess_id = clients_.FindExcessConnection(kMinDisplacedClientConnectionCount);
+        if (!excess_id) return;
+        RemoveSession(*excess_id);
+      }
       const uint64_t id = ++last_session_id_;
-      sessions_.try_emplace(id, runtime.loop, router_, has_credential_, std::move(connection),
-                            [this, id] { sessions_.erase(id); });
+      sessions_.try_emplace(id, runtime.loop, router_, std::bind_front(&HttpServerImpl::AuthenticateSession, this, id),
+                            std::move(connection), [this, id] { RemoveSession(id); });
     });
     if (!listener) return ForwardError(listener);
     listener_ = std::move(*listener);
@@ -183,13 +194,25 @@ class HttpServerImpl final : public HttpServer {
     router_.AddRoute(method, pattern, std::move(handler));
   }
 
-  void SetAuthenticator(HttpAuthenticator has_credential) override { has_credential_ = std::move(has_credential); }
+  void SetAuthenticator(HttpAuthenticator authenticate) override { authenticate_ = std::move(authenticate); }
 
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
  private:
+  bool AuthenticateSession(uint64_t id, const HttpRequest& request) {
+    const std::optional<ClientKey> client = authenticate_(request);
+    if (client) clients_.AddConnection(id, *client);
+    return client.has_value();
+  }
+
+  void RemoveSession(uint64_t id) {
+    clients_.RemoveConnection(id);
+    sessions_.erase(id);
+  }
+
   HttpRouter router_;
-  HttpAuthenticator has_credential_ = [](const HttpRequest&) { return false; };
+  HttpAuthenticator authenticate_ = [](const HttpRequest&) { return std::nullopt; };
+  ClientConnections clients_;
   std::map<uint64_t, ServerSession> sessions_;
   uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;

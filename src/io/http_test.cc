@@ -17,7 +17,9 @@ class HttpTest : public SystemRuntimeTest {
   void Start(const std::string& address = "127.0.0.1:0") {
     server_.reset();
     server_ = HttpServer::Listen(runtime(), address).value();
-    server_->SetAuthenticator([](const HttpRequest& request) { return request.headers.contains("authorization"); });
+    server_->SetAuthenticator([](const HttpRequest& request) {
+      return request.headers.contains("authorization") ? std::optional<ClientKey>(1) : std::nullopt;
+    });
     server_->AddRoute("POST", "/echo", [](const HttpRequest& request, HttpResponder respond) {
       respond({.body = Buffer::CopyFrom(AsBytes(request.body))});
     });

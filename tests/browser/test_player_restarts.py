@@ -84,3 +84,33 @@ def test_paused_page_repeats_a_failed_report(
         return (round(stream["position_s"]), stream["state"]) == (0, "paused")
 
     wait_until(has_stored_pause, "the pause is stored")
+
+
+def test_resume_follows_a_rewind_that_no_gateway_has_received(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.evaluate_script("video.currentTime = 40")
+    page.wait_for("video.currentTime > 42")
+    cluster.kill_all("gateways")
+    page.evaluate_script("video.pause(), video.currentTime = 10")
+    page.wait_for("titles.innerText.includes('resume at 0:10')")
+    browser.get("about:blank")
+    cluster.up()
+    assert 8 <= PlayerPage(browser, cluster, "hls").evaluate_script("video.played.start(0)") <= 10.1
+
+
+def test_page_of_a_revoked_stream_does_not_ask_for_a_new_link(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.wait_for("localStorage.length > 0")
+    assert cluster.request("DELETE", f"/v1/streams/{page.evaluate_script(GET_STREAM_ID)}").status == 200
+    page.wait_for_message("Your account is playing on too many devices, or your provider has stopped this playback")
+    page.click_action("Try again")
+    page.wait_for("!player.hidden && messages.innerText === ''")
+    page.wait_for_progress()

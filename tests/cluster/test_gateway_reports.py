@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from tests.cluster.fixture_types import MakeFilm, StartCluster
 from tests.cluster.hls_client import HlsClient, ingest_film, issue_url, look_up_stream, resume_playback
 from tests.cluster.local_cluster import LocalCluster, Response
+from tests.cluster.polling import wait_until
 
 
 def send_report(client: HlsClient, position_s: float, state: str, sequence: object) -> Response:
@@ -18,6 +20,10 @@ def send_report(client: HlsClient, position_s: float, state: str, sequence: obje
 
 def get_position_s(cluster: LocalCluster, stream_id: str) -> int:
     return round(look_up_stream(cluster, stream_id)["position_s"])
+
+
+def get_gateway_status(cluster: LocalCluster) -> Any:
+    return cluster.request("GET", "/v1/status").json["gateways"][0]
 
 
 @pytest.mark.sanitized
@@ -70,3 +76,11 @@ def test_invalid_sequence_is_refused(start_cluster: StartCluster, make_film: Mak
         response = send_report(client, 2, "playing", sequence)
         assert response.status == 400 and '"sequence"' in response.json["error"]["message"]
     assert send_report(HlsClient(cluster, issue_url(cluster, "film")), 2, "playing", 2**63 - 1).status == 200
+
+
+def test_playbacks_count_as_stalled_while_no_gateway_is_up(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    HlsClient(cluster, ingest_film(cluster, make_film())).report_position(1)
+    wait_until(lambda: get_gateway_status(cluster)["playback_count"] == 1, "the playback is reported")
+    cluster.kill_all("gateways")
+    wait_until(lambda: get_gateway_status(cluster)["stalled_viewers"] == 1, "the playback counts as stalled")

@@ -22,6 +22,9 @@ export function describeFailure(error: unknown): string {
   if (error.status === 401) return "This link has expired or is not valid. Get a new link from your provider.";
   if (error.status === 404) return "It has been removed from the catalog. Choose another title.";
   if (error.message.endsWith("resumed by another viewer")) return "It was resumed in another tab or on another device.";
+  if (/^stream \w+ was revoked$/.test(error.message)) {
+    return "Your account is playing on too many devices, or your provider has stopped this playback. You can try again.";
+  }
   if (error.status === 403) return "Your provider has revoked the access. Ask your provider for a new link.";
   return `Report this error to your provider: ${error.message}.`;
 }

@@ -29,10 +29,12 @@ export class PlaybackSession {
   private positionSeconds: number;
   /** The sum of the relative seeks that wait for the engine's first frame. */
   private pendingSeekSeconds = 0;
+  private storedSeconds: number;
   private savedPositionSeconds: number | null = null;
   private isPaused = false;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
+  private acknowledgedReportNumber = 0;
   private hasLastReportFailed = false;
   /** The buffer may hold media of earlier choices up to this position. */
   private outdatedUntilSeconds = 0;
@@ -48,7 +50,8 @@ export class PlaybackSession {
     private readonly onFailure: (error: unknown) => void,
   ) {
     this.choices = history.getEntry(title)?.choices ?? {};
-    this.positionSeconds = playback.positionSeconds;
+    this.positionSeconds = history.getResumePosition(title, playback);
+    this.storedSeconds = playback.positionSeconds;
     const { signal } = this.lifetime;
     const addListener = (target: EventTarget, types: string[], listener: () => void): void => {
       for (const type of types) target.addEventListener(type, listener, { signal });
@@ -191,10 +194,11 @@ export class PlaybackSession {
   }
 
   private saveEntry(): void {
-    const { positionSeconds, choices } = this;
+    const { positionSeconds, storedSeconds, choices } = this;
     this.history.setEntry(this.title, {
       streamId: this.playback.streamId,
       positionSeconds,
+      storedSeconds,
       hasEnded: this.video.ended,
       choices,
     });
@@ -220,9 +224,19 @@ export class PlaybackSession {
     this.reportedState = state;
     this.hasLastReportFailed = false;
     const reportNumber = ++this.reportCount;
-    reportPosition(this.playback, this.positionSeconds, state).catch((error: unknown) => {
+    const { playback, positionSeconds } = this;
+    const handleAcknowledgement = (): void => {
+      if (reportNumber < this.acknowledgedReportNumber) return;
+      this.acknowledgedReportNumber = reportNumber;
+      const isRewind = positionSeconds < this.storedSeconds;
+      this.storedSeconds = positionSeconds;
+      if (isRewind && !this.lifetime.signal.aborted) this.saveEntry();
+    };
+    reportPosition(playback, positionSeconds, state).then(handleAcknowledgement, (error: unknown) => {
       // A paused player sends no later report that would replace this one.
       if (reportNumber === this.reportCount) this.hasLastReportFailed = isTransient(error);
+      // The page's own resume ends its previous playback too. A recovery finds any other cause itself.
+      if (this.isRecovering || playback !== this.playback) return;
       if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.onFailure(error);
     });
   }

@@ -51,6 +51,8 @@ struct SessionOptions {
   // For adaptive tickets; see proto::Subscribe.
   std::optional<uint32_t> rendition;
   uint32_t session_index = 0;
+  // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues.
+  bool suspends_when_fenced = true;
 };
 
 enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };

@@ -170,12 +170,12 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
 }
 
 void StreamSessionImpl::HandleRejection(const Error& error) {
-  // A renewal may raise the resume epoch, which evicts this viewer's own connections.
-  const bool is_fenced = error.code == ErrorCode::kPermissionDenied && !renewal_.is_running();
+  const bool is_fenced = error.code == ErrorCode::kPermissionDenied;
   const bool is_urgent = std::popcount(links_.GetFaultySlots()) > 1;
   if (is_fenced || (error.code == ErrorCode::kInvalidArgument && is_urgent)) return Fail(error);
   // A stream whose reservation has lapsed during a long pause takes a new one only when it continues.
-  if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED) {
+  if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED &&
+      options_.suspends_when_fenced) {
     return links_.SetSuspended(true);
   }
   if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kFailedPrecondition ||

@@ -15,14 +15,14 @@ class ExcessLimiter {
         reserved_seeks_(kReservedSeeksPerSecond, kReservedSeekBurst, now),
         transfers_(kMaxTransfersPerSecond, kMaxTransferBurst, now) {}
 
-  // Both return false if the caller must wait until next_time().
+  // Returns false if the caller must wait until next_time().
   bool TryAcquireTransfer(uint64_t byte_count, TimePoint now) {
     if (now < next_time_) return false;
     transfers_.Consume(1, now);
     next_time_ = std::max(link_budget_.ChargeSpareCapacity(byte_count, now), now + transfers_.GetDelay(1, now));
     return true;
   }
-  // Occasional seeks are part of the reservation.
+  // Occasional seeks are part of the reservation. Returns false if the caller must wait until GetNextSeekTime().
   bool TryAcquireSeek(uint64_t byte_count, TimePoint now) {
     if (TryAcquireTransfer(byte_count, now)) return true;
     if (reserved_seeks_.GetBalance(now) < 1) return false;
@@ -31,6 +31,9 @@ class ExcessLimiter {
   }
 
   [[nodiscard]] TimePoint next_time() const { return next_time_; }
+  [[nodiscard]] TimePoint GetNextSeekTime(TimePoint now) const {
+    return std::min(next_time_, now + reserved_seeks_.GetDelay(1, now));
+  }
 
  private:
   static constexpr double kReservedSeeksPerSecond = 0.2;

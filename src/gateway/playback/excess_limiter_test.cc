@@ -28,6 +28,7 @@ TEST(ExcessLimiterTest, OccasionalSeeksNeedNoSpareCapacity) {
   int seek_count = 0;
   while (limiter.TryAcquireSeek(kOneMbit, kStart)) ++seek_count;
   EXPECT_EQ(seek_count, 8);
+  EXPECT_NEAR(ToSeconds(limiter.GetNextSeekTime(kStart) - kStart), 5, 0.001);
   EXPECT_FALSE(limiter.TryAcquireTransfer(kOneMbit, kStart + 5s));
   EXPECT_TRUE(limiter.TryAcquireSeek(kOneMbit, kStart + 5s));
 }

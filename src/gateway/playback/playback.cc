@@ -12,8 +12,10 @@ constexpr Duration kReportingPlayerTimeout = 60s;
 // A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
 constexpr Duration kSilentPlayerTimeout = 10min;
 constexpr Duration kPausedPlayerTimeout = 30min;
-// The sessions of a paused stream do not ask for a renewal, so a report that takes this long does.
+// A report that takes this long asks for a renewal, because the nodes may have moved.
 constexpr Duration kPositionTimeout = 2s;
+// Sessions that wait for a renewal do not report a revocation, so the playback looks its stream up at this interval.
+constexpr Duration kFenceCheckInterval = 3s;
 constexpr size_t kMaxWaiterCount = 64;
 
 template <typename T>
@@ -155,7 +157,8 @@ void Playback::StoreLatestReport(Callback<Retryable<>> done) {
 void Playback::StorePosition(Callback<Retryable<>> done) {
   Connection& connection = *connection_;
   const PlayerReport& report = *latest_report_;
-  const bool has_played_on = connection.progress.AddReport(report) && connection.position_waiters.empty();
+  const bool has_played_on =
+      connection.progress.AddReport(report) && connection.position_waiters.empty() && !connection.needs_renewal;
   // Every gateway derives the same version, and generation 0 is that of the granted position.
   const auto version = report.sequence.transform(
       [this](uint64_t sequence) { return PositionVersion{claims_.resume_epoch(), sequence + 1}; });
@@ -172,13 +175,16 @@ void Playback::OnPositionDurable() {
 }
 
 void Playback::OnRenewalNeeded() {
-  const bool is_repetition = std::exchange(connection_->needs_renewal, true);
+  connection_->needs_renewal = true;
   RenewIfNeeded();
-  if (!is_repetition && !connection_->is_renewing) DisconnectIfFenced();
+  DisconnectIfFenced();
 }
 
 void Playback::DisconnectIfFenced() {
+  if (!connection_->needs_renewal || connection_->is_renewing || loop_.Now() < connection_->fence_check_time) return;
+  connection_->fence_check_time = TimePoint::max();
   auto handle_stream = lifetime_.Bind([this](const Result<proto::StreamInfo>& stream) {
+    connection_->fence_check_time = loop_.Now() + kFenceCheckInterval;
     if (!stream) return;
     const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
     if (!has_reservation || stream->resume_epoch() != GetResumeEpoch(connection_->pool.admission())) {
@@ -238,6 +244,7 @@ void Playback::CheckTimeouts(TimePoint now) {
   if (connection_) {
     connection_->pool.CloseIdleSessions(now);
     if (!connection_->position_waiters.empty() && now >= connection_->position_deadline) OnRenewalNeeded();
+    DisconnectIfFenced();
   }
   if (!experience_) return;
   if (reservation_) return experience_->ExportMetrics();

@@ -52,7 +52,8 @@ class Playback final : private SessionPool::Observer {
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
   void RenewIfNeeded();
-  // Disconnects if the stream has a later ticket or no reservation. Unlike a renewal, this reserves nothing.
+  // While a renewal is needed and the player is idle: disconnects if the stream has a later ticket or no reservation.
+  // Unlike a renewal, this reserves nothing.
   void DisconnectIfFenced();
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
@@ -77,6 +78,7 @@ class Playback final : private SessionPool::Observer {
     ProgressDetector progress;
     std::vector<Callback<Retryable<>>> position_waiters;
     TimePoint position_deadline;
+    TimePoint fence_check_time;  // The earliest time of the next lookup.
     bool needs_renewal = false;
     bool is_renewing = false;
   };

@@ -167,7 +167,7 @@ TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
   const Rendition& rendition = *files_.presentation().renditions[index];
   if (!limiter_.TryAcquireSeek(EstimateByteCount(rendition, kViewerBuffer), loop_.Now())) {
     session->awaited_end_unit = 0;
-    return limiter_.next_time();
+    return limiter_.GetNextSeekTime(loop_.Now());
   }
 
   const bool is_first_feed = last_feed_id_ == 0;

@@ -101,7 +101,8 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
   };
   const SessionOptions options{.needs_media_description = (unloaded_ & GetRenditionBit(rendition)) != 0,
                                .rendition = rendition,
-                               .session_index = index};
+                               .session_index = index,
+                               .suspends_when_fenced = false};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
   if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
   return &session;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include "base/checksum.h"
+
 namespace stripecast {
 namespace {
 
@@ -65,8 +67,11 @@ void ApiCall::SendResponse(HttpResponse response) const {
 
 JsonApi::JsonApi(Runtime runtime, HttpServer& server, const KeyRing& keys)
     : server_(server), keys_(keys), client_(HttpClient::Create(runtime)) {
-  server.SetAuthenticator(
-      [&keys](const HttpRequest& request) { return AuthorizeRequest(keys, request, Role::kAny).has_value(); });
+  server.SetAuthenticator([&keys](const HttpRequest& request) -> std::optional<ClientKey> {
+    if (!AuthorizeRequest(keys, request, Role::kAny)) return std::nullopt;
+    const auto header = request.headers.find("authorization");
+    return header == request.headers.end() ? 0 : ComputeChecksum(AsBytes(header->second));
+  });
 }
 
 void JsonApi::AddRoute(const std::string& method, const ApiEndpoint& endpoint, Role required_role,

@@ -27,8 +27,13 @@ GatewayRegistry::GatewayRegistry(HeadendContext context)
 
 Json GatewayRegistry::DescribeGateways() const {
   Json entries = Json::array();
+  const bool has_live_gateway =
+      std::ranges::any_of(gateways_, [this](const auto& entry) { return IsLive(entry.first); });
   for (const auto& [name, heartbeat] : gateways_) {
-    Json entry = ConvertMessageToJson(IsLive(name) ? heartbeat.status : proto::GatewayStatus());
+    proto::GatewayStatus status = IsLive(name) ? heartbeat.status : proto::GatewayStatus();
+    // No gateway can take these playbacks over, or report their stalls.
+    if (!has_live_gateway) status.set_stalled_viewers(heartbeat.status.playback_count());
+    Json entry = ConvertMessageToJson(status);
     entry.update({{"name", name}, {"state", IsLive(name) ? "up" : "down"}});
     entries.push_back(std::move(entry));
   }

@@ -59,7 +59,8 @@ Result<> ViewerService::ClaimStream(Subscription& subscription) {
   // On a lossy path, the ticket of an abandoned connection can arrive after that of its successor.
   if (holder != nullptr && !is_resume && holder->id() > subscription.id()) return std::unexpected(duplicate_error);
   if (Subscription* const previous = std::exchange(holder, &subscription)) {
-    previous->Reject(is_resume ? Error{ErrorCode::kPermissionDenied, "the stream was resumed by another viewer"}
+    // Only the stream's record tells another viewer from a renewal or takeover of the same one.
+    previous->Reject(is_resume ? Error{ErrorCode::kFailedPrecondition, "the stream has a later ticket"}
                                : duplicate_error);
   }
   return {};
