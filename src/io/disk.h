@@ -38,6 +38,8 @@ class Disk {
   // Reads exactly `length` bytes and computes their checksum. A file that is too short is kDataLoss.
   virtual void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) = 0;
   virtual void ReadFile(const std::string& path, Completion<Buffer> done) = 0;
+  // Drops the file's cached descriptor and synced pages, so that later reads return what the device has under `path`.
+  virtual void EvictFile(const std::string& path, Completion<> done) = 0;
   // Creates the file if it does not exist.
   virtual void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) = 0;
   virtual void SyncFile(const std::string& path, Completion<> done) = 0;

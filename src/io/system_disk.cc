@@ -65,6 +65,16 @@ class SystemDisk final : public Disk {
     });
   }
 
+  void EvictFile(const std::string& path, Completion<> done) override {
+    reader_.InvalidatePath(path);
+    Submit(bulk_workers_, std::move(done), [path = directory_ / path]() -> Result<> {
+      const auto file = File::Open(path, O_RDONLY);
+      if (!file) return ForwardError(file);
+      const int error = posix_fadvise((*file)->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+      return error == 0 ? Result<>() : MakeFileError("evict", path, {error, std::generic_category()});
+    });
+  }
+
   void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
     Completion<std::shared_ptr<const File>> retain_file =
         [this, path, done = std::move(done)](Result<std::shared_ptr<const File>> file) mutable {

@@ -25,10 +25,30 @@ class Mutation:
     path: str
     pattern: str
     replacement: str
-    needs_rollbacks: bool = False  # Selects the simulator's workload.
+    needs_rollbacks: bool = False  # Both select the simulator's workload.
+    needs_disk_faults: bool = False
+
+    def list_workload_flags(self) -> tuple[str, ...]:
+        return ("--rollbacks",) * self.needs_rollbacks + ("--disks",) * self.needs_disk_faults
 
 
 MUTATIONS = [
+    Mutation(
+        "inherited files count as rebuilt",
+        "Durability",
+        "src/node/storage/storage_service.cc",
+        r"context_\.NeedsRebuild\(\) \|\| ",
+        "",
+        needs_disk_faults=True,
+    ),
+    Mutation(
+        "a failed write counts as lost data",
+        "Durability",
+        "src/node/storage/replica_directory.cc",
+        r"result\.error\(\)\.code = ErrorCode::kInternal;",
+        "return result;",
+        needs_disk_faults=True,
+    ),
     Mutation(
         "no fsync before acknowledging a replica",
         "Durability|Rebuild|Continuity",
@@ -112,14 +132,14 @@ MUTATIONS = [
 ]
 
 
-def find_violations(seed_count: int, job_count: int, needs_rollbacks: bool) -> dict[int, str]:
+def find_violations(seed_count: int, job_count: int, workload_flags: tuple[str, ...]) -> dict[int, str]:
     """Builds and runs the simulator in COPY. Returns the message of each failing seed."""
     build = ["cmake", "--build", "build", "--target", "stripecast-simulate", f"-j{job_count}"]
     for command in (["cmake", "--preset", "release"], build):
         environment = os.environ | {"CCACHE_BASEDIR": str(COPY), "CCACHE_NOHASHDIR": "1"}
         subprocess.run(command, cwd=COPY, env=environment, check=True, stdout=subprocess.DEVNULL)
     simulate = [str(COPY / "build/bin/stripecast-simulate"), f"--count={seed_count}", f"--jobs={job_count}"]
-    simulate += ["--rollbacks"] if needs_rollbacks else []
+    simulate += workload_flags
     output = subprocess.run(simulate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
     return {int(seed): message for seed, message in re.findall(r"^seed (\d+): (.*)", output, re.MULTILINE)}
 
@@ -134,10 +154,10 @@ def main() -> int:
     shutil.rmtree(COPY, ignore_errors=True)
     shutil.copytree(ROOT, COPY, ignore=shutil.ignore_patterns("build", "build-*", ".git"))
     mutations = [mutation for mutation in MUTATIONS if re.search(arguments.name, mutation.name)]
-    baselines: dict[bool, dict[int, str]] = {}
-    for needs_rollbacks in {mutation.needs_rollbacks for mutation in mutations}:
-        baselines[needs_rollbacks] = find_violations(arguments.count, arguments.jobs, needs_rollbacks)
-        print(f"no mutation: {len(baselines[needs_rollbacks])} of {arguments.count} seeds fail")
+    baselines: dict[tuple[str, ...], dict[int, str]] = {}
+    for flags in {mutation.list_workload_flags() for mutation in mutations}:
+        baselines[flags] = find_violations(arguments.count, arguments.jobs, flags)
+        print(f"no mutation: {len(baselines[flags])} of {arguments.count} seeds fail")
     missed_count = 0
     for mutation in mutations:
         path = COPY / mutation.path
@@ -146,9 +166,9 @@ def main() -> int:
         if match_count != 1:
             sys.exit(f'the pattern of "{mutation.name}" matches {mutation.path} {match_count} times; expected 1')
         path.write_text(mutated_source)
-        violations = find_violations(arguments.count, arguments.jobs, mutation.needs_rollbacks)
+        violations = find_violations(arguments.count, arguments.jobs, mutation.list_workload_flags())
         path.write_text(source)
-        new_seeds = sorted(violations.keys() - baselines[mutation.needs_rollbacks].keys())
+        new_seeds = sorted(violations.keys() - baselines[mutation.list_workload_flags()].keys())
         seeds = [seed for seed in new_seeds if re.match(mutation.expected_promise, violations[seed])]
         example = f", such as {seeds[0]}: {violations[seeds[0]]}" if seeds else ""
         print(f"{mutation.name}: caught by {len(seeds)} seeds{example}", flush=True)

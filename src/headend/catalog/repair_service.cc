@@ -1,5 +1,7 @@
 #include "headend/catalog/repair_service.h"
 
+#include <bit>
+
 #include "io/loop_tasks.h"
 #include "protocol/rpc_tasks.h"
 
@@ -39,7 +41,8 @@ void RepairService::RecordDamage() {
     for (const ReplicaId id : reported_replicas) {
       if (contents.replicas.contains(id) && !contents.damaged_replicas.contains(id)) SetDamaged(id, true);
     }
-    if (group.GetFaultySlots() != 0) continue;  // A silent or rebuilding node may not have reported its damage.
+    // A silent, rebuilding or unverified node may not have reported its damage, but a loss needs two such slots.
+    if (std::popcount(group.GetUnreliableSlots()) > 1) continue;
     for (const ReplicaId id : contents.damaged_replicas) {
       if (!reported_replicas.contains(id)) SetDamaged(id, false);
     }
@@ -81,13 +84,14 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
     const auto& [id, title] = *it;
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
     if (IsWriting(replica)) continue;
-    if (!marker_sender_.IsSendable(*title, replica)) {
-      if (IsServing(replica) && replica.needs_marker_quorum()) page.set_is_incomplete(true);
-      continue;
+    if (marker_sender_.IsSendable(*title, replica)) {
+      *page.add_markers() = MakeMarker(*title, replica);
+      page.add_popularities(popularities[id]);
+    } else if (IsServing(replica) && replica.needs_marker_quorum()) {
+      page.set_is_incomplete(true);
+      page.add_withheld_replica_ids(std::to_underlying(id));
     }
-    *page.add_markers() = MakeMarker(*title, replica);
-    page.add_popularities(popularities[id]);
-    if (page.markers_size() == kMarkerPageSize) {
+    if (page.markers_size() + page.withheld_replica_ids_size() == kMarkerPageSize) {
       page.set_next_after_replica_id(std::to_underlying(id));
       break;
     }

@@ -79,10 +79,11 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
     if (report != nullptr && report->is_spare() && !report->has_failed_disk())
-      spares.push_back({node, report->status().storage().total_bytes()});
+      spares.push_back({node, report->status().storage()});
   }
-  std::ranges::stable_sort(spares, {},
-                           [this](const Spare& spare) { return records.nodes.at(spare.properties.name()).revision; });
+  std::ranges::stable_sort(spares, {}, [this](const Spare& spare) {
+    return std::pair(spare.storage.has_known_damage(), records.nodes.at(spare.properties.name()).revision);
+  });
   return spares;
 }
 

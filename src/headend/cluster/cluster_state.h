@@ -23,7 +23,7 @@ struct NodeObservation {
 
 struct Spare {
   proto::NodeProperties properties;
-  uint64_t total_bytes = 0;
+  proto::StorageStatus storage;
 };
 
 // Everything that one head-end knows about the cluster: the input of every decision in this directory.
@@ -42,7 +42,8 @@ struct ClusterState {
   [[nodiscard]] std::vector<const proto::GroupConfig*> GetGroupConfigs() const;
   // Returns whether `config` names this process, is not being removed, and lacks nothing that its nodes have reported.
   [[nodiscard]] bool OwnsGroup(const proto::GroupConfig& config) const;
-  // Returns the reachable nodes that no group needs, the least recently assigned or registered first.
+  // Returns the reachable nodes that no group needs, the least recently assigned or registered first, but those
+  // with known damage last.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
 
   // A head-end is dead when two reads of etcd show no new heartbeat and it has answered no poll for 2 s, or when its

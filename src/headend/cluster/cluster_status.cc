@@ -24,7 +24,7 @@ std::string_view GetSlotState(const GroupView& group, int slot, const proto::Nod
   if (HasSlot(group.unreachable_slots, slot)) return "down";
   if (report != nullptr && report->has_failed_disk()) return "disk_failed";
   if (HasSlot(group.suspected_slots, slot)) return "suspected";
-  return HasSlot(group.unrebuilt_slots, slot) ? "rebuilding" : "active";
+  return HasSlot(group.unrebuilt_slots | group.unverified_slots, slot) ? "rebuilding" : "active";
 }
 
 std::string_view GetUnassignedState(const ClusterState& state, const proto::NodeReport* report) {
@@ -37,8 +37,7 @@ std::string_view GetUnassignedState(const ClusterState& state, const proto::Node
 bool IsUnavailable(const GroupView& group) { return std::popcount(group.GetFaultySlots()) > 1; }
 
 std::string_view GetRedundancy(const GroupView& group) {
-  const SlotMask faulty_slots = group.GetFaultySlots();
-  if (faulty_slots == 0) return "full";
+  if (group.GetUnreliableSlots() == 0) return "full";
   if (IsUnavailable(group)) return "unavailable";
   return (group.suspected_slots | group.unreachable_slots) == 0 ? "rebuilding" : "degraded";
 }

@@ -23,13 +23,18 @@ struct GroupView {
   SlotMask suspected_slots = 0;    // By a majority of the group.
   SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
   SlotMask unrebuilt_slots = 0;    // The holder is rebuilding or catching up.
-  bool has_spare = false;          // A live spare could take at least one of the slots.
+  // The holder serves, but its data may not cover the loss of another slot: it has yet to verify or repair files, or
+  // its disk has failed.
+  SlotMask unverified_slots = 0;
+  bool has_spare = false;       // A live spare could take at least one of the slots.
   bool may_rebuild = false;     // A rebuild runs or a spare exists, or a node that could show either has yet to answer.
   bool awaits_reports = false;  // This head-end has just started, and several slots have yet to answer.
   proto::AdmissionStatus admission;
 
-  // Returns 0 if the group has full redundancy.
+  // Returns the slots that may be unable to serve.
   [[nodiscard]] SlotMask GetFaultySlots() const { return suspected_slots | unreachable_slots | unrebuilt_slots; }
+  // Returns 0 if the group has full redundancy.
+  [[nodiscard]] SlotMask GetUnreliableSlots() const { return GetFaultySlots() | unverified_slots; }
 };
 
 // What a head-end knows about every group, also those of other owners. Reports are at most about 0.5 s old for owned

@@ -32,6 +32,7 @@ void GroupChange::AssignSlot(int slot, const proto::NodeProperties& node, bool i
     proto::FormerHolder& former = *former_holders.Add();
     former.set_node_id(assignment.node_id());
     former.set_is_evicted(is_eviction);
+    former.set_was_rebuilding(assignment.needs_rebuild());
     assignment.set_needs_rebuild(true);
   }
   assignment.set_node_id(node.node_id());

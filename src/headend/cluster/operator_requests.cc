@@ -7,13 +7,16 @@ namespace {
 
 Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wall_time) {
   for (int other = 0; other < group.config.slots_size(); ++other) {
-    const bool is_faulty = HasSlot(group.GetFaultySlots(), other);
-    if (other == slot || (!is_faulty && GetMaintenanceEnd(group.config.slots(other)) <= wall_time)) continue;
+    std::string_view state;
+    if (GetMaintenanceEnd(group.config.slots(other)) > wall_time) state = "in maintenance";
+    if (HasSlot(group.unverified_slots, other)) state = "verifying or repairing its data";
+    if (HasSlot(group.GetFaultySlots(), other)) state = "down or rebuilding";
+    if (other == slot || state.empty()) continue;
     return MakeError(ErrorCode::kFailedPrecondition,
                      "cannot take {} out of service: group {} is degraded because slot {} ({}) is {}; retry when it "
                      "has full redundancy",
                      group.config.slots(slot).node_name(), group.config.group(), other,
-                     group.config.slots(other).node_name(), is_faulty ? "down or rebuilding" : "in maintenance");
+                     group.config.slots(other).node_name(), state);
   }
   return {};
 }

@@ -15,11 +15,21 @@ bool HasDamage(const GroupView& group, int slot) {
   return !group.slots[slot].status.storage().damaged_replica_ids().empty();
 }
 
-// While `has_damage`, a former holder may have the only copy of a piece.
-void RemoveUnneededHolders(proto::SlotAssignment& assignment, bool has_damage) {
-  auto& holders = *assignment.mutable_former_holders();
-  const auto is_unneeded = [has_damage](const auto& former) { return !has_damage || former.is_damaged(); };
-  holders.erase(std::remove_if(holders.begin(), holders.end(), is_unneeded), holders.end());
+// Returns whether `former`, which sent `report`, would serve the whole slot sooner than its present holder. The choice
+// risks no data, because each reads from the other what parity cannot supply.
+bool CompletesSooner(const GroupView& group, int slot, const proto::FormerHolder& former,
+                     const proto::NodeReport& report) {
+  if (former.is_displaced() || !group.config.slots(slot).needs_rebuild() ||
+      !HasSlot(group.unrebuilt_slots & ~group.unreachable_slots, slot)) {
+    return false;
+  }
+  const proto::StorageStatus& storage = report.status().storage();
+  const bool has_more_data = storage.stored_bytes() > group.slots[slot].status.storage().stored_bytes();
+  // The present holder's bytes may be those of new copies, which the group's own titles do not need.
+  if (HasOtherSlot(group.suspected_slots, slot)) {
+    return has_more_data || (!former.was_rebuilding() && storage.stored_bytes() > 0);
+  }
+  return has_more_data && !former.is_evicted() && !report.is_lagging() && !storage.has_known_damage();
 }
 
 GroupChange StartSlotChange(const GroupView& group, int slot, const char* event_type, std::string_view description) {
@@ -33,7 +43,7 @@ const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> 
     for (int other = 0; other < group.config.slots_size(); ++other) {
       if (other == slot) continue;
       if (group.config.slots(other).failure_domain() == candidate.properties.failure_domain()) return false;
-      if (group.slots[other].status.storage().stored_bytes() > candidate.total_bytes) return false;
+      if (group.slots[other].status.storage().stored_bytes() > candidate.storage.total_bytes()) return false;
     }
     return true;
   });
@@ -60,16 +70,17 @@ std::optional<GroupChange> SparePolicy::PlanChange(const GroupView& group) {
 
 std::optional<GroupChange> SparePolicy::CompleteRebuild(const GroupView& group, int slot) {
   const proto::SlotAssignment& assignment = group.config.slots(slot);
-  if (!assignment.needs_rebuild() || HasSlot(group.GetFaultySlots(), slot)) return std::nullopt;
+  if (!assignment.needs_rebuild() || HasSlot(group.GetUnreliableSlots(), slot)) return std::nullopt;
   GroupChange change =
       StartSlotChange(group, slot, "rebuild_completed", assignment.node_name() + " has completed its rebuild");
   change.config.mutable_slots(slot)->set_needs_rebuild(false);
-  RemoveUnneededHolders(*change.config.mutable_slots(slot), HasDamage(group, slot));
+  // A former holder may have the only copy of a lost piece.
+  if (!HasDamage(group, slot)) change.config.mutable_slots(slot)->clear_former_holders();
   return change;
 }
 
 std::optional<GroupChange> SparePolicy::ReleaseFormerHolders(const GroupView& group, int slot) {
-  if (group.config.slots(slot).former_holders().empty() || HasSlot(group.GetFaultySlots(), slot) ||
+  if (group.config.slots(slot).former_holders().empty() || HasSlot(group.GetUnreliableSlots(), slot) ||
       HasDamage(group, slot))
     return std::nullopt;
   GroupChange change = StartSlotChange(group, slot, "slot_repaired", "no damaged replica remains");
@@ -97,18 +108,11 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
     }
     // A failed disk may still be readable, which helps only while another node is down.
     if (report->has_failed_disk() && (group.suspected_slots & group.unreachable_slots) == 0) continue;
-    const bool has_more_data =
-        !HasSlot(group.unreachable_slots, slot) &&
-        report->status().storage().stored_bytes() > group.slots[slot].status.storage().stored_bytes();
-    const bool completes_sooner =
-        assignment.needs_rebuild() && has_more_data &&
-        ((!former.is_evicted() && !report->is_lagging()) || HasOtherSlot(group.suspected_slots, slot));
-    const bool may_repair_damage = group.GetFaultySlots() == 0 && HasDamage(group, slot);
-    const bool is_preferred = !former.is_damaged() && (completes_sooner || may_repair_damage);
+    const bool is_preferred = CompletesSooner(group, slot, former, *report);
     if (!is_preferred && !IsReplacementDue(group, slot)) continue;
     GroupChange change = StartSlotChange(group, slot, "slot_returned", node->name() + " is reinstated");
     change.AssignSlot(slot, *node);
-    change.config.mutable_slots(slot)->mutable_former_holders()->rbegin()->set_is_damaged(may_repair_damage);
+    change.config.mutable_slots(slot)->mutable_former_holders()->rbegin()->set_is_displaced(is_preferred);
     return change;
   }
   return std::nullopt;

@@ -41,8 +41,9 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
   view.config = config;
   view.is_owned = state.OwnsGroup(config);
   view.slots.resize(config.slots_size());
-  view.suspected_slots = view.unreachable_slots = view.unrebuilt_slots = 0;
+  view.suspected_slots = view.unreachable_slots = view.unrebuilt_slots = view.unverified_slots = 0;
   view.has_spare = false;
+  SlotMask rebuilding_slots = 0;
   const std::vector<const proto::NodeReport*> reports = state.GetGroupReports(config, now);
   for (int slot = 0; slot < config.slots_size(); ++slot) {
     const proto::SlotAssignment& assignment = config.slots(slot);
@@ -59,14 +60,20 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
     const proto::NodeReport* report = state.FindReport(id, now);
     const bool is_unrebuilt = report != nullptr ? !IsSlotComplete(config, slot, *report) : assignment.needs_rebuild();
     if (is_unrebuilt) view.unrebuilt_slots |= GetSlotBit(slot);
-    if (report == nullptr) view.unreachable_slots |= GetSlotBit(slot);
+    if (report == nullptr) {
+      view.unreachable_slots |= GetSlotBit(slot);
+      // The other slot of a lost stripe reports it too, and no repair would withdraw this report.
+      view.slots[slot].status.mutable_storage()->clear_damaged_replica_ids();
+    } else if (report->status().storage().has_unverified_data() || report->has_failed_disk()) {
+      view.unverified_slots |= GetSlotBit(slot);
+    }
+    if (report != nullptr && (is_unrebuilt || assignment.needs_rebuild())) rebuilding_slots |= GetSlotBit(slot);
     if (GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
     view.has_spare = FindSpare(view, slot, spares) != nullptr;
   }
-  view.may_rebuild =
-      view.has_spare || (view.unrebuilt_slots & ~view.unreachable_slots) != 0 || !state.awaited_nodes.empty();
+  view.may_rebuild = view.has_spare || rebuilding_slots != 0 || !state.awaited_nodes.empty();
   const auto admission = state.admission.find(config.group());
   view.admission = admission != state.admission.end() ? admission->second : proto::AdmissionStatus::default_instance();
   if (!view.is_owned && state.GetHeadendSilence(config.owner().name(), now) >= kReportTimeout) {

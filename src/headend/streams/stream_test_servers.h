@@ -36,6 +36,7 @@ struct TestNode : TestServer, Membership {
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return 0; }
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return {}; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
+  [[nodiscard]] std::vector<std::string> ListFormerHolderAddresses() const override { return {}; }
   void AddObserver(Callback<>) override {}
   void SetLoad(const proto::NodeLoad& /*load*/) override {}
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return {}; }

@@ -18,6 +18,12 @@ namespace {
 
 // Peers need kSilenceIntervalCount intervals to notice that the previous process of a restarted node has ended.
 constexpr uint32_t kMaxFencedIntervalCount = 25;
+constexpr Duration kFormerHolderTimeout = 2s;
+
+struct Contact {
+  std::string address;
+  TimePoint time;
+};
 
 proto::NodeProperties MakeProperties(const NodeContext& context, const std::string& viewer_address,
                                      const std::string& http_address) {
@@ -86,6 +92,19 @@ class MembershipImpl final : public Membership {
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return detector_.GetSuspectedSlots(); }
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return last_suspicion_time_; }
   [[nodiscard]] std::string GetOwnerAddress() const override { return GetSlot() ? config_.owner().rpc_address() : ""; }
+
+  [[nodiscard]] std::vector<std::string> ListFormerHolderAddresses() const override {
+    std::vector<std::string> addresses;
+    if (!GetSlot()) return addresses;
+    for (const proto::FormerHolder& former : config_.slots(static_cast<int>(*slot_)).former_holders()) {
+      const auto contact = former_holder_contacts_.find(former.node_id());
+      if (contact != former_holder_contacts_.end() && loop_.Now() - contact->second.time < kFormerHolderTimeout) {
+        addresses.push_back(contact->second.address);
+      }
+    }
+    return addresses;
+  }
+
   void AddObserver(Callback<> observer) override { observers_.push_back(std::move(observer)); }
   void SetLoad(const proto::NodeLoad& load) override { load_ = load; }
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return detector_.ListPeerLoads(); }
@@ -217,6 +236,7 @@ class MembershipImpl final : public Membership {
 
     // An answer fences a replaced node or a copy, and shows a former holder which peers it can reach.
     const auto sender_slot = FindSlot(config_, NodeId{heartbeat.node_id()});
+    if (!sender_slot) former_holder_contacts_[heartbeat.node_id()] = {heartbeat.internal_address(), loop_.Now()};
     const bool is_outdated = heartbeat.config_version() < config_.version();
     const std::string rival_address = sender_slot ? FindRivalAddress(*sender_slot, heartbeat) : "";
     if (is_outdated || (slot_ && !sender_slot) || (!rival_address.empty() && heartbeat.rival_address().empty())) {
@@ -280,11 +300,13 @@ class MembershipImpl final : public Membership {
     report.set_node_id(properties_.node_id());
     *report.mutable_status() = get_status_();
     report.set_has_failed_disk(HasFailedDisk());
+    for (const auto& [id, key] : context_.keys.keys) report.add_key_ids(id);
     report.set_is_spare(IsSpare());
     if (report.is_spare()) return report;
     report.set_group(config_.group());
     report.set_group_id(config_.group_id());
     report.set_config_version(config_.version());
+    report.set_owner_term(config_.owner().term());
     if (HashGroupConfig(config_) != known_config_hash) *report.mutable_config() = config_;
     for (const Duration duration : detector_.GetSuspicionDurations(loop_.Now()))
       report.add_suspicion_ms(duration / 1ms);
@@ -311,6 +333,7 @@ class MembershipImpl final : public Membership {
   uint32_t instance_id_ = static_cast<uint32_t>(loop_.GetWallTime().time_since_epoch().count());
   uint64_t heartbeat_sequence_ = 0;
   std::map<SlotIndex, std::pair<uint32_t, uint64_t>> peer_sequences_;  // Of each slot's latest heartbeat.
+  std::map<uint64_t, Contact> former_holder_contacts_;  // The latest heartbeat of each node id without a slot.
 
   GroupConfigWriter writer_;
   std::optional<DiskMonitor> disk_monitor_;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "node/membership/failure_detector.h"
@@ -41,6 +42,9 @@ class Membership {
   [[nodiscard]] virtual TimePoint GetLastSuspicionTime() const = 0;
   // The RPC address of the head-end that owns the group; empty while unknown.
   [[nodiscard]] virtual std::string GetOwnerAddress() const = 0;
+
+  // The RPC addresses of the former holders of this node's slot that are running, the earliest holder first.
+  [[nodiscard]] virtual std::vector<std::string> ListFormerHolderAddresses() const = 0;
 
   // `observer` runs after the slot, the group configuration or the suspected slots have changed.
   virtual void AddObserver(Callback<> observer) = 0;

@@ -16,11 +16,12 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
       chain_executor_(context, membership, store, piece_reader_, disk_scheduler_, egress_) {}
 
 void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) {
-  piece_reader_.Read({std::move(replica), piece, GetPriority(priority)}, lifetime_,
-                     [done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
-                       if (!data) return done(ForwardError(data));
-                       done(std::move(data->buffer));
-                     });
+  piece_reader_.Read(
+      {.replica = std::move(replica), .piece = piece, .priority = GetPriority(priority), .bypasses_cache = true},
+      lifetime_, [done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
+        if (!data) return done(ForwardError(data));
+        done(std::move(data->buffer));
+      });
 }
 
 void DataPath::ReconstructPieces(ReplicaHandle replica, std::vector<PieceId> pieces, const PiecePlanner& plan_piece,

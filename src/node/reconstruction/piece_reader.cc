@@ -24,9 +24,9 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
     return 0;
   }
 
-  // Scrub must see the disk, so idle work bypasses the cache.
+  // A hit may evict the entry, which idle work must not take from a viewer.
   const auto cached = cache_index_.find({replica.id, request.piece});
-  if (cached != cache_index_.end() && request.priority.work_class != WorkClass::kIdle) {
+  if (cached != cache_index_.end() && !request.bypasses_cache && request.priority.work_class != WorkClass::kIdle) {
     cache_hits_.Increment();
     PostResult(loop_, std::move(done), cached->second->second);
     if (!request.is_needed_again) RemoveFromCache(cached->second);

@@ -20,6 +20,7 @@ class PieceReader {
     PieceId piece;
     Priority priority;
     bool is_needed_again = false;
+    bool bypasses_cache = false;
   };
 
   PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler);

@@ -20,7 +20,7 @@ class BackgroundIo {
  public:
   virtual ~BackgroundIo() = default;
 
-  // Reads and verifies a piece on this node. A failure is also reported to ReplicaStore::ReportDamage.
+  // Reads and verifies a piece from this node's file. A failure is also reported to ReplicaStore::ReportDamage.
   virtual void ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) = 0;
 
   // Computes, verifies and concatenates pieces of different stripes in one chain, from the inputs that `plan_piece`

@@ -44,7 +44,7 @@ Task<> LayerWriter::SyncFile() {
   auto synced = co_await CallAsync(&Disk::SyncFile, context_.node.disk, partial_file_.GetPath());
   // After a failed sync the page cache may show bytes that the disk lacks, so no later attempt may keep them.
   if (!synced) co_await context_.directory.RemoveFile(partial_file_);
-  co_return synced;
+  co_return ClassifyWriteResult(synced);
 }
 
 }  // namespace stripecast

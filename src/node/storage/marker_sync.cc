@@ -38,14 +38,33 @@ MarkerSync::MarkerSync(const StorageContext& context, Callback<const Popularitie
   }
 }
 
+// The peers have the marker of every acknowledged replica. Only the owner knows of one that has just been published,
+// and a node that has kept its slot took part in writing that one.
+bool MarkerSync::IsComplete() const {
+  return has_peer_markers_ && (has_owner_markers_ || (is_owner_unavailable_ && !context_.NeedsRebuild()));
+}
+
+void MarkerSync::PublishMarkers(const Popularities& popularities) {
+  published_digest_ = context_.marker_log.digest();
+  on_merged_(popularities);
+}
+
+// A node that has kept its slot serves from a full disk, as it would have without a restart. The next sync retries.
+Task<> MarkerSync::StoreMarkers() {
+  auto synced = co_await context_.marker_log.SyncMarkers();
+  if (!synced && synced.error().code == ErrorCode::kResourceExhausted && !context_.NeedsRebuild()) co_return {};
+  co_return synced;
+}
+
 Task<> MarkerSync::SyncWithOwner() {
   while (true) {
     auto listing = co_await FetchOwnerMarkers();
-    has_asked_owner_ = true;
+    is_owner_unavailable_ = !listing;
     if (listing) {
-      on_merged_(std::exchange(listing->popularities, {}));
+      PublishMarkers(std::exchange(listing->popularities, {}));
       has_owner_markers_ |= listing->is_complete;
     } else {
+      if (published_digest_ != context_.marker_log.digest()) PublishMarkers({});
       spdlog::debug("cannot list the group's replicas: {}", listing.error().message);
     }
     co_await WaitForNextSync(listing && has_owner_markers_);
@@ -54,11 +73,10 @@ Task<> MarkerSync::SyncWithOwner() {
 
 Task<> MarkerSync::SyncWithPeer(SlotIndex slot) {
   while (true) {
-    const uint64_t previous_digest = context_.marker_log.digest();
     const auto fetched = co_await FetchPeerMarkers(slot);
     if (fetched) uncopied_slots_ &= ~GetSlotBit(slot);
     // The owner's popularities decide where a rebuild starts.
-    if (has_asked_owner_ && context_.marker_log.digest() != previous_digest) on_merged_({});
+    if (published_digest_ && published_digest_ != context_.marker_log.digest()) PublishMarkers({});
     // An acknowledged marker is on several peers. A node that waited for two dead ones would be a third faulty slot.
     has_peer_markers_ |=
         std::popcount(uncopied_slots_) <= 1 || (uncopied_slots_ & ~context_.membership.GetSuspectedSlots()) == 0;
@@ -81,7 +99,13 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
     const auto page =
         co_await CallRpc<proto::MarkerPage>(context_.node.rpc_client, owner_address, request, kListTimeout);
     if (!page) co_return ForwardError(page);
-    if (page->is_incomplete()) listing.is_complete = false;
+    const auto is_known = [this](uint64_t id) {
+      return context_.marker_log.FindMarker(ReplicaId{id}) != nullptr || context_.store.HasReplica(ReplicaId{id});
+    };
+    const auto& withheld_ids = page->withheld_replica_ids();
+    if (page->is_incomplete() && (withheld_ids.empty() || !std::ranges::all_of(withheld_ids, is_known))) {
+      listing.is_complete = false;
+    }
     for (int index = 0; index < page->markers_size(); ++index) {
       context_.marker_log.MergeMarker(page->markers(index));
       if (index < page->popularities_size()) {
@@ -90,7 +114,7 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
     }
     request.set_after_replica_id(page->next_after_replica_id());
   } while (request.after_replica_id() != 0);
-  const auto synced = co_await context_.marker_log.SyncMarkers();
+  const auto synced = co_await StoreMarkers();
   if (!synced) co_return ForwardError(synced);
   co_return listing;
 }
@@ -109,7 +133,7 @@ Task<> MarkerSync::FetchPeerMarkers(SlotIndex slot) {
     request.clear_known_digest();
     request.set_after_replica_id(page->next_after_replica_id());
   } while (request.after_replica_id() != 0);
-  co_return co_await log.SyncMarkers();
+  co_return co_await StoreMarkers();
 }
 
 }  // namespace stripecast

@@ -21,8 +21,8 @@ class MarkerSync {
   // it. The node must hold the same slot throughout.
   MarkerSync(const StorageContext& context, Callback<const Popularities&> on_merged);
 
-  // Returns whether the markers of the owner and of enough peers are on disk.
-  [[nodiscard]] bool IsComplete() const { return has_owner_markers_ && has_peer_markers_; }
+  // Returns whether the node knows every replica that its slot must hold.
+  [[nodiscard]] bool IsComplete() const;
 
  private:
   struct OwnerListing {
@@ -34,12 +34,15 @@ class MarkerSync {
   Task<> SyncWithPeer(SlotIndex slot);
   Task<OwnerListing> FetchOwnerMarkers();
   Task<> FetchPeerMarkers(SlotIndex slot);
+  Task<> StoreMarkers();
+  void PublishMarkers(const Popularities& popularities);
   Task<> WaitForNextSync(bool has_succeeded);
 
   const StorageContext& context_;
   Callback<const Popularities&> on_merged_;
   SlotMask uncopied_slots_ = 0;
-  bool has_asked_owner_ = false;
+  std::optional<uint64_t> published_digest_;  // Absent until the owner has been asked.
+  bool is_owner_unavailable_ = false;
   bool has_owner_markers_ = false;
   bool has_peer_markers_ = false;
   TaskGroup tasks_;

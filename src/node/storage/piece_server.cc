@@ -30,6 +30,30 @@ Task<> PieceServer::ServePieces(proto::ReadPiecesRequest request, RpcResponder r
   co_return {};
 }
 
+Task<> PieceServer::ServeLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder) {
+  const auto sent = co_await SendLayerRange(std::move(request), responder);
+  if (!sent) responder.Fail(ForwardError(sent));
+  co_return {};
+}
+
+Task<> PieceServer::SendLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder) {
+  const size_t length = request.length();
+  if (length == 0 || length > kRpcLimits.max_payload_length) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "length is {}, but must be from 1 to {}", length,
+                        kRpcLimits.max_payload_length);
+  }
+  ReplicaFile file = GetLayerFile({ReplicaId{request.replica_id()}, request.group(), request.slot()}, request.layer());
+  if (!context_.directory.HasFile(file)) file.kind = FileKind::kPartialLayer;
+  const auto permit = co_await rebuild_window_.Acquire(length);
+  co_await CallAsync(&BackgroundIo::AcquireDisk, context_.background_io, length, BackgroundClass::kRebuild);
+  const auto read =
+      co_await CallAsync<DiskRead>(&Disk::Read, context_.node.disk, file.GetPath(), request.offset(), length);
+  if (!read) co_return ForwardError(read);
+  co_await CallAsync(&BackgroundIo::SendReply, context_.background_io, responder, read->data.buffer,
+                     BackgroundClass::kRebuild);
+  co_return {};
+}
+
 Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder responder) {
   const auto replica = co_await context_.store.LoadLayout(static_cast<ReplicaId>(request.replica_id()));
   if (!replica) co_return ForwardError(replica);

@@ -5,17 +5,19 @@
 
 namespace stripecast {
 
-// The node's side of ReplicaReader.
+// The node's side of ReplicaReader, and of CreateFormerHolderSource.
 class PieceServer {
  public:
   explicit PieceServer(const StorageContext& context);
 
   Task<Buffer> GetManifest(ReplicaId id);
   Task<> ServePieces(proto::ReadPiecesRequest request, RpcResponder responder);
+  Task<> ServeLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder);
 
  private:
-  // Replies only on success.
+  // Both reply only on success.
   Task<> SendPieces(proto::ReadPiecesRequest request, RpcResponder responder);
+  Task<> SendLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder);
   Task<Buffer> ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
 
   const StorageContext& context_;

@@ -2,9 +2,14 @@
 
 #include "layout/piece_info.h"
 #include "protocol/replica_reader.h"
+#include "protocol/rpc_tasks.h"
+#include "protocol/storage.pb.h"
 
 namespace stripecast {
 namespace {
+
+// A dead or silent node fails much sooner; this allows for a slow disk.
+constexpr Duration kFormerHolderReadTimeout = 30s;
 
 Task<Buffer> ConcatenatePieces(Task<std::vector<Buffer>> read) {
   const auto pieces = co_await read;
@@ -18,7 +23,29 @@ Task<Buffer> ZeroFillIfLost(Task<Buffer> reconstruction, size_t length) {
   co_return Buffer::AllocateZeroed(length);
 }
 
+Task<Buffer> ReadFromFormerHolder(RpcClient& client, ReplicaHandle replica, std::string address,
+                                  std::vector<PieceId> pieces) {
+  proto::ReadLayerRangeRequest request;
+  request.set_group(replica->key.group);
+  request.set_slot(replica->key.slot);
+  request.set_replica_id(std::to_underlying(replica->id));
+  request.set_layer(pieces.front().layer);
+  request.set_offset(replica->GetPieceOffset(pieces.front()));
+  for (const PieceId piece : pieces) {
+    request.set_length(request.length() + GetPieceLength(replica->manifest, replica->map, piece));
+  }
+  const auto bytes = co_await CallRpc<Buffer>(client, address, request, kFormerHolderReadTimeout);
+  if (!bytes) co_return ForwardError(bytes);
+  const auto verified = VerifyPieces(replica->manifest, replica->map, pieces, bytes->span());
+  if (!verified) co_return ForwardError(verified);
+  co_return bytes->Slice(0, request.length());
+}
+
 }  // namespace
+
+PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle replica, std::string address) {
+  return std::bind_front(ReadFromFormerHolder, std::ref(context.rpc_client), std::move(replica), std::move(address));
+}
 
 PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica, BackgroundClass priority,
                               PiecePlanner plan_piece) {

@@ -19,6 +19,9 @@ PieceSource CreateChainSource(BackgroundIo& background_io, ReplicaHandle replica
 // they are never sent.
 PieceSource CreateZeroFillingSource(PieceSource source, ReplicaHandle replica);
 
+// Reads consecutive pieces from the disk of the node at `address`, which held the slot of `replica` before.
+PieceSource CreateFormerHolderSource(const NodeContext& context, ReplicaHandle replica, std::string address);
+
 // Reads pieces from `location`, which has the rendition and the group size of `replica`. Its seed may differ, because
 // the contents of a piece do not depend on its slot.
 PieceSource CreateRemoteSource(const NodeContext& context, ReplicaHandle replica,

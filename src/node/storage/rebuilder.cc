@@ -24,7 +24,7 @@ Rebuilder::Rebuilder(const StorageContext& context, Scrubber& scrubber)
       catch_up_bytes_(GetCounter(context.node.runtime.metrics, "catch_up_bytes_total",
                                  "Bytes that this node missed while it kept its slot, and has recreated.")),
       builder_(context, BackgroundClass::kRebuild, [this](size_t length) { RecordProgress(length); }),
-      restorer_(context, builder_, scrubber) {}
+      restorer_(context, builder_, scrubber, std::bind_front(&Rebuilder::RecordRecoverable, this)) {}
 
 void Rebuilder::QueueMissingLayers(ReplicaId id, double popularity) {
   if (!context_.marker_log.IsCommitted(id)) return;
@@ -82,25 +82,29 @@ void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
   if (!IsJobNeeded(job)) {
     queue_.RemoveJob(job);
     lost_jobs_.erase(job);
+    confirmed_lost_jobs_.erase(job);
     if (queue_.job_count() == 0) spdlog::info("the rebuild is complete after {} bytes", done_bytes_);
     return;
   }
   const uint32_t failure_count = queue_.RetryJob(job, context_.loop.Now());
   if (result) return;
   if (result.error().code == ErrorCode::kDataLoss) lost_jobs_.insert(job);
+  if (lost_jobs_.contains(job)) confirmed_lost_jobs_.insert(job);
   if (failure_count == kLoggedFailureCount) {
     spdlog::warn("cannot rebuild replica {} yet: {}", FormatId(job.id), result.error().message);
   }
+}
+
+// What has made one lost replica recoverable has probably done so for the others, whose retries are not due yet.
+void Rebuilder::RecordRecoverable(ReplicaId id) {
+  if (lost_jobs_.erase({id, false}) > 0) ReconsiderLosses();
 }
 
 void Rebuilder::RecordProgress(size_t length) {
   const TimePoint now = context_.loop.Now();
   done_bytes_ += length;
   const Duration elapsed = now - std::exchange(progress_time_, now);
-  const std::optional<SlotIndex> slot = context_.membership.GetSlot();
-  if (slot && !context_.membership.GetGroupConfig().slots(static_cast<int>(*slot)).needs_rebuild()) {
-    return catch_up_bytes_.Increment(static_cast<double>(length));
-  }
+  if (!context_.NeedsRebuild()) return catch_up_bytes_.Increment(static_cast<double>(length));
   rebuild_bytes_.Increment(static_cast<double>(length));
   rebuild_seconds_.Increment(ToSeconds(elapsed));
 }

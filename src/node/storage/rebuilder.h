@@ -19,6 +19,9 @@ class Rebuilder {
 
   // Returns whether everything that was queued is stored, apart from what cannot be recovered.
   [[nodiscard]] bool IsComplete() const { return queue_.job_count() == lost_jobs_.size(); }
+  // Makes each loss unconfirmed until its next attempt. Call it when a source may have returned.
+  void ReconsiderLosses() { confirmed_lost_jobs_.clear(); }
+  [[nodiscard]] bool HasUnconfirmedLoss() const { return confirmed_lost_jobs_.size() < lost_jobs_.size(); }
   // Sets the progress, and adds the replicas that cannot be recovered at present.
   void FillStatus(proto::StorageStatus& status) const;
 
@@ -29,6 +32,7 @@ class Rebuilder {
   Task<> RunJob(RebuildJob job);
   void RecordResult(RebuildJob job, const Result<>& result);
   void RecordProgress(size_t length);
+  void RecordRecoverable(ReplicaId id);
 
   const StorageContext& context_;
   prometheus::Counter& rebuild_bytes_;
@@ -38,6 +42,8 @@ class Rebuilder {
   ReplicaRestorer restorer_;
   RebuildQueue queue_;
   std::set<RebuildJob> lost_jobs_;
+  std::set<RebuildJob> confirmed_lost_jobs_;  // A subset.
+  std::optional<TimePoint> failure_time_;     // See StorageStatus.rebuild_failure_ms.
   uint64_t total_bytes_ = 0;
   uint64_t done_bytes_ = 0;
   TimePoint progress_time_;

@@ -11,59 +11,91 @@ namespace {
 constexpr size_t kMaxConcurrentRepairCount = 8;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMaxRetryDelay = 16s;
-// Damage to another input sets the flag at once. Any other failure does so after the attempt that precedes this delay,
-// 7.5 s after the first, so a paused peer does not cause it.
-constexpr Duration kFlaggingRetryDelay = 8s;
+// Damage to another input sets the flag at once. An unavailable input does so after this time, so a paused peer does
+// not cause it. A failure to write the piece never does, because parity still covers it.
+constexpr Duration kFlaggingDelay = 7500ms;
 // A damaged piece leaves its stripe without redundancy, so this many have the priority of a rebuild. Admission reserves
-// nothing for repairs, so more of them use only idle capacity.
+// nothing for repairs outside a rebuild, so more of them use only idle capacity.
 constexpr size_t kMaxUrgentPieceCount = 8;
 
 }  // namespace
 
-Repairer::Repairer(const StorageContext& context)
+Repairer::Repairer(const StorageContext& context, Callback<ReplicaId> on_repaired)
     : context_(context),
+      on_repaired_(std::move(on_repaired)),
       repaired_piece_count_(GetCounter(context.node.runtime.metrics, "repaired_pieces_total",
                                        "Damaged units and parities that were rewritten.")),
       repair_limit_(context.loop, kMaxConcurrentRepairCount) {}
 
 void Repairer::RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempted) {
   const bool was_repairing = damaged_pieces_.contains(id);
-  auto& completions = damaged_pieces_[id][piece];
-  if (on_attempted) completions.push_back(std::move(on_attempted));
+  DamagedPiece& damage = damaged_pieces_[id][piece];
+  if (on_attempted) damage.completions.push_back(std::move(on_attempted));
   if (!was_repairing) tasks_.AddTask(RepairReplica(id));
 }
 
+void Repairer::RetryRepairs() {
+  for (auto& [id, pieces] : damaged_pieces_) {
+    for (auto& [piece, damage] : pieces) damage.is_due = true;
+  }
+}
+
+bool Repairer::HasRecoverableDamage() const {
+  const auto is_lost = [](const auto& entry) { return entry.second.is_lost && !entry.second.is_due; };
+  return std::ranges::any_of(damaged_pieces_, [&](const auto& entry) {
+    return context_.marker_log.IsCommitted(entry.first) && !std::ranges::all_of(entry.second, is_lost);
+  });
+}
+
 Task<> Repairer::RepairReplica(ReplicaId id) {
-  const auto key = context_.store.GetKey(id);
-  const auto& pieces = damaged_pieces_[id];
-  for (Duration delay = kMinRetryDelay; !pieces.empty();) {
-    std::vector<PieceId> attempted_pieces;
-    for (const auto& [piece, completions] : pieces) attempted_pieces.push_back(piece);
+  auto& pieces = damaged_pieces_[id];
+  Duration delay = kMinRetryDelay;
+  TimePoint retry_time = context_.loop.Now();
+  std::optional<TimePoint> failure_time;
+  while (!pieces.empty()) {
+    const TimePoint now = context_.loop.Now();
+    const bool is_overdue = failure_time && now - *failure_time >= kFlaggingDelay;
+    std::vector<PieceId> due_pieces;
+    for (const auto& [piece, damage] : pieces) {
+      if (now >= retry_time || damage.is_due || !damage.completions.empty()) due_pieces.push_back(piece);
+    }
+    if (due_pieces.empty()) {
+      co_await SleepFor(context_.loop, kMinRetryDelay);
+      continue;
+    }
     TaskGroup attempts;
-    for (const PieceId piece : attempted_pieces) {
+    for (const PieceId piece : due_pieces) {
       auto permit = co_await repair_limit_.Acquire();
-      attempts.AddTask(AttemptRepair(id, piece, std::move(*permit)));
+      attempts.AddTask(AttemptRepair(id, piece, is_overdue, std::move(*permit)));
     }
     co_await attempts.WaitForResult();
 
-    std::erase_if(attempted_pieces, [&](PieceId piece) { return !pieces.contains(piece); });
-    const bool has_lost_data = std::ranges::count(attempted_pieces, 0, &PieceId::layer) > 0;
-    if (key && has_lost_data && delay >= kFlaggingRetryDelay) co_await context_.store.SetDamageFlag(*key, true);
-    if (attempted_pieces.empty()) continue;
-    co_await SleepFor(context_.loop, delay);
-    delay = std::min(2 * delay, kMaxRetryDelay);
+    if (now < retry_time) continue;
+    if (std::ranges::none_of(due_pieces, [&](PieceId piece) { return pieces.contains(piece); })) {
+      failure_time.reset();
+      continue;
+    }
+    failure_time = failure_time.value_or(context_.loop.Now());
+    retry_time = context_.loop.Now() + std::exchange(delay, std::min(2 * delay, kMaxRetryDelay));
   }
   damaged_pieces_.erase(id);
+  on_repaired_(id);
   co_return {};
 }
 
-Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Permit permit) {
-  const auto rewritten = co_await RewritePiece(id, piece);
-  if (!rewritten && rewritten.error().code == ErrorCode::kDataLoss && piece.layer == 0) {
-    if (const auto key = context_.store.GetKey(id)) co_await context_.store.SetDamageFlag(*key, true);
-  }
+Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, bool is_overdue, [[maybe_unused]] Permit permit) {
   auto& pieces = damaged_pieces_[id];
-  for (auto& done : std::exchange(pieces[piece], {})) PostResult(context_.loop, std::move(done), rewritten);
+  DamagedPiece& damage = pieces[piece];
+  if (std::exchange(damage.is_due, false)) damage.is_lost = false;
+  const auto rewritten = co_await RewritePiece(id, piece);
+  const bool is_lost = !rewritten && rewritten.error().code == ErrorCode::kDataLoss;
+  const bool is_unavailable = !rewritten && rewritten.error().code == ErrorCode::kUnavailable;
+  if (const auto key = context_.store.GetKey(id);
+      key && piece.layer == 0 && (is_lost || (is_unavailable && is_overdue))) {
+    co_await context_.store.SetFlag(*key, FileKind::kDamageFlag, true);
+  }
+  damage.is_lost = is_lost;
+  for (auto& done : std::exchange(damage.completions, {})) PostResult(context_.loop, std::move(done), rewritten);
   const bool is_stored = context_.store.HasReplica(id) && piece.layer <= context_.store.GetStoredMirrorLevel(id);
   if (rewritten || !is_stored) pieces.erase(piece);
   if (rewritten) repaired_piece_count_.Increment();
@@ -72,34 +104,46 @@ Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, [[maybe_unused]] Per
   co_return {};
 }
 
+// Fails with the error of the chain.
+Task<Buffer> Repairer::FetchPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
+  const std::vector<PieceId> pieces{piece};
+  const PieceSource chain = CreateChainSource(context_.background_io, replica, priority);
+  auto reconstructed = co_await chain(pieces);
+  if (reconstructed) co_return reconstructed;
+
+  const std::vector<std::string> addresses = context_.membership.ListFormerHolderAddresses();
+  for (const std::string& address : addresses) {
+    const PieceSource former_holder = CreateFormerHolderSource(context_.node, replica, address);
+    auto bytes = co_await former_holder(pieces);
+    if (bytes) co_return bytes;
+  }
+  const auto alternates = co_await context_.store.LocateAlternates(replica->id);
+  for (const proto::ReplicaLocation& location : *alternates) {
+    if (piece.layer > 0 && location.replica().has_compact_layers() == replica->map.tail_layer_masks.empty()) {
+      continue;  // Its mirror parities cover other units.
+    }
+    const PieceSource alternate = CreateRemoteSource(context_.node, replica, location, priority);
+    auto bytes = co_await alternate(pieces);
+    if (bytes) co_return bytes;
+  }
+  co_return reconstructed;
+}
+
 Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   size_t damaged_count = 0;
   for (const auto& [damaged_id, damaged] : damaged_pieces_) damaged_count += damaged.size();
-  const auto priority = damaged_count <= kMaxUrgentPieceCount ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
-  const std::vector<PieceId> pieces{piece};
-  const PieceSource chain = CreateChainSource(context_.background_io, *replica, priority);
-  auto bytes = co_await chain(pieces);
-  if (!bytes) {
-    const auto alternates = co_await context_.store.LocateAlternates(id);
-    for (const proto::ReplicaLocation& location : *alternates) {
-      if (piece.layer > 0 && location.replica().has_compact_layers() == (*replica)->map.tail_layer_masks.empty()) {
-        continue;  // Its mirror parities cover other units.
-      }
-      const PieceSource alternate = CreateRemoteSource(context_.node, *replica, location, priority);
-      if (!bytes) bytes = co_await alternate(pieces);
-    }
-  }
+  const bool is_urgent = damaged_count <= kMaxUrgentPieceCount || context_.NeedsRebuild();
+  const auto priority = is_urgent ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
+  const auto bytes = co_await FetchPiece(*replica, piece, priority);
   if (!bytes) co_return ForwardError(bytes);
 
   co_await CallAsync(&BackgroundIo::AcquireDisk, context_.background_io, bytes->size(), priority);
   const auto location = context_.store.LocatePiece(**replica, piece);
   if (!location) co_return ForwardError(location);
   const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);
-  auto written = co_await context_.directory.WriteFile(file, location->offset, *bytes);
-  if (written) written = co_await CallAsync(&Disk::SyncFile, context_.node.disk, location->path);
-  co_return written;
+  co_return co_await context_.directory.RepairFile(file, location->offset, *bytes);
 }
 
 }  // namespace stripecast

@@ -1,33 +1,50 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "node/storage/storage_context.h"
 
 namespace stripecast {
 
-// Rewrites the damaged pieces of this slot in place, from the group or else from another replica. A repair that fails
-// is retried until it succeeds; meanwhile the replica has a damage flag, which survives a restart.
+// Rewrites the damaged pieces of this slot in place: from the group, from a former holder of the slot, or from another
+// replica. A repair that fails is retried until it succeeds. While no source has a piece, its replica has a damage
+// flag, which survives a restart.
 class Repairer {
  public:
-  explicit Repairer(const StorageContext& context);
+  // `on_repaired` runs when a replica has no damaged piece left.
+  Repairer(const StorageContext& context, Callback<ReplicaId> on_repaired);
 
   // `on_attempted`, which may be empty, receives the result of the next attempt.
   void RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempted);
+  // Makes every repair due. Call it when a source may have returned.
+  void RetryRepairs();
+
   [[nodiscard]] bool HasDamage(ReplicaId id) const {
     return damaged_pieces_.contains(id) && !damaged_pieces_.at(id).empty();
   }
+  [[nodiscard]] bool IsDamaged(ReplicaId id, PieceId piece) const {
+    return damaged_pieces_.contains(id) && damaged_pieces_.at(id).contains(piece);
+  }
+  // Returns whether a committed replica has a damaged piece that is not known to be unrecoverable.
+  [[nodiscard]] bool HasRecoverableDamage() const;
 
  private:
+  struct DamagedPiece {
+    std::vector<Completion<>> completions;  // They wait for the next attempt.
+    bool is_due = true;                     // The next attempt does not wait for the retry delay.
+    bool is_lost = false;                   // The last attempt found another input of its stripe damaged.
+  };
+
   Task<> RepairReplica(ReplicaId id);
-  Task<> AttemptRepair(ReplicaId id, PieceId piece, Permit permit);
+  Task<> AttemptRepair(ReplicaId id, PieceId piece, bool is_overdue, Permit permit);
+  Task<Buffer> FetchPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority);
   Task<> RewritePiece(ReplicaId id, PieceId piece);
 
   const StorageContext& context_;
+  Callback<ReplicaId> on_repaired_;
   prometheus::Counter& repaired_piece_count_;
-  // Each piece with the callers that wait for its next attempt. Each replica has one RepairReplica task.
-  std::map<ReplicaId, std::map<PieceId, std::vector<Completion<>>>> damaged_pieces_;
+  // Each replica has one RepairReplica task.
+  std::map<ReplicaId, std::map<PieceId, DamagedPiece>> damaged_pieces_;
   Semaphore repair_limit_;
   TaskGroup tasks_;
 };

@@ -8,14 +8,28 @@ namespace {
 constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
 constexpr uint64_t kSmallDiskReserveDivisor = 10;
 
+bool IsFlag(const ReplicaFile& file) {
+  return file.kind == FileKind::kDamageFlag || file.kind == FileKind::kUnverifiedFlag;
+}
+
 }  // namespace
 
-Task<> ReplicaDirectory::LoadIndex() {
+Result<> ClassifyWriteResult(Result<> result) {
+  if (!result && result.error().code != ErrorCode::kResourceExhausted) result.error().code = ErrorCode::kInternal;
+  return result;
+}
+
+Task<> ReplicaDirectory::CreateDirectory() {
   auto prepared = co_await CallAsync(&Disk::CreateDirectory, disk_, kReplicaDirectory);
   // The previous process may have ended between a rename and its sync.
   if (prepared) prepared = co_await CallAsync(&Disk::SyncDirectory, disk_, ".");
   if (prepared) prepared = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
-  if (!prepared) co_return prepared;
+  co_return prepared;
+}
+
+Task<> ReplicaDirectory::LoadIndex() {
+  auto created = co_await CreateDirectory();
+  if (!created) co_return created;
   const auto entries = co_await CallAsync<std::vector<FileInfo>>(&Disk::ListDirectory, disk_, kReplicaDirectory);
   if (!entries) co_return ForwardError(entries);
   for (const FileInfo& entry : *entries) {
@@ -50,12 +64,26 @@ Task<> ReplicaDirectory::WriteFile(ReplicaFile file, uint64_t offset, Buffer dat
   }
   space_.free_bytes -= growth;
   SetFileSize(file, old_size + growth);
-  co_return co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, std::move(data));
+  co_return ClassifyWriteResult(co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, std::move(data)));
+}
+
+Task<> ReplicaDirectory::RepairFile(ReplicaFile file, uint64_t offset, Buffer data) {
+  const auto written = co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, data);
+  if (!written) co_return ClassifyWriteResult(written);
+  if (!HasFile(file)) co_return co_await RemoveFile(file);  // The write has undone a concurrent removal.
+  SetFileSize(file, std::max(file_sizes_[file], offset + data.size()));
+  co_return co_await SyncFileAndName(file);
+}
+
+Task<> ReplicaDirectory::SyncFileAndName(ReplicaFile file) {
+  auto synced = co_await CallAsync(&Disk::SyncFile, disk_, file.GetPath());
+  if (synced) synced = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  co_return ClassifyWriteResult(synced);
 }
 
 Task<> ReplicaDirectory::CreateEmptyFile(ReplicaFile file) {
   auto created = co_await WriteFile(file, 0, Buffer());
-  if (created) created = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
+  if (created) created = co_await SyncFileAndName(file);
   co_return created;
 }
 
@@ -68,16 +96,16 @@ Task<> ReplicaDirectory::ReplaceFile(ReplicaFile file, Buffer data) {
     co_await RemoveFile(temporary_file);
     if (!HasFile(file)) co_await RemoveFile(file);
   }
-  co_return replaced;
+  co_return ClassifyWriteResult(replaced);
 }
 
 Task<> ReplicaDirectory::RenameFile(ReplicaFile old_file, ReplicaFile new_file) {
   const auto renamed = co_await CallAsync(&Disk::Rename, disk_, old_file.GetPath(), new_file.GetPath());
-  if (!renamed) co_return renamed;
+  if (!renamed) co_return ClassifyWriteResult(renamed);
   const auto synced = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);
   SetFileSize(new_file, EraseFromIndex(old_file));
   if (!synced) co_await RemoveFile(new_file);
-  co_return synced;
+  co_return ClassifyWriteResult(synced);
 }
 
 Task<> ReplicaDirectory::RemoveFile(ReplicaFile file) {
@@ -86,12 +114,12 @@ Task<> ReplicaDirectory::RemoveFile(ReplicaFile file) {
 }
 
 void ReplicaDirectory::SetFileSize(const ReplicaFile& file, uint64_t size) {
-  if (file.kind == FileKind::kDamageFlag) flagged_keys_.insert(file.key);
+  if (IsFlag(file)) flags_.insert(file);
   stored_bytes_ += size - std::exchange(file_sizes_[file], size);
 }
 
 uint64_t ReplicaDirectory::EraseFromIndex(const ReplicaFile& file) {
-  if (file.kind == FileKind::kDamageFlag) flagged_keys_.erase(file.key);
+  flags_.erase(file);
   const auto entry = file_sizes_.extract(file);
   const uint64_t size = entry ? entry.mapped() : 0;
   stored_bytes_ -= size;

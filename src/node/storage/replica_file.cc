@@ -8,7 +8,7 @@ namespace stripecast {
 namespace {
 
 // Indexed by FileKind. The argument is the layer.
-constexpr std::array kSuffixFormats{"layer{}", "layer{}.partial", "manifest", "manifest.tmp", "damaged"};
+constexpr std::array kSuffixFormats{"layer{}", "layer{}.partial", "manifest", "manifest.tmp", "damaged", "unverified"};
 
 std::string FormatName(const ReplicaFile& file) {
   return fmt::format("{}-{}-{}.{}", file.key.group, file.key.slot, FormatId(file.key.id),

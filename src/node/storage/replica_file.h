@@ -24,6 +24,7 @@ enum class FileKind : uint8_t {
   kManifest,           // The ReplicaInfo and the manifest.
   kTemporaryManifest,  // Left by a crash inside ReplaceFile.
   kDamageFlag,         // Empty; exists while a piece of the replica is lost.
+  kUnverifiedFlag,     // Empty; exists from a failed read until a scrub finds the replica intact.
 };
 
 // The name of a file in kReplicaDirectory.

@@ -69,7 +69,8 @@ Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
       std::accumulate(parsed_manifest->unit_lengths.begin(), parsed_manifest->unit_lengths.end(), 0.0) /
       ToSeconds(parsed_manifest->timeline.duration());
   return std::make_shared<const ReplicaLayout>(ReplicaLayout{key.id, std::move(*parsed_manifest), bytes_per_second,
-                                                             std::move(map), key, std::move(piece_offsets)});
+                                                             std::move(map), key, std::move(piece_offsets),
+                                                             std::move(file_lengths)});
 }
 
 }  // namespace stripecast

@@ -24,6 +24,7 @@ struct ReplicaLayout {
   ReplicaKey key;
   // For each layer, the offset of each of the slot's pieces.
   std::vector<std::vector<uint64_t>> piece_offsets;
+  std::vector<uint64_t> layer_lengths;  // Of each layer's complete file.
 };
 
 using ReplicaHandle = std::shared_ptr<const ReplicaLayout>;

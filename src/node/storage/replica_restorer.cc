@@ -21,31 +21,56 @@ Task<> ReplicaRestorer::RestoreReplica(ReplicaKey key) {
   const auto replica = co_await context_.store.ComputeLayout(key, *file);
   if (!replica) co_return ForwardError(replica);
 
+  const bool has_inherited_layer =
+      std::ranges::count(context_.directory.ListFiles(key.id), FileKind::kLayer, &ReplicaFile::kind) > 0;
   auto stored = co_await BuildFromBestSource(*replica, peer_status);
   if (stored) stored = co_await context_.store.StoreManifest(key, *file);
-  if (stored && context_.directory.flagged_keys().contains(key)) scrubber_.QueueScrub(key.id);
+  const bool is_flagged = context_.directory.HasFile({key, FileKind::kDamageFlag}) ||
+                          context_.directory.HasFile({key, FileKind::kUnverifiedFlag});
+  if (stored && (has_inherited_layer || is_flagged)) scrubber_.QueueVerification(key.id);
   co_return stored;
 }
 
 Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer_status) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, 0))) co_return {};
-  Result<> built = peer_status;
-  const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
-  if (built) built = co_await builder_.BuildLayer(replica, 0, chain);
-  if (built) co_return {};
+  Result<> chain_status = peer_status;
+  PieceSource damaged_source;  // The first that has the replica, but not each of its pieces.
+  if (peer_status) {
+    on_recoverable_(replica->id);
+    const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+    chain_status = co_await builder_.BuildLayer(replica, 0, chain);
+    if (chain_status || IsWriteError(chain_status.error())) co_return chain_status;
+    if (chain_status.error().code == ErrorCode::kDataLoss) damaged_source = chain;
+  }
 
+  std::vector<PieceSource> sources;
+  for (std::string& address : context_.membership.ListFormerHolderAddresses()) {
+    sources.push_back(CreateFormerHolderSource(context_.node, replica, std::move(address)));
+  }
   const auto alternates = co_await context_.store.LocateAlternates(replica->id);
   for (const proto::ReplicaLocation& location : *alternates) {
-    const PieceSource alternate = CreateRemoteSource(context_.node, replica, location, kPriority);
-    const auto copied = co_await builder_.BuildLayer(replica, 0, alternate);
-    if (copied) co_return {};
+    sources.push_back(CreateRemoteSource(context_.node, replica, location, kPriority));
   }
-  if (!peer_status || built.error().code != ErrorCode::kDataLoss) co_return built;
+  for (const PieceSource& source : sources) {
+    const PieceSource fetch = std::bind_front(&ReplicaRestorer::FetchFromSource, this, source, replica->id);
+    auto copied = co_await builder_.BuildLayer(replica, 0, fetch);
+    if (copied || IsWriteError(copied.error())) co_return copied;
+    if (!damaged_source && copied.error().code == ErrorCode::kDataLoss) damaged_source = source;
+  }
+  if (!damaged_source || chain_status.error().code != ErrorCode::kDataLoss) co_return chain_status;
 
-  const PieceSource zero_filling_chain = CreateZeroFillingSource(chain, replica);
-  built = co_await context_.store.SetDamageFlag(replica->key, true);
-  if (built) built = co_await builder_.BuildLayer(replica, 0, zero_filling_chain);
+  on_recoverable_(replica->id);
+  const PieceSource zero_filling_source = CreateZeroFillingSource(damaged_source, replica);
+  auto built = co_await context_.store.SetFlag(replica->key, FileKind::kDamageFlag, true);
+  if (built) built = co_await builder_.BuildLayer(replica, 0, zero_filling_source);
   co_return built;
+}
+
+Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaId id,
+                                              const std::vector<PieceId>& pieces) {
+  auto bytes = co_await source(pieces);
+  if (bytes) on_recoverable_(id);
+  co_return bytes;
 }
 
 Task<> ReplicaRestorer::ProbePeers(ReplicaKey key) {

@@ -7,24 +7,29 @@ namespace stripecast {
 
 // Recreates layer 0 and the manifest of one committed replica that this slot lacks.
 //
-// It tries the group's parity, and then each replica in another group. If single stripes are lost in all of them, it
-// stores the rest with a damage flag and leaves those stripes to the scrubber.
+// It tries the group's parity, then each former holder of the slot, and then each replica in another group. If single
+// stripes are lost in all of them, it stores the rest with a damage flag and leaves those stripes to the scrubber.
 class ReplicaRestorer {
  public:
-  ReplicaRestorer(const StorageContext& context, LayerBuilder& builder, Scrubber& scrubber)
-      : context_(context), builder_(builder), scrubber_(scrubber) {}
+  // `on_recoverable` runs whenever a source turns out to have the replica.
+  ReplicaRestorer(const StorageContext& context, LayerBuilder& builder, Scrubber& scrubber,
+                  Callback<ReplicaId> on_recoverable)
+      : context_(context), builder_(builder), scrubber_(scrubber), on_recoverable_(std::move(on_recoverable)) {}
 
-  // Fails with kDataLoss if a second slot lacks the replica and no other replica can be read.
+  // Fails with kDataLoss if a second slot lacks the replica and no other source has it. For a failed write, see
+  // ClassifyWriteResult.
   Task<> RestoreReplica(ReplicaKey key);
 
  private:
   // Fails with kDataLoss if another slot lacks the replica, and with kUnavailable if one does not answer.
   Task<> ProbePeers(ReplicaKey key);
   Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
+  Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaId id, const std::vector<PieceId>& pieces);
 
   const StorageContext& context_;
   LayerBuilder& builder_;
   Scrubber& scrubber_;
+  Callback<ReplicaId> on_recoverable_;
 };
 
 }  // namespace stripecast

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/sha256.h"
 #include "io/loop_tasks.h"
 #include "protocol/replica_reader.h"
 #include "protocol/rpc_tasks.h"
@@ -102,7 +103,15 @@ Task<ReplicaHandle> ReplicaStore::ComputeLayout(ReplicaKey key, ManifestFile fil
 Task<ManifestFile> ReplicaStore::ReadManifest(ReplicaKey key) {
   const auto bytes = co_await CallAsync<Buffer>(&Disk::ReadFile, context_.disk, GetManifestFile(key).GetPath());
   if (!bytes) co_return ForwardError(bytes);
-  co_return ManifestFile::Parse(*bytes);
+  auto file = ManifestFile::Parse(*bytes);
+  if (!file) co_return file;
+  const proto::ReplicaMarker* marker = marker_log_.FindMarker(key.id);
+  const std::string expected_sha256 = marker == nullptr ? "" : GetMarkerRendition(*marker).manifest_sha256();
+  if (ReplicaId{file->replica.replica_id()} != key.id ||
+      (!expected_sha256.empty() && ComputeSha256(file->manifest.span()) != expected_sha256)) {
+    co_return MakeError(ErrorCode::kDataLoss, "{} has the content of another manifest", GetManifestFile(key).GetPath());
+  }
+  co_return file;
 }
 
 Task<> ReplicaStore::StoreManifest(ReplicaKey key, const ManifestFile& file) {
@@ -164,10 +173,12 @@ Task<std::vector<proto::ReplicaLocation>> ReplicaStore::LocateAlternates(Replica
   co_return alternates;
 }
 
-Task<> ReplicaStore::SetDamageFlag(ReplicaKey key, bool is_damaged) {
-  const ReplicaFile flag{key, FileKind::kDamageFlag};
-  if (directory_.HasFile(flag) == is_damaged) co_return {};
-  if (is_damaged) co_return co_await directory_.CreateEmptyFile(flag);
+Task<> ReplicaStore::SetFlag(ReplicaKey key, FileKind kind, bool is_set) {
+  const ReplicaFile flag{key, kind};
+  Semaphore& flag_lock = flag_locks_.try_emplace(kind, loop_, 1).first->second;
+  const auto lock = co_await flag_lock.Acquire();
+  if (directory_.HasFile(flag) == is_set) co_return {};
+  if (is_set) co_return co_await directory_.CreateEmptyFile(flag);
   co_return co_await directory_.RemoveFile(flag);
 }
 

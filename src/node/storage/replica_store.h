@@ -70,7 +70,7 @@ class ReplicaStore {
   // Like GetMirrorLevel, but includes the layers that are being built and those that are kept for admitted streams.
   [[nodiscard]] uint32_t GetTargetMirrorLevel(ReplicaId id) const;
 
-  // Reads and verifies the stored manifest, bypassing the cache.
+  // Reads the stored manifest, bypassing the layout cache. Fails with kDataLoss unless it is that of the replica.
   Task<ManifestFile> ReadManifest(ReplicaKey key);
   Task<> StoreManifest(ReplicaKey key, const ManifestFile& file);
   // Returns the manifest that the replica's commit marker names, from a peer or else from another replica.
@@ -81,7 +81,8 @@ class ReplicaStore {
 
   // Asks the group's owner for other replicas with the same rendition and group size. Never fails.
   Task<std::vector<proto::ReplicaLocation>> LocateAlternates(ReplicaId id);
-  Task<> SetDamageFlag(ReplicaKey key, bool is_damaged);
+  // Creates or removes a file of FileKind::kDamageFlag or kUnverifiedFlag. Calls of one kind take effect in order.
+  Task<> SetFlag(ReplicaKey key, FileKind kind, bool is_set);
 
   // Whoever creates or removes layers of a replica holds its lock.
   Task<Permit> LockReplica(ReplicaId id);
@@ -100,6 +101,7 @@ class ReplicaStore {
   std::map<ReplicaKey, std::vector<Completion<ReplicaHandle>>> pending_loads_;
   std::map<ReplicaId, Semaphore> replica_locks_;
   Semaphore manifest_repair_lock_;
+  std::map<FileKind, Semaphore> flag_locks_;
   DamageHandler damage_handler_;
   Lifetime lifetime_;
   TaskGroup tasks_;

@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/hash.h"
 #include "io/loop_tasks.h"
 
 namespace stripecast {
 namespace {
 
-constexpr size_t kMaxConcurrentReadCount = 2;
-constexpr Duration kMaxSchedulingPeriod = 60s;
+constexpr size_t kMaxConcurrentIdleReadCount = 2;
+constexpr size_t kMaxConcurrentRebuildReadCount = 4;
+constexpr size_t kMaxConcurrentVerificationCount = 4;
 constexpr Duration kRetryDelay = 2s;
 
 }  // namespace
@@ -18,68 +18,66 @@ Scrubber::Scrubber(const StorageContext& context)
     : context_(context),
       scrubbed_bytes_(
           GetCounter(context.node.runtime.metrics, "scrubbed_bytes_total", "Bytes that scrubs found intact.")),
-      repairer_(context),
-      queue_lock_(context.loop, 1),
-      read_limit_(context.loop, kMaxConcurrentReadCount) {
-  context_.store.SetDamageHandler([this](ReplicaId id, std::optional<PieceId> piece) {
-    if (!repairer_.HasDamage(id)) QueueScrub(id);
-    if (piece) repairer_.RepairPiece(id, *piece, nullptr);
-  });
-  tasks_.AddTask(QueueDueScrubs());
+      repairer_(context, std::bind_front(&Scrubber::QueueVerification, this)),
+      queue_lock_(context.loop, kMaxConcurrentVerificationCount),
+      rebuild_read_limit_(context.loop, kMaxConcurrentRebuildReadCount),
+      idle_read_limit_(context.loop, kMaxConcurrentIdleReadCount) {
+  context_.store.SetDamageHandler(std::bind_front(&Scrubber::RecordDamage, this));
 }
 
-Task<> Scrubber::QueueDueScrubs() {
-  const Duration interval = std::max<Duration>(context_.node.options.scrub_interval, 1s);
-  const uint64_t seed = std::to_underlying(context_.membership.GetNodeId());
-  Duration previous_time = context_.loop.GetWallTime().time_since_epoch();
-  while (true) {
-    co_await SleepFor(context_.loop, std::min(interval / 8, kMaxSchedulingPeriod));
-    const Duration time = context_.loop.GetWallTime().time_since_epoch();
-    for (const auto& [file, size] : context_.directory.file_sizes()) {
-      const Duration phase(MixHash(seed, std::to_underlying(file.key.id)) % interval.count());
-      if ((previous_time + phase) / interval < (time + phase) / interval) QueueScrub(file.key.id);
-    }
-    previous_time = time;
+void Scrubber::RecordDamage(ReplicaId id, std::optional<PieceId> piece) {
+  const auto key = context_.store.GetKey(id);
+  if (!key || !context_.store.HasReplica(id) || (piece && repairer_.IsDamaged(id, *piece))) return;
+  tasks_.AddTask(context_.store.SetFlag(*key, FileKind::kUnverifiedFlag, true));
+  QueueVerification(id);
+  if (piece) repairer_.RepairPiece(id, *piece, nullptr);
+}
+
+void Scrubber::QueueVerification(ReplicaId id) {
+  unverified_replicas_[id] = ++last_sequence_;
+  if (queued_replicas_.insert(id).second) tasks_.AddTask(RunVerification(id));
+}
+
+bool Scrubber::HasUnverifiedData() const {
+  return repairer_.HasRecoverableDamage() || std::ranges::any_of(unverified_replicas_, [this](const auto& entry) {
+           return context_.marker_log.IsCommitted(entry.first);
+         });
+}
+
+Task<> Scrubber::RunVerification(ReplicaId id) {
+  // Damage that one scrub finds needs a second, and the end of its repair a third. More indicate a failing disk.
+  constexpr int kUndelayedScrubCount = 3;
+  const auto is_pending = [this, id] { return context_.store.HasReplica(id) && unverified_replicas_.contains(id); };
+  for (int scrub_count = 0; is_pending(); ++scrub_count) {
+    if (scrub_count >= kUndelayedScrubCount) co_await SleepFor(context_.loop, kRetryDelay);
+    const auto lock = co_await queue_lock_.Acquire();
+    const auto priority = context_.NeedsRebuild() ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
+    if (is_pending()) co_await ScrubReplica(id, priority);
   }
-}
-
-void Scrubber::QueueScrub(ReplicaId id) {
-  if (queued_replicas_.insert(id).second) tasks_.AddTask(RunQueuedScrub(id));
-}
-
-Task<> Scrubber::RunQueuedScrub(ReplicaId id) {
-  while (context_.store.HasReplica(id)) {
-    auto lock = co_await queue_lock_.Acquire();
-    const auto result = co_await ScrubReplica(id);
-    lock->reset();
-    if (result && !repairer_.HasDamage(id)) break;
-    do {
-      co_await SleepFor(context_.loop, kRetryDelay);
-    } while (repairer_.HasDamage(id));
-  }
+  unverified_replicas_.erase(id);
   queued_replicas_.erase(id);
   co_return {};
 }
 
-Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id) {
+Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass priority) {
+  const uint64_t start_sequence = last_sequence_;
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   const ReplicaKey key = (*replica)->key;
   proto::ScrubResult result;
-  auto manifest = co_await context_.store.ReadManifest(key);
-  if (!manifest && !IndicatesDamage(manifest.error())) co_return ForwardError(manifest);
-  if (!manifest) {
-    manifest = co_await context_.store.RepairManifest(key);
-    result.set_damaged_piece_count(1);
-    result.set_repaired_piece_count(manifest ? 1 : 0);
-  }
+  const auto manifest_checked = co_await ScrubManifest(key, result);
+  if (!manifest_checked) co_return ForwardError(manifest_checked);
 
+  Semaphore& read_limit = priority == BackgroundClass::kRebuild ? rebuild_read_limit_ : idle_read_limit_;
   TaskGroup checks;
   for (uint32_t layer = 0; layer <= context_.store.GetStoredMirrorLevel(id); ++layer) {
+    const std::string path = GetLayerFile(key, layer).GetPath();
+    const auto evicted = co_await CallAsync(&Disk::EvictFile, context_.node.disk, path);
+    if (!evicted && !IndicatesDamage(evicted.error())) co_return ForwardError(evicted);
     const std::vector<PieceId> pieces = (*replica)->map.ListPieces(key.slot, layer);
     for (const PieceId piece : pieces) {
-      auto permit = co_await read_limit_.Acquire();
-      checks.AddTask(ScrubPiece(*replica, piece, std::move(*permit), result));
+      auto permit = co_await read_limit.Acquire();
+      checks.AddTask(ScrubPiece(*replica, piece, priority, std::move(*permit), result));
     }
   }
   const auto checked = co_await checks.WaitForResult();
@@ -90,13 +88,33 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id) {
     spdlog::warn("replica {} had {} damaged pieces on slot {}; {} were repaired", FormatId(id),
                  result.damaged_piece_count(), key.slot, result.repaired_piece_count());
   }
-  if (!repairer_.HasDamage(id)) co_await context_.store.SetDamageFlag(key, false);
+  const auto unverified = unverified_replicas_.find(id);
+  if (unverified != unverified_replicas_.end() && unverified->second <= start_sequence) {
+    unverified_replicas_.erase(unverified);
+  }
+  if (repairer_.HasDamage(id)) co_return result;
+  tasks_.AddTask(context_.store.SetFlag(key, FileKind::kDamageFlag, false));
+  if (!unverified_replicas_.contains(id)) tasks_.AddTask(context_.store.SetFlag(key, FileKind::kUnverifiedFlag, false));
   co_return result;
 }
 
-Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, Permit permit, proto::ScrubResult& result) {
-  auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece,
-                                          BackgroundClass::kIdle);
+Task<> Scrubber::ScrubManifest(ReplicaKey key, proto::ScrubResult& result) {
+  const std::string path = GetManifestFile(key).GetPath();
+  const auto evicted = co_await CallAsync(&Disk::EvictFile, context_.node.disk, path);
+  if (!evicted && !IndicatesDamage(evicted.error())) co_return evicted;
+  auto manifest = co_await context_.store.ReadManifest(key);
+  if (manifest) co_return {};
+  if (!IndicatesDamage(manifest.error())) co_return ForwardError(manifest);
+  RecordDamage(key.id, std::nullopt);
+  manifest = co_await context_.store.RepairManifest(key);
+  result.set_damaged_piece_count(1);
+  result.set_repaired_piece_count(manifest ? 1 : 0);
+  co_return {};
+}
+
+Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit,
+                            proto::ScrubResult& result) {
+  auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
   permit.reset();
   if (bytes) {
     result.set_checked_bytes(result.checked_bytes() + bytes->size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "node/storage/repairer.h"
@@ -9,29 +10,43 @@ namespace stripecast {
 
 // Finds the damaged pieces of this slot and passes them to a Repairer.
 //
-// Each replica is scrubbed once in each scrub interval, at a calendar time that follows from a hash of its id; that
-// spreads the reads evenly and needs no stored cursor. A replica is also scrubbed after a read of it has failed, since
-// damage is seldom isolated. Only a whole scrub that leaves no damage removes a damage flag.
+// A replica is *unverified* after a read of it has failed, since damage is seldom isolated, and if the node has
+// inherited its files from an earlier assignment. It stays so until a whole scrub that began after that has ended. A
+// failed read also creates a flag file, so that a restart forgets nothing. Only a whole scrub that leaves no damage
+// removes flags.
 class Scrubber {
  public:
   explicit Scrubber(const StorageContext& context);
   ~Scrubber() { context_.store.SetDamageHandler(nullptr); }
 
-  Task<proto::ScrubResult> ScrubReplica(ReplicaId id);
-  // Scrubs the replica in the background, and again after any repair that needed a retry.
-  void QueueScrub(ReplicaId id);
+  // Reads every stored piece and the manifest from the device, and waits for one attempt to repair each damaged one.
+  Task<proto::ScrubResult> ScrubReplica(ReplicaId id, BackgroundClass priority);
+  // Makes the replica unverified, and scrubs it in the background.
+  void QueueVerification(ReplicaId id);
+  // See Repairer.
+  void RetryRepairs() { repairer_.RetryRepairs(); }
+
+  // Returns whether a committed replica is unverified, or has damage that a repair may yet remove.
+  [[nodiscard]] bool HasUnverifiedData() const;
 
  private:
-  Task<> QueueDueScrubs();
-  Task<> RunQueuedScrub(ReplicaId id);
-  Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, Permit permit, proto::ScrubResult& result);
+  void RecordDamage(ReplicaId id, std::optional<PieceId> piece);
+  Task<> RunVerification(ReplicaId id);
+  Task<> ScrubManifest(ReplicaKey key, proto::ScrubResult& result);
+  Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit,
+                    proto::ScrubResult& result);
 
   const StorageContext& context_;
   prometheus::Counter& scrubbed_bytes_;
   Repairer repairer_;
-  std::set<ReplicaId> queued_replicas_;
+  // Each with the sequence number of its latest QueueVerification.
+  std::map<ReplicaId, uint64_t> unverified_replicas_;
+  uint64_t last_sequence_ = 0;
+  std::set<ReplicaId> queued_replicas_;  // Each has one RunVerification task.
   Semaphore queue_lock_;
-  Semaphore read_limit_;
+  // One for each class, because idle reads can wait for long.
+  Semaphore rebuild_read_limit_;
+  Semaphore idle_read_limit_;
   TaskGroup tasks_;
 };
 

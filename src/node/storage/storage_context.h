@@ -7,6 +7,12 @@ namespace stripecast {
 
 // What all components of a StorageService share. The referents outlive them.
 struct StorageContext {
+  // Returns whether the node holds a slot that has not been rebuilt since its assignment.
+  [[nodiscard]] bool NeedsRebuild() const {
+    const auto slot = membership.GetSlot();
+    return slot && membership.GetGroupConfig().slots(static_cast<int>(*slot)).needs_rebuild();
+  }
+
   NodeContext node;
   EventLoop& loop;
   Membership& membership;

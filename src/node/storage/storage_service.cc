@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "io/loop_tasks.h"
+#include "node/storage/file_checker.h"
 #include "node/storage/garbage_collector.h"
 #include "node/storage/marker_sync.h"
 #include "node/storage/piece_server.h"
 #include "node/storage/rebuilder.h"
 #include "node/storage/replicator.h"
+#include "node/storage/scrub_schedule.h"
 #include "node/storage/upload_receiver.h"
+#include "protocol/group_config.h"
 #include "protocol/rpc_tasks.h"
 
 namespace stripecast {
@@ -26,7 +29,8 @@ class StorageServiceImpl final : public StorageService {
         uploads_(context_),
         piece_server_(context_),
         replicator_(context_),
-        scrubber_(context_) {
+        scrubber_(context_),
+        scrub_schedule_(context_, scrubber_) {
     AddClientMethods();
     AddServerMethods();
     context.membership.AddObserver(lifetime_.Bind([this] { UpdateAssignment(); }));
@@ -41,7 +45,10 @@ class StorageServiceImpl final : public StorageService {
     status.set_total_bytes(directory.space().total_bytes);
     status.set_free_bytes(directory.space().free_bytes);
     status.set_stored_bytes(directory.stored_bytes());
+    status.set_has_known_damage(!directory.flags().empty());
     if (!slot_state_) return status;
+    status.set_has_unverified_data(!slot_state_->file_checker.HasCheckedManifests() || scrubber_.HasUnverifiedData() ||
+                                   slot_state_->rebuilder.HasUnconfirmedLoss());
     if (slot_state_->marker_sync->IsComplete() && slot_state_->rebuilder.IsComplete()) {
       status.set_complete_epoch(slot_state_->assignment.epoch);
     }
@@ -49,9 +56,10 @@ class StorageServiceImpl final : public StorageService {
     for (const ReplicaId id : collector_.unmarked_replicas()) {
       if (context_.marker_log.FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
     }
-    for (const ReplicaKey& key : directory.flagged_keys()) {
-      if (context_.store.CheckKey(key) && context_.store.HasReplica(key.id))
-        status.add_damaged_replica_ids(std::to_underlying(key.id));
+    for (const ReplicaFile& flag : directory.flags()) {
+      if (flag.kind == FileKind::kDamageFlag && context_.store.CheckKey(flag.key) &&
+          context_.store.HasReplica(flag.key.id))
+        status.add_damaged_replica_ids(std::to_underlying(flag.key.id));
     }
     std::sort(status.mutable_damaged_replica_ids()->begin(), status.mutable_damaged_replica_ids()->end());
     return status;
@@ -68,10 +76,11 @@ class StorageServiceImpl final : public StorageService {
   // The work that ends when the node loses its slot.
   struct SlotState {
     SlotState(Assignment new_assignment, const StorageContext& context, Scrubber& scrubber)
-        : assignment(new_assignment), rebuilder(context, scrubber) {}
+        : assignment(new_assignment), rebuilder(context, scrubber), file_checker(context) {}
 
     Assignment assignment;
     Rebuilder rebuilder;
+    FileChecker file_checker;
     std::optional<MarkerSync> marker_sync;
   };
 
@@ -130,6 +139,10 @@ class StorageServiceImpl final : public StorageService {
     AddSlotMethod<proto::ProbeReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
       return ProbeReplica(ReplicaId{request.replica_id()});
     });
+    context_.node.rpc_server.AddMethod<proto::ReadLayerRangeRequest>(
+        Role::kServer, lifetime_.Bind([this](proto::ReadLayerRangeRequest request, RpcResponder responder) {
+          tasks_.AddTask(piece_server_.ServeLayerRange(std::move(request), std::move(responder)));
+        }));
     AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request) { return ServeMarkers(request); });
     AddMethod<proto::GetMarkersRequest>(Role::kServer, [this](const auto& request) { return GetMarkers(request); });
   }
@@ -148,11 +161,25 @@ class StorageServiceImpl final : public StorageService {
     if (!slot) return slot_state_.reset();
     const proto::GroupConfig& group = context_.membership.GetGroupConfig();
     const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
+    const std::pair peer_state(GetLastAssignmentEpoch(group), context_.membership.GetSuspectedSlots());
+    if (std::exchange(peer_state_, peer_state) != peer_state && slot_state_) {
+      scrubber_.RetryRepairs();
+      slot_state_->rebuilder.ReconsiderLosses();
+    }
     if (slot_state_ && slot_state_->assignment == assignment) return;
     slot_state_.emplace(assignment, context_, scrubber_);
     slot_state_->marker_sync.emplace(context_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
     collector_.CollectAllReplicas();
-    for (const ReplicaKey& key : context_.directory.flagged_keys()) scrubber_.QueueScrub(key.id);
+    for (const ReplicaId id : ListUnverifiedReplicas()) scrubber_.QueueVerification(id);
+  }
+
+  // A new holder may have had the slot before, and lost it because of the very files that it still has.
+  [[nodiscard]] std::set<ReplicaId> ListUnverifiedReplicas() const {
+    std::set<ReplicaId> ids;
+    for (const auto& [file, size] : context_.directory.file_sizes()) {
+      if (context_.NeedsRebuild() || context_.directory.flags().contains(file)) ids.insert(file.key.id);
+    }
+    return ids;
   }
 
   void ApplyMarker(const proto::ReplicaMarker& marker) {
@@ -193,7 +220,7 @@ class StorageServiceImpl final : public StorageService {
 
   // A client that learns of a lost piece may list the damaged titles or ingest the source at once.
   Task<proto::ScrubResult> VerifyReplica(ReplicaId id) {
-    auto result = co_await scrubber_.ScrubReplica(id);
+    auto result = co_await scrubber_.ScrubReplica(id, BackgroundClass::kIdle);
     if (!result || std::ranges::count(GetStatus().damaged_replica_ids(), std::to_underlying(id)) == 0) co_return result;
     proto::AwaitDamageRecordRequest request;
     request.set_replica_id(std::to_underlying(id));
@@ -260,7 +287,10 @@ class StorageServiceImpl final : public StorageService {
   PieceServer piece_server_;
   Replicator replicator_;
   Scrubber scrubber_;
+  ScrubSchedule scrub_schedule_;
   std::optional<SlotState> slot_state_;
+  // The latest epoch of any slot, and the suspected slots. A change can make lost data recoverable.
+  std::pair<uint64_t, SlotMask> peer_state_;
   Lifetime lifetime_;
   TaskGroup tasks_;
 };

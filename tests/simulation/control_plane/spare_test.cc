@@ -86,16 +86,18 @@ TEST(SpareTest, AFormerHolderIsNotGivenToAnotherGroupUntilItsSlotIsRebuilt) {
   EXPECT_EQ(plane.GetHolderName(1, 3), "node-0-3");
 }
 
-TEST(SpareTest, ARebuildWithDamageKeepsTheFormerHolderAndReinstatesItOnce) {
+TEST(SpareTest, ARebuildWithDamageKeepsBothDisksAndOffersTheFormerOneAsASource) {
   ControlPlane plane({});
-  plane.damaged_node_names = {"spare-0", "node-0-3"};
+  plane.damaged_node_names = {"spare-0"};
   ReplaceHolder(plane, 3);
   ASSERT_TRUE(plane.WaitForFullRedundancy(25s));
   plane.world.RunFor(5s);
+  EXPECT_THAT(plane.GetMembership("spare-0").ListFormerHolderAddresses(), testing::IsEmpty());
   plane.StartNode("node-0-3");
-  EXPECT_TRUE(WaitForHolder(plane, 3s, 3, "node-0-3"));
-  EXPECT_FALSE(WaitForHolder(plane, 20s, 3, "spare-0"));
-  EXPECT_EQ(plane.GetNodeStatus("spare-0")["state"], "spare");
+  EXPECT_FALSE(WaitForHolder(plane, 20s, 3, "node-0-3"));
+  EXPECT_EQ(plane.GetNodeStatus("node-0-3")["state"], "replaced");
+  EXPECT_THAT(plane.GetMembership("spare-0").ListFormerHolderAddresses(),
+              testing::ElementsAre(testing::StartsWith("node-0-3:")));
 }
 
 TEST(SpareTest, ARepairReleasesTheFormerHolder) {

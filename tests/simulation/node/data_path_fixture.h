@@ -25,6 +25,7 @@ struct FakeMembership final : Membership {
   [[nodiscard]] SlotMask GetSuspectedSlots() const override { return suspected_slots; }
   [[nodiscard]] TimePoint GetLastSuspicionTime() const override { return TimePoint::min(); }
   [[nodiscard]] std::string GetOwnerAddress() const override { return {}; }
+  [[nodiscard]] std::vector<std::string> ListFormerHolderAddresses() const override { return {}; }
   void AddObserver(Callback<> /*observer*/) override {}
   void SetLoad(const proto::NodeLoad& new_load) override { load = new_load; }
   [[nodiscard]] std::vector<proto::NodeLoad> ListPeerLoads() const override { return peer_loads; }

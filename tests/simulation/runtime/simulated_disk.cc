@@ -29,6 +29,11 @@ class SimulatedDisk final : public Disk {
     });
   }
 
+  // The simulated disk has no cache.
+  void EvictFile(const std::string& /*path*/, Completion<> done) override {
+    PostResult(loop_, std::move(done), Result<>());
+  }
+
   void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
     Submit(data.size(), std::move(done), [=, this] { return files_.Write(path, offset, data.span()); });
   }

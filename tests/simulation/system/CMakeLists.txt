@@ -8,4 +8,6 @@ add_test(NAME system_simulation COMMAND stripecast-simulate --seed $<IF:$<CONFIG
                                         --count $<IF:$<CONFIG:Release>,300,30>)
 add_test(NAME rollback_simulation COMMAND stripecast-simulate --rollbacks --seed $<IF:$<CONFIG:Release>,1,1001>
                                           --count $<IF:$<CONFIG:Release>,100,10>)
-set_tests_properties(system_simulation rollback_simulation PROPERTIES RUN_SERIAL ON)
+add_test(NAME disk_simulation COMMAND stripecast-simulate --disks --seed $<IF:$<CONFIG:Release>,1,1001>
+                                      --count $<IF:$<CONFIG:Release>,100,10>)
+set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES RUN_SERIAL ON)

@@ -72,6 +72,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--rollbacks", [&options] { options.workload = stripecast::Workload::kRollback; },
       "Change titles and groups while etcd is wiped and restored, instead of playing");
+  app.add_flag_callback(
+      "--disks", [&options] { options.workload = stripecast::Workload::kDisks; },
+      "Damage disks and check each report of full redundancy, instead of playing");
   app.add_flag("--verbose", options.is_verbose, "Print the logs of all simulated processes");
   CLI11_PARSE(app, argc, argv);
   const uint64_t failure_count = stripecast::CountFailingSeeds(options);

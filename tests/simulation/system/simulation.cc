@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "tests/simulation/system/disk_simulation.h"
 #include "tests/simulation/system/fault_injector.h"
 #include "tests/simulation/system/fencing_check.h"
 #include "tests/simulation/system/invariant.h"
@@ -67,7 +68,8 @@ Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, bool is_verbose
   SimulatedWorld world(seed);
   ConfigureSimulationLog(world, is_verbose);
   try {
-    workload == Workload::kRollback ? RunRollbackPhases(world) : RunPhases(world);
+    constexpr std::array kWorkloads{RunPhases, RunRollbackPhases, RunDiskPhases};
+    kWorkloads.at(std::to_underlying(workload))(world);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

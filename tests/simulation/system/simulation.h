@@ -7,6 +7,7 @@ namespace stripecast {
 enum class Workload : uint8_t {
   kPlayback,  // Viewers, under faults of every kind.
   kRollback,  // Changes of titles and groups, under wipes and restores of etcd.
+  kDisks,     // Rebuilds and repairs, under faults of one disk at a time.
 };
 
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first

@@ -1,0 +1,179 @@
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "tests/simulation/system/disk_cluster.h"
+#include "tests/simulation/system/server_faults.h"
+#include "tests/simulation/system/simulated_store.h"
+
+namespace stripecast {
+namespace {
+
+class SlotRecoveryTest : public testing::Test {
+ protected:
+  void StartCluster(ClusterPlan plan) {
+    spdlog::set_level(spdlog::level::off);
+    plan.headend.group_size = 4;
+    plan.headend.spare_delay = 5s;
+    cluster = std::make_unique<DiskCluster>(world, plan);
+    cluster->SaveTitle();
+    world.RunFor(2s);
+  }
+
+  // Corrupts the first piece of each replica that is not in `intact_files`.
+  void CorruptFirstStripes(SlotIndex slot, const DiskCluster::Files& intact_files = {}) {
+    for (const auto& [path, content] : cluster->ReadFiles(slot, ".layer0")) {
+      if (!intact_files.contains(path)) cluster->GetHolder(slot).host().file_system.CorruptByte(path, 0);
+    }
+  }
+
+  void RestartHolder(SlotIndex slot) {
+    cluster->GetHolder(slot).Kill();
+    cluster->GetHolder(slot).Start();
+    world.RunFor(1s);
+  }
+
+  size_t CountDamagedTitles() { return cluster->CallApi("GET", "/v1/titles?damaged=true").value().at("titles").size(); }
+
+  Result<Json> StartMaintenance(SlotIndex slot) {
+    const std::string target = fmt::format("/v1/nodes/{}/maintenance", cluster->GetHolder(slot).host().name);
+    return cluster->CallApi("PUT", target, {{"duration_s", 60}});
+  }
+
+  SimulatedWorld world;
+  std::unique_ptr<DiskCluster> cluster;
+};
+
+TEST_F(SlotRecoveryTest, AReturningHolderSuppliesLostPiecesAndTheSpareKeepsNewerTitles) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files old_files = cluster->ReadFiles(1, ".layer0");
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  CorruptFirstStripes(1);
+  old_holder.Kill();
+  world.RunFor(20s);
+  ASSERT_EQ(cluster->GetRedundancy(), "full");
+  ASSERT_EQ(CountDamagedTitles(), 2);
+  cluster->SaveTitle();
+  CorruptFirstStripes(1, old_files);
+
+  old_holder.Start();
+  world.RunFor(40s);
+  EXPECT_NE(&cluster->GetHolder(0), &old_holder);
+  EXPECT_EQ(CountDamagedTitles(), 0);
+  EXPECT_THAT(cluster->servers.GetGroupConfig(0).slots(0).former_holders(), testing::IsEmpty());
+  cluster->library.CheckDurability();
+}
+
+TEST_F(SlotRecoveryTest, AReadOnlyFormerHolderSuppliesWhatParityCannot) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  CorruptFirstStripes(1);
+  cluster->GetHolder(0).host().file_system.SetReadOnly(true);
+  world.RunFor(40s);
+  EXPECT_FALSE(cluster->GetHolder(0).host().name.ends_with("-0"));
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+  EXPECT_EQ(CountDamagedTitles(), 0);
+}
+
+TEST_F(SlotRecoveryTest, AReinstatedHolderRepairsItsCorruptPiecesFromTheSpare) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  CorruptFirstStripes(0);
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  SimulatedServer& spare = cluster->GetHolder(0);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster->ReadFiles(0, ".layer0") == expected_files; }, 10s));
+  // The spare has all data, but its rebuild is never recorded.
+  Callback<> heal = PartitionHost(spare.host(), ListHosts(world, ""), Direction::kBoth);
+  world.RunFor(10s);
+  ASSERT_EQ(&cluster->GetHolder(0), &old_holder);
+  CorruptFirstStripes(1);
+  heal();
+  world.RunFor(40s);
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+  cluster->library.CheckDurability();
+}
+
+TEST_F(SlotRecoveryTest, KnownDamageRefusesMaintenanceAndReplacementUntilItIsRepaired) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  cluster->OverwriteLayers(0);
+  for (const auto& [path, content] : expected_files) cluster->StartScrub(0, path);
+  cluster->GetHolder(2).host().has_transient_read_errors = true;
+  world.RunFor(2s);
+  RestartHolder(0);
+  EXPECT_EQ(cluster->GetRedundancy(), "rebuilding");
+  EXPECT_FALSE(StartMaintenance(1));
+  EXPECT_FALSE(cluster->ReplaceHolder(1));
+
+  cluster->GetHolder(2).host().has_transient_read_errors = false;
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(30s));
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+  EXPECT_TRUE(StartMaintenance(1));
+}
+
+TEST_F(SlotRecoveryTest, ARepairThatCannotWriteDamagesNoTitle) {
+  StartCluster({});
+  CorruptFirstStripes(0);
+  cluster->GetHolder(0).host().file_system.SetReadOnly(true);
+  cluster->library.CheckDurability();
+  for (const auto& [path, content] : cluster->ReadFiles(0, ".layer0")) cluster->StartScrub(0, path);
+  world.RunFor(40s);
+  EXPECT_EQ(CountDamagedTitles(), 0);
+}
+
+TEST_F(SlotRecoveryTest, TitlesThatBecomeRecoverableAgainAreRebuiltBeforeTheGroupIsFull) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(1, ".layer0");
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  old_holder.Kill();
+  cluster->GetHolder(1).Kill();
+  for (const auto& [path, content] : cluster->ReadFiles(1, "")) cluster->ReplaceFile(1, path, std::nullopt);
+  cluster->GetHolder(1).Start();
+  ASSERT_TRUE(cluster->CallApi("POST", "/v1/nodes/node-0/replace", {{"force", true}}));
+  world.RunFor(30s);
+  ASSERT_EQ(CountDamagedTitles(), 2);
+
+  cluster->GetHolder(1).host().disk_mib_s = 0.003;
+  old_holder.Start();
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster->ReadFiles(1, "").empty(); }, 30s));
+  world.RunFor(600ms);
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(2min));
+  EXPECT_TRUE(cluster->ReadFiles(1, ".layer0") == expected_files);
+}
+
+TEST_F(SlotRecoveryTest, ANodeCatchesUpWhileEtcdIsDown) {
+  StartCluster({});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, "");
+  const Callback<> heal =
+      PartitionHost(world.GetHost(kMetadataHostName), ListHosts(world, "headend"), Direction::kBoth);
+  for (const auto& [path, content] : expected_files) cluster->ReplaceFile(0, path, std::nullopt);
+  RestartHolder(0);
+  EXPECT_TRUE(cluster->WaitForFullRedundancy(20s));
+  EXPECT_TRUE(cluster->ReadFiles(0, "") == expected_files);
+}
+
+TEST_F(SlotRecoveryTest, ANodeRestartsWhileTheOwnerWithholdsAMarker) {
+  StartCluster({.group_count = 2});
+  for (SimulatedServer* node : cluster->servers.ListSlotHolders(0)) node->Kill();
+  world.RunFor(4s);
+  cluster->SaveTitle();
+  SimulatedServer& node = *cluster->servers.ListSlotHolders(1).front();
+  node.Kill();
+  node.Start();
+  world.RunFor(1s);
+  EXPECT_TRUE(cluster->WaitForFullRedundancy(10s, 1));
+}
+
+TEST_F(SlotRecoveryTest, AScrubThatFallsDueWhileTheNodeIsDownRunsAfterItsStart) {
+  StartCluster({.node = {.scrub_interval = 10min}});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  CorruptFirstStripes(0);
+  cluster->GetHolder(0).Kill();
+  world.RunFor(9min);
+  cluster->GetHolder(0).Start();
+  world.RunFor(130s);
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+}
+
+}  // namespace
+}  // namespace stripecast
