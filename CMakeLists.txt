@@ -23,7 +23,7 @@ include(cmake/web.cmake)
 stripecast_add_subdirectories(src/base src/io src/layout src/protocol src/media src/metadata src/node src/headend
                               src/client src/gateway src/cli tools/load tools/hls_load)
 if(BUILD_TESTING)
-  stripecast_add_subdirectories(tools/bench tests/simulation tests/fuzz)
+  stripecast_add_subdirectories(tools/bench tests/simulation tests/fuzz tests/reproductions)
 endif()
 
 add_custom_target(programs)

@@ -1,0 +1,2 @@
+add_executable(library-player library_player_main.cc)
+target_link_libraries(library-player PRIVATE stripecast_client_api stripecast_viewer)
