@@ -2,6 +2,7 @@
 
 #include "layout/unit_source.h"
 #include "media/input/cue_list.h"
+#include "media/tracks/description_builder.h"
 #include "media/unit_planner.h"
 
 namespace stripecast {
@@ -24,6 +25,8 @@ class Container {
   [[nodiscard]] virtual uint64_t GetEndOffset() const = 0;
   // Units are read once each, in order.
   virtual Result<Buffer> ReadUnitData(const PlannedUnit& unit) = 0;
+  // Call it after ReadUnitData. Returns no entries if the unit states the times of its samples.
+  virtual Result<std::vector<TrackTiming>> ReadUnitTimings(const PlannedUnit& /*unit*/) { return {}; }
   // Call it once, after the last unit.
   virtual Result<Summary> FinishReading() = 0;
 };

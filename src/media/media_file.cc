@@ -1,5 +1,6 @@
 #include "media/media_file.h"
 
+#include "base/sha256.h"
 #include "media/input/declared_length.h"
 #include "media/input/demuxer.h"
 #include "media/input/last_frame_check.h"
@@ -19,15 +20,59 @@ constexpr Duration kSlowSeekPreRoll = 15s;
 // Gateways hold the description in memory, and it travels in one message.
 constexpr size_t kMaxSubtitleSize = 16 << 20;
 
+// Checks `file`. Returns a container for its unchanged bytes if they can be stored and `is_whole_input`; otherwise
+// null.
+Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, bool is_whole_input) {
+  const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
+  if (!file_start) return ForwardError(file_start);
+  if (HasMp4Signature(file_start->span())) {
+    Result<Mp4Index> index = IndexMp4File(file);
+    if (!index) return ForwardError(index);
+    if (!is_whole_input) index->remux_reason = "its tracks or periods are in separate files or are clipped";
+    if (index->remux_reason.empty()) return OpenMp4Container(file, std::move(*index));
+    if (!index->is_encrypted) return nullptr;
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "the file is encrypted and {}; package it as fragmented MP4 with interleaved fragments of up to 3 s",
+        index->remux_reason);
+  }
+  if (const Result<> checked = CheckDeclaredLength(file); !checked) return ForwardError(checked);
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file);
+  if (!demuxer) return ForwardError(demuxer);
+  if (is_whole_input && (*demuxer)->HasFormat("mpegts")) return OpenTsContainer(file);
+  if ((*demuxer)->HasFormat("mpeg,mpegts,mpegvideo,h264,hevc,m4v,nut")) {
+    if (const Result<> checked = CheckLastFrames(file); !checked) return ForwardError(checked);
+  }
+  return nullptr;
+}
+
+// Returns null for a package that needs remuxing, which must wait until its parts are placed.
+Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const std::vector<TrackInput>& inputs) {
+  const bool is_one_part = inputs.size() == 1 && inputs.front().parts.size() == 1;
+  for (const TrackInput& input : inputs) {
+    for (const InputPart& part : input.parts) {
+      const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate({&part.ranges, 1});
+      const Result<> checked = file ? CheckSegmentSizes(part) : ForwardError(file);
+      auto container = checked ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(checked);
+      if (!container && !is_one_part)
+        return MakeError(container.error().code, "{}: {}", input.name, container.error().message);
+      if (!container || *container) return container;
+    }
+  }
+  return inputs.front().is_packaged ? nullptr : OpenRemuxContainer(source, inputs);
+}
+
 class MediaSource : public UnitSource {
  public:
-  MediaSource(std::unique_ptr<Container> container, InputFile file, MediaInput input)
-      : container_(std::move(container)), file_(std::move(file)), input_(std::move(input)) {}
+  MediaSource(std::unique_ptr<Container> container, InputFile file, std::shared_ptr<TitleTimeline> timeline,
+              size_t rendition)
+      : container_(std::move(container)),
+        file_(std::move(file)),
+        timeline_(std::move(timeline)),
+        rendition_(rendition) {}
 
   Result<std::optional<SourceUnit>> ReadUnit() override {
-    if (!std::exchange(is_checked_, true)) {
-      if (const Result<> checked = CheckInputs(); !checked) return ForwardError(checked);
-    }
+    if (const Result<> prepared = placement_ ? Result<>() : PrepareReading(); !prepared) return ForwardError(prepared);
     const Result<std::optional<PlannedUnit>> unit = PlanUnit();
     if (!unit) return ForwardError(unit);
     if (!*unit) {
@@ -36,7 +81,7 @@ class MediaSource : public UnitSource {
     }
     const Result<Buffer> data = container_->ReadUnitData(**unit);
     if (!data) return ForwardError(data);
-    if (const Result<> described = DescribeUnit(data->span()); !described) return ForwardError(described);
+    if (const Result<> described = DescribeUnit(**unit, data->span()); !described) return ForwardError(described);
     pre_roll_ = ((*unit)->starts_on_keyframe ? Duration::zero() : pre_roll_) + (*unit)->duration;
     max_pre_roll_ = std::max(max_pre_roll_, pre_roll_);
     return SourceUnit{*data, (*unit)->duration, (*unit)->starts_on_keyframe};
@@ -47,7 +92,23 @@ class MediaSource : public UnitSource {
   uint64_t EstimateLength() const override { return file_.size(); }
 
  private:
-  // These checks read the whole source, which opening it need not do if its title is already saved.
+  // This reads the whole source, which opening it need not do if its title is already saved.
+  Result<> PrepareReading() {
+    const Result<> checked = CheckInputs();
+    Result<TitleTimeline::Placement> placement =
+        checked ? timeline_->PlaceRendition(rendition_) : ForwardError(checked);
+    if (!placement) return ForwardError(placement);
+    std::ranges::copy(placement->placed.warnings, std::back_inserter(warnings_));
+    if (!container_ || placement->placed.is_clipped) {
+      auto container = container_ ? OpenUnchangedContainer(file_, /*is_whole_input=*/false) : nullptr;
+      if (container) container = OpenRemuxContainer(file_, placement->placed.input.streams);
+      if (!container) return ForwardError(container);
+      container_ = std::move(*container);
+    }
+    placement_ = std::move(*placement);
+    return {};
+  }
+
   Result<> CheckInputs() {
     for (const TrackInput& input : input_.streams) {
       for (const InputPart& part : input.parts) {
@@ -75,23 +136,37 @@ class MediaSource : public UnitSource {
     return planner_.TakeUnit();
   }
 
-  Result<> DescribeUnit(ByteSpan data) {
+  Result<> DescribeUnit(const PlannedUnit& unit, ByteSpan data) {
     if (!description_builder_) {  // A remuxer completes its header with unit 0.
       proto::MediaDescription description = container_->GetDescription();
       if (input_.streams.size() == 1 && description.tracks_size() > 1) {
         OverrideLabel(input_.streams.front().label, *description.mutable_tracks(1)->mutable_label());
       }
+      description.set_manifest_sha256(HashManifest(input_));
       auto builder = DescriptionBuilder::Create(std::move(description));
       if (!builder) return ForwardError(builder);
       description_builder_ = std::move(*builder);
     }
-    return description_builder_->AddUnit(data);
+    const Result<std::vector<TrackTiming>> timings = container_->ReadUnitTimings(unit);
+    return timings ? description_builder_->AddUnit(data, *timings) : ForwardError(timings);
+  }
+
+  // Returns time 0 of the title on the units' timeline. It precedes their first frame if another rendition starts
+  // earlier.
+  [[nodiscard]] Duration FindOrigin() const {
+    constexpr Duration kRoundingError = 5ms;
+    const Duration first_time = description_builder_->FindFirstPresentationTime();
+    const Duration own_lead = placement_->placed.video_start_time - placement_->placed.start_time;
+    return placement_->video_lead > own_lead + kRoundingError ? first_time - (placement_->video_lead - own_lead)
+                                                              : first_time;
   }
 
   std::vector<proto::SubtitleTrack> CollectSubtitles(std::vector<CueList> lists,
                                                      std::vector<std::string>& warnings) const {
-    for (const TrackInput& input : input_.subtitles) {
-      if (Result<CueList> list = ReadSubtitleInput(input, input_.streams.front())) {
+    const Duration video_time = description_builder_->GetFirstVideoTime();
+    for (const TrackInput& input : placement_->placed.input.subtitles) {
+      if (Result<CueList> list = ReadSubtitleInput(input, placement_->placed, FindOrigin() - video_time)) {
+        list->ShiftCues(video_time);
         lists.push_back(std::move(*list));
       } else {
         warnings.push_back(fmt::format("the subtitle file {} is left out: {}", input.name, list.error().message));
@@ -115,11 +190,12 @@ class MediaSource : public UnitSource {
     if (!description_builder_) return MakeError(ErrorCode::kInvalidArgument, "the file has no frames with timestamps");
     Result<Container::Summary> summary = container_->FinishReading();
     if (!summary) return ForwardError(summary);
-    Result<std::string> description = description_builder_->FinishDescription(
-        CollectSubtitles(std::move(summary->subtitles), summary->source.warnings));
-    if (!description) return ForwardError(description);
+    if (!description_builder_->has_video_frame())
+      return MakeError(ErrorCode::kInvalidArgument, "the video track has no frames");
+    std::string description = description_builder_->FinishDescription(
+        FindOrigin(), CollectSubtitles(std::move(summary->subtitles), summary->source.warnings));
     summary_ = std::move(summary->source);
-    summary_->media_description = std::move(*description);
+    summary_->media_description = std::move(description);
     std::ranges::copy(warnings_, std::back_inserter(summary_->warnings));
     std::ranges::copy(description_builder_->warnings(), std::back_inserter(summary_->warnings));
     if (max_pre_roll_ > kSlowSeekPreRoll) {
@@ -131,8 +207,10 @@ class MediaSource : public UnitSource {
 
   std::unique_ptr<Container> container_;
   InputFile file_;
-  MediaInput input_;
-  bool is_checked_ = false;
+  std::shared_ptr<TitleTimeline> timeline_;
+  size_t rendition_;
+  const MediaInput& input_ = timeline_->GetInput(rendition_);
+  std::optional<TitleTimeline::Placement> placement_;
   std::vector<std::string> warnings_;
   UnitPlanner planner_;
   std::unique_ptr<DescriptionBuilder> description_builder_;
@@ -141,55 +219,40 @@ class MediaSource : public UnitSource {
   std::optional<SourceSummary> summary_;
 };
 
-// Checks `file`. Returns a container for its unchanged bytes if they can be stored and `is_whole_input`; otherwise
-// null.
-Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, bool is_whole_input) {
-  const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
-  if (!file_start) return ForwardError(file_start);
-  if (HasMp4Signature(file_start->span())) {
-    Result<Mp4Index> index = IndexMp4File(file);
-    if (!index) return ForwardError(index);
-    if (!is_whole_input) index->remux_reason = "its tracks or periods are in separate files";
-    if (index->remux_reason.empty()) return OpenMp4Container(file, std::move(*index));
-    if (!index->is_encrypted) return nullptr;
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "the file is encrypted and {}; package it as fragmented MP4 with interleaved fragments of up to 3 s",
-        index->remux_reason);
-  }
-  if (const Result<> checked = CheckDeclaredLength(file); !checked) return ForwardError(checked);
-  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file);
-  if (!demuxer) return ForwardError(demuxer);
-  if (is_whole_input && (*demuxer)->HasFormat("mpegts")) return OpenTsContainer(file);
-  if ((*demuxer)->HasFormat("mpeg,mpegts,mpegvideo,h264,hevc,m4v,nut")) {
-    if (const Result<> checked = CheckLastFrames(file); !checked) return ForwardError(checked);
-  }
-  return nullptr;
-}
-
-Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const std::vector<TrackInput>& inputs) {
-  const bool is_one_part = inputs.size() == 1 && inputs.front().parts.size() == 1;
-  for (const TrackInput& input : inputs) {
-    for (const InputPart& part : input.parts) {
-      const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate({&part.ranges, 1});
-      const Result<> checked = file ? CheckSegmentSizes(part) : ForwardError(file);
-      auto container = checked ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(checked);
-      if (!container && !is_one_part)
-        return MakeError(container.error().code, "{}: {}", input.name, container.error().message);
-      if (!container || *container) return container;
-    }
-  }
-  return OpenRemuxContainer(source, inputs);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<UnitSource>> OpenMediaInput(const MediaInput& input) {
+  return OpenMediaInput(std::make_shared<TitleTimeline>(std::vector(1, std::vector(1, input))), 0);
+}
+
+Result<std::unique_ptr<UnitSource>> OpenMediaInput(std::shared_ptr<TitleTimeline> timeline, size_t rendition) {
+  const MediaInput& input = timeline->GetInput(rendition);
   const Result<InputFile> source = ConcatenateInputs(input.streams);
   if (!source) return ForwardError(source);
   Result<std::unique_ptr<Container>> container = OpenContainer(*source, input.streams);
   if (!container) return ForwardError(container);
-  return std::make_unique<MediaSource>(std::move(*container), *source, input);
+  return std::make_unique<MediaSource>(std::move(*container), *source, std::move(timeline), rendition);
+}
+
+std::string HashManifest(const MediaInput& input) {
+  if (!input.streams.front().is_packaged) return "";
+  Sha256 hash;
+  for (const std::vector<TrackInput>* inputs : {&input.streams, &input.subtitles}) {
+    for (const TrackInput& track : *inputs) {
+      if (!track.is_packaged) continue;
+      const proto::TrackLabel& label = track.label;
+      hash.Update(AsBytes(fmt::format("{} {} {} {} {}\n", label.language(), label.name().size(), label.name(),
+                                      label.is_default(), fmt::join(label.roles(), ","))));
+      for (const InputPart& part : track.parts) {
+        // The durations of an HLS playlist do not affect the title.
+        const TimeWindow period =
+            input.has_periods ? TimeWindow{part.start_time, part.start_time + part.duration} : TimeWindow();
+        hash.Update(AsBytes(fmt::format("{} {} {} {}\n", part.ranges->size(), part.time_offset.count(),
+                                        period.start.count(), period.end.count())));
+      }
+    }
+  }
+  return hash.FinishDigest();
 }
 
 }  // namespace stripecast

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "layout/unit_source.h"
-#include "media/input/media_input.h"
+#include "media/title_timeline.h"
 
 namespace stripecast {
 
@@ -14,5 +14,10 @@ namespace stripecast {
 // this call or from a later ReadUnit; its message names the cause but not the file. No other file and no URL is ever
 // opened.
 Result<std::unique_ptr<UnitSource>> OpenMediaInput(const MediaInput& input);
+// Likewise for one rendition of a title that may have several.
+Result<std::unique_ptr<UnitSource>> OpenMediaInput(std::shared_ptr<TitleTimeline> timeline, size_t rendition);
+
+// Returns the hash of what the manifest of `input` adds to its segments, or an empty string for a file.
+std::string HashManifest(const MediaInput& input);
 
 }  // namespace stripecast

@@ -117,7 +117,7 @@ class Mp4Indexer {
     if (!fragments) return ForwardError(fragments);
     if (data_end_offset_ > fragment_offset_) index_.remux_reason = "the data of its fragments overlap";
     std::optional<CutPoint> cut_point;
-    for (const auto& [fragment, ranges] : *fragments) {
+    for (const auto& [fragment, ranges, encryption_ranges] : *fragments) {
       for (const ByteRange& range : ranges) data_end_offset_ = std::max(data_end_offset_, range.offset + range.size);
       if (data_end_offset_ > file_.size()) return MakeTruncationError(file_, "last fragment", data_end_offset_);
       const MovieTrack& track = *movie_->FindTrack(fragment.track_id);
@@ -137,10 +137,15 @@ class Mp4Indexer {
         clocks_.try_emplace(track.id, TrackClock{track.edit_offset + first_sample.composition_offset}).first->second;
     const int64_t decode_time = fragment.decode_time.value_or(clock.end_decode_time);
     clock.end_decode_time = std::min(decode_time + fragment.GetDuration(), kMaxTicks);
-    const CutPoint point{fragment_offset_,
-                         track.is_video() ? CutPoint::GetVideoKind(first_sample.is_keyframe()) : CutPoint::Kind::kAudio,
-                         ConvertTicksToDuration(decode_time + clock.presentation_offset, track.timescale),
-                         ConvertTicksToDuration(fragment.GetDuration(), track.timescale)};
+    CutPoint point{fragment_offset_,
+                   track.is_video() ? CutPoint::GetVideoKind(first_sample.is_keyframe()) : CutPoint::Kind::kAudio,
+                   ConvertTicksToDuration(decode_time + clock.presentation_offset, track.timescale),
+                   ConvertTicksToDuration(fragment.GetDuration(), track.timescale)};
+    for (int64_t ticks = track.edit_offset - clock.presentation_offset; const Sample& sample : fragment.samples) {
+      point.presentation_delay = std::max(point.presentation_delay,
+                                          ConvertTicksToDuration(ticks + sample.composition_offset, track.timescale));
+      ticks += sample.duration;
+    }
     if (point.duration > kMaxFragmentDuration) {
       index_.remux_reason = fmt::format("a fragment lasts {:.1f} s", ToSeconds(point.duration));
     } else if (point.time + kMaxFragmentDuration < latest_start_time_) {

@@ -48,6 +48,9 @@ class RemuxContainer : public Container {
     const Sample& sample = frames_.back().frame.sample;
     if (queue == queues_.begin()) point.kind = CutPoint::GetVideoKind(sample.is_keyframe());
     point.duration = ConvertTicksToDuration(sample.duration, queue->timescale());
+    point.presentation_delay =
+        ConvertTicksToDuration(frames_.back().frame.decode_time + sample.composition_offset, queue->timescale()) -
+        point.time;
     end_offset_ += sample.size + kMaxSampleOverhead;
     return point;
   }
@@ -59,7 +62,7 @@ class RemuxContainer : public Container {
     for (const auto& [track, offset, frame] : std::ranges::subrange(frames_.begin(), end)) {
       TrackFragment& fragment = fragments[track];
       fragment.track_id = track + 1;
-      if (!fragment.decode_time) fragment.decode_time = frame.decode_time + *edits_.at(fragment.track_id);
+      if (!fragment.decode_time) fragment.decode_time = frame.decode_time + decode_offsets_[track];
       fragment.samples.push_back(frame.sample);
       fragment.data.emplace_back(frame.packet->data, frame.packet->size);
     }
@@ -73,6 +76,13 @@ class RemuxContainer : public Container {
   Result<Summary> FinishReading() override {
     hash_thread_.join();
     if (!source_sha256_) return ForwardError(source_sha256_);
+    if (const size_t count = queues_.front().unhidden_frame_count(); count > 0) {
+      selection_.warnings.push_back(
+          fmt::format("{} video frames that the source hides at its cuts are kept and shown for an instant, because "
+                      "the frames after "
+                      "them need them; cut at keyframes to avoid that",
+                      count));
+    }
     std::vector<CueList> subtitles;
     for (RemuxInput& input : inputs_) {
       for (const AVStream* late_stream : input.reader.first_demuxer().streams().subspan(input.probed_stream_count)) {
@@ -81,6 +91,7 @@ class RemuxContainer : public Container {
       }
       std::ranges::move(input.subtitle_reader.TakeTracks(), std::back_inserter(subtitles));
     }
+    for (CueList& list : subtitles) list.ShiftCues(time_shift_);
     return Summary{{.source_sha256 = *source_sha256_,
                     .init_segment = GetDescription().movie_header(),
                     .warnings = selection_.warnings},
@@ -122,15 +133,22 @@ class RemuxContainer : public Container {
 
   // Decode times in MP4 are unsigned, so an edit list restores those that were negative.
   void WriteHeader() {
-    for (size_t track = 0; track < queues_.size(); ++track) edits_[track + 1] = -queues_[track].min_decode_time();
-    selection_.description.set_movie_header(WriteInitSegment(AsBytes(GetDescription().movie_header()), edits_));
+    for (const FrameQueue& queue : queues_) time_shift_ = std::max(time_shift_, queue.untimed_lead());
+    TrackEdits edits;
+    for (const FrameQueue& queue : queues_) {
+      const int64_t shift = ConvertDurationToTicks(time_shift_, queue.timescale());
+      decode_offsets_.push_back(std::max(shift, -queue.min_decode_time()));
+      edits[decode_offsets_.size()] = decode_offsets_.back() - shift;
+    }
+    selection_.description.set_movie_header(WriteInitSegment(AsBytes(GetDescription().movie_header()), edits));
   }
 
   std::deque<RemuxInput> inputs_;
   TrackSelection selection_;
   std::deque<FrameQueue> queues_;
   std::deque<MergedFrame> frames_;
-  TrackEdits edits_;
+  std::vector<int64_t> decode_offsets_;  // For each track.
+  Duration time_shift_{};                // Moves frames without timestamps to time 0.
   uint64_t end_offset_ = 0;
   uint32_t fragment_count_ = 0;
   bool has_reached_end_ = false;
@@ -143,13 +161,10 @@ struct TrackOrigin {
   int stream_index = 0;
 };
 
-// Also shifts all inputs alike if libavformat has made the timestamps before an MPEG-TS wrap negative, which in MP4
-// would hide their frames.
 Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, TrackSelection& selection) {
   std::vector<std::unique_ptr<Demuxer>> demuxers;
   std::vector<HeaderTrack> tracks;
   std::map<const AVStream*, size_t> input_indexes;
-  Duration wrap_offset{};
   for (const TrackInput& input : inputs) {
     Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
     const auto streams = demuxer ? selection.FindMainStreams(**demuxer, demuxers.empty()) : ForwardError(demuxer);
@@ -157,10 +172,8 @@ Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, T
     if (!input_tracks) return ForwardError(input_tracks);
     std::ranges::move(*input_tracks, std::back_inserter(tracks));
     for (const AVStream* stream : *streams) input_indexes[stream] = demuxers.size();
-    if ((*demuxer)->HasFormat("mpegts")) wrap_offset = std::max(wrap_offset, -(*demuxer)->GetStartTime());
     demuxers.push_back(std::move(*demuxer));
   }
-  for (TrackInput& input : inputs) input.parts.front().time_offset += wrap_offset;
   if (const Result<> added = selection.AddTracksAndHeader(tracks); !added) return ForwardError(added);
   std::vector<TrackOrigin> origins;
   for (auto track = selection.description.mutable_tracks()->begin(); const HeaderTrack& header_track : tracks) {

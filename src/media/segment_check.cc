@@ -57,8 +57,8 @@ std::unexpected<Error> MakeGapError(const Piece& piece, Duration gap) {
 // This and the other checks of pieces return the duration of the last piece's frames.
 class TsSegmentChecker {
  public:
-  TsSegmentChecker(const InputFile& file, std::span<const Piece> pieces)
-      : file_(file), pieces_(pieces), piece_(pieces.data()) {}
+  TsSegmentChecker(const InputFile& file, std::span<const Piece> pieces, std::vector<std::string>& warnings)
+      : file_(file), pieces_(pieces), piece_(pieces.data()), warnings_(warnings) {}
 
   Result<Duration> CheckPieces(TsFraming framing) {
     for (TsPacketReader reader(file_.Slice(0, file_.size() - (file_.size() - framing.first_offset) % framing.stride),
@@ -124,10 +124,11 @@ class TsSegmentChecker {
 
   // `packet` is the first of `stream` in a piece. Neither sign of a loss suffices by itself: a still picture also
   // leaves a gap, and some packagers restart the continuity counters in each segment.
-  [[nodiscard]] Result<> CheckBoundary(const Stream& stream, const TsPacket& packet, const PesHeader& header) const {
+  Result<> CheckBoundary(const Stream& stream, const TsPacket& packet, const PesHeader& header) {
     if (stream.missing_size > 0) return MakeSegmentError(*stream.piece, "its last frame is incomplete");
     const int64_t step = header.dts ? SubtractTimestamps(*header.dts, stream.timestamp) : 0;
-    const bool has_gap = step > stream.max_step * 3 / 2 + ConvertDurationToTicks(kMinGap, kTsTimescale);
+    const bool has_gap = step > (stream.max_step > 0 ? stream.max_step * 3 / 2 : kMaxTsStep) +
+                                    ConvertDurationToTicks(kMinGap, kTsTimescale);
     const bool has_counter_jump = packet.continuity_counter != (stream.counter + 1) % 16;
     if (stream.is_video && stream.is_packet_full && (has_gap || has_counter_jump)) {
       const Result<> checked = CheckLastFrames(file_.Slice(stream.piece->begin_offset, stream.piece->end_offset));
@@ -139,14 +140,22 @@ class TsSegmentChecker {
     const Piece& previous = *(piece_ - 1);
     const Duration duration = stream.piece == &previous ? ConvertTicksToDuration(stream.piece_ticks, kTsTimescale) : 0s;
     const bool is_declared = duration + gap <= previous.declared_duration + kDeclaredDurationError;
-    const bool is_restart =
-        packet.continuity_counter == 0 && (stream.max_step == 0 || (stream.is_video && streams_.size() > 1));
-    return has_gap && has_counter_jump && is_declared && !is_restart ? MakeGapError(previous, gap) : Result<>();
+    if (!has_gap || !has_counter_jump || !is_declared) return {};
+    // A restarted counter shows nothing, but a gap in a second stream does.
+    const Piece* last_gap_piece = std::exchange(gap_piece_, &previous);
+    if (packet.continuity_counter != 0 || last_gap_piece == &previous) return MakeGapError(previous, gap);
+    if (last_gap_piece == nullptr) {
+      warnings_.push_back(fmt::format("the segment {:?} may be truncated: a track has a gap of {:.2f} s after it",
+                                      previous.name, ToSeconds(gap)));
+    }
+    return {};
   }
 
   const InputFile& file_;
   std::span<const Piece> pieces_;
   const Piece* piece_;
+  const Piece* gap_piece_ = nullptr;  // The last after which one stream has a gap.
+  std::vector<std::string>& warnings_;
   std::map<uint32_t, Stream> streams_;  // By PID.
 };
 
@@ -157,6 +166,7 @@ class Mp4SegmentChecker {
   Result<Duration> CheckPieces(std::span<const Piece> pieces) {
     uint64_t offset = 0;
     Duration duration{};
+    Duration surplus{};  // Of the frames over the declared durations, which may be nominal.
     for (const Piece& piece : pieces) {
       const Result<Buffer> start = file_.ReadRange(piece.begin_offset, kMaxBoxHeaderSize);
       if (!start) return ForwardError(start);
@@ -179,8 +189,9 @@ class Mp4SegmentChecker {
       }
       duration = {};
       for (const auto& [track_id, track_duration] : durations_) duration = std::max(duration, track_duration);
+      if (&piece != &pieces.back()) surplus += duration - piece.declared_duration;
     }
-    return duration;
+    return duration + std::max(surplus, Duration::zero());
   }
 
  private:
@@ -261,7 +272,7 @@ Result<Duration> CheckPackedAudio(const InputFile& file, std::span<const Piece> 
 }
 
 // Returns Duration::max() for a format whose segments have no check of their own.
-Result<Duration> CheckPieces(const InputFile& file, std::span<const Piece> pieces) {
+Result<Duration> CheckPieces(const InputFile& file, std::span<const Piece> pieces, std::vector<std::string>& warnings) {
   const Result<Buffer> start = file.ReadRange(0, kFramingProbeSize);
   if (!start) return ForwardError(start);
   if (HasMp4Signature(start->span())) return Mp4SegmentChecker(file).CheckPieces(pieces);
@@ -269,7 +280,7 @@ Result<Duration> CheckPieces(const InputFile& file, std::span<const Piece> piece
   if (!demuxer) return ForwardError(demuxer);
   if ((*demuxer)->HasFormat("aac,ac3,eac3,mp3")) return CheckPackedAudio(file, pieces);
   if (!(*demuxer)->HasFormat("mpegts")) return Duration::max();
-  return TsSegmentChecker(file, pieces).CheckPieces(DetectTsFraming(start->span()).value_or(TsFraming()));
+  return TsSegmentChecker(file, pieces, warnings).CheckPieces(DetectTsFraming(start->span()).value_or(TsFraming()));
 }
 
 }  // namespace
@@ -289,7 +300,7 @@ Result<> CheckSegmentSizes(const InputPart& part) {
 Result<> CheckSegments(const InputPart& part, std::vector<std::string>& warnings) {
   const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
   const Result<std::vector<Piece>> pieces = file ? ListPieces(part) : ForwardError(file);
-  const Result<Duration> duration = pieces ? CheckPieces(*file, *pieces) : ForwardError(pieces);
+  const Result<Duration> duration = pieces ? CheckPieces(*file, *pieces, warnings) : ForwardError(pieces);
   if (!duration) return ForwardError(duration);
   if (const Piece& last = pieces->back(); *duration < last.declared_duration - kDeclaredDurationError) {
     warnings.push_back(

@@ -1,133 +1,197 @@
 #include "media/ts_container.h"
 
-#include <map>
-
-#include "media/input/last_frame_check.h"
 #include "media/mp4/movie.h"
 #include "media/tracks/pid_map.h"
-#include "media/ts/elementary_stream.h"
-#include "media/ts/timestamp_mapper.h"
-#include "media/ts_tracks.h"
+#include "media/ts_index.h"
 
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kPatPid = 0;
-constexpr uint32_t kMaxTablePid = 0x1f;
-// A frame whose first slice is further from its start is not considered a keyframe.
-constexpr size_t kMaxFrameHeaderSize = 8 << 10;
+// Timestamps that were rounded to 1 ms give steps that differ by up to this much.
+constexpr int64_t kMaxStepError = 2 * kTsTimescale / 1000;
 
+uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
+
+// Indexes the file at the first call for a cut point, so that opening it stays cheap.
 class TsContainer : public Container {
  public:
   TsContainer(InputFile file, TsTracks tracks, TsFraming framing)
-      : file_(std::move(file)),
-        selection_(std::move(tracks.selection)),
-        programs_(std::move(tracks.programs)),
-        reader_(file_, framing),
-        tables_{{kPatPid, {}}, {programs_.GetFirstPmtPid(tracks.program_index), {}}} {
-    selection_.description.set_ts_stride(framing.stride);
-    selection_.description.set_ts_first_offset(framing.first_offset);
+      : file_(std::move(file)), tracks_(std::move(tracks)), framing_(framing) {
+    tracks_.selection.description.set_ts_stride(framing.stride);
+    tracks_.selection.description.set_ts_first_offset(framing.first_offset);
   }
 
-  const proto::MediaDescription& GetDescription() const override { return selection_.description; }
+  const proto::MediaDescription& GetDescription() const override { return tracks_.selection.description; }
   uint64_t GetEndOffset() const override { return file_.size(); }
 
   Result<std::optional<CutPoint>> ReadCutPoint() override {
-    while (reader_.has_packet()) {
-      const Result<TsPacket> packet = reader_.ReadPacket();
-      if (!packet) return ForwardError(packet);
-      if (packet->is_scrambled && pid_map_.FindTrack(packet->pid, reader_.offset())) return MakeEncryptionError();
-      if (const std::optional<CutPoint> point = ScanPacket(*packet)) return point;
-    }
-    if (const Result<> checked = CheckFileEnd(); !checked) return ForwardError(checked);
-    return std::nullopt;
+    if (const Result<> indexed = index_ ? Result<>() : BuildIndex(); !indexed) return ForwardError(indexed);
+    if (cut_points_.empty()) return std::nullopt;
+    const CutPoint point = cut_points_.front();
+    cut_points_.pop_front();
+    return point;
   }
 
   Result<Buffer> ReadUnitData(const PlannedUnit& unit) override {
     return file_.ReadRange(unit.begin_offset, unit.end_offset - unit.begin_offset);
   }
 
+  Result<std::vector<TrackTiming>> ReadUnitTimings(const PlannedUnit& unit) override {
+    const Result<TrackTiming> video = TakeVideoTiming(unit);
+    if (!video) return ForwardError(video);
+    std::vector<TrackTiming> timings = {*video};
+    for (int track = 1; track < GetDescription().tracks_size(); ++track)
+      timings.push_back(TakeAudioTiming(track, unit));
+    return timings;
+  }
+
   Result<Summary> FinishReading() override {
-    Summary summary{{.warnings = selection_.warnings}};
-    for (const auto& [pid, table] : tables_) summary.source.init_segment += table.packets;
-    return summary;
+    return Summary{{.init_segment = index_->init_segment, .warnings = tracks_.selection.warnings}};
   }
 
  private:
-  // The first occurrence of a table.
-  struct Table {
-    std::string packets;
-    size_t occurrence_count = 0;
-  };
-
-  [[nodiscard]] Result<> CheckFileEnd() const {
-    for (const auto& [track, missing_size] : missing_pes_sizes_) {
-      if (missing_size == 0) continue;
-      return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of track {} lacks {} bytes",
-                       track + 1, missing_size);
-    }
-    return is_video_packet_full_ ? CheckLastFrames(file_) : Result<>();
+  Result<> BuildIndex() {
+    Result<TsIndex> index = IndexTsFile(file_, tracks_);
+    if (Result<> assigned = index ? AssignTsTimes(GetDescription(), *index) : ForwardError(index); !assigned)
+      return assigned;
+    const Result<Movie> movie = Movie::Parse(AsBytes(GetDescription().movie_header()));
+    if (!movie) return ForwardError(movie);
+    for (const MovieTrack& track : movie->tracks) timescales_.push_back(track.timescale);
+    audio_times_.resize(timescales_.size());
+    index_ = std::move(*index);
+    ListCutPoints();
+    return {};
   }
 
-  std::optional<CutPoint> ScanPacket(const TsPacket& packet) {
-    const std::optional<uint32_t> track = pid_map_.FindTrack(packet.pid, reader_.offset());
-    if (const auto table = tables_.find(packet.pid); !track && table != tables_.end()) {
-      if (packet.starts_payload) ++table->second.occurrence_count;
-      if (table->second.occurrence_count == 1) table->second.packets += AsText(reader_.bytes());
-    }
-    if (!track && (packet.pid <= kMaxTablePid || programs_.IsTablePid(packet.pid))) return std::nullopt;
-    const uint64_t cut_offset = std::exchange(tables_offset_, reader_.offset() + reader_.bytes().size());
-    if (!track) return std::nullopt;
-    size_t& missing_size = missing_pes_sizes_[*track];
-
-    std::optional<CutPoint> point;
-    if (const auto header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt) {
-      missing_size = header->packet_size;
-      if (header->dts) {
-        point = {cut_offset, CutPoint::Kind::kAudio,
-                 ConvertTicksToDuration(mapper_.MapTimestamp(*track, *header->dts), kTsTimescale)};
+  void ListCutPoints() {
+    const std::deque<TsVideoFrame>& frames = index_->video_frames;
+    const auto convert = [](int64_t ticks) { return ConvertTicksToDuration(ticks, kTsTimescale); };
+    for (size_t index = 0; index < frames.size(); ++index) {
+      const TsVideoFrame& frame = frames[index];
+      const Duration time = convert(frame.decode_time);
+      const Duration duration = convert(GetFrameDuration(index));
+      if (frame.is_cut_point) {
+        cut_points_.push_back({frame.cut_offset, CutPoint::GetVideoKind(frame.is_keyframe), time, duration,
+                               convert(frame.composition_offset - frames.front().composition_offset)});
+      } else if (!cut_points_.empty()) {
+        cut_points_.back().duration = time + duration - cut_points_.back().time;
       }
     }
-    missing_size -= std::min(missing_size, packet.payload.size());
-    if (*track == 0) return ScanVideoPacket(packet, point);
-    return video_point_ ? std::nullopt : point;
+    for (const std::deque<TsAudioRun>& runs : index_->audio_runs) {
+      for (std::optional<uint64_t> last_offset; const TsAudioRun& run : runs) {
+        const auto next_frame = std::ranges::upper_bound(frames, run.cut_offset, {}, &TsVideoFrame::cut_offset);
+        const bool is_inside_frame = next_frame != frames.begin() && next_frame[-1].end_offset > run.cut_offset;
+        if (std::exchange(last_offset, run.cut_offset) == run.cut_offset || is_inside_frame) continue;
+        cut_points_.push_back({run.cut_offset, CutPoint::Kind::kAudio, convert(run.time)});
+      }
+    }
+    std::ranges::stable_sort(cut_points_, {}, &CutPoint::offset);
   }
 
-  // Holds the cut point of a frame until its packets show whether it is a keyframe.
-  std::optional<CutPoint> ScanVideoPacket(const TsPacket& packet, const std::optional<CutPoint>& new_point) {
-    if (!packet.payload.empty()) is_video_packet_full_ = packet.payload.size() >= kMinUnpaddedPayloadSize;
-    if (new_point) {
-      video_point_ = new_point;
-      video_point_->duration = ConvertTicksToDuration(mapper_.GetLastStep(0), kTsTimescale);
-      is_random_access_ = packet.is_random_access;
-      frame_header_ = AsText(packet.payload.subspan(ParsePesHeader(packet.payload)->header_size));
-    } else if (video_point_) {
-      frame_header_ += AsText(packet.payload);
-    } else {
-      return std::nullopt;
+  // The last frame lasts as long as the one before it.
+  [[nodiscard]] int64_t GetFrameDuration(size_t index) const {
+    const std::deque<TsVideoFrame>& frames = index_->video_frames;
+    if (frames.size() == 1) return kDefaultTsStep;
+    index = std::min(index, frames.size() - 2);
+    return frames[index + 1].decode_time - frames[index].decode_time;
+  }
+
+  [[nodiscard]] int64_t RescaleTime(int track, int64_t ticks) const {
+    return av_rescale(ticks, timescales_[track], kTsTimescale);
+  }
+
+  // Returns whether the PES packets of the frames from `begin` to `end` state their sizes and times.
+  [[nodiscard]] bool AreFramesRegular(size_t begin, size_t end) const {
+    for (size_t index = begin; index < end; ++index) {
+      if (!index_->video_frames[index].is_whole_pes || GetFrameDuration(index) > kMaxTsStep) return false;
     }
-    const std::optional<bool> is_keyframe =
-        DetectKeyframe(GetDescription().tracks(0).codec_name(), AsBytes(frame_header_), is_random_access_);
-    if (!is_keyframe && frame_header_.size() < kMaxFrameHeaderSize) return std::nullopt;
-    video_point_->kind = CutPoint::GetVideoKind(is_keyframe.value_or(false));
-    return std::exchange(video_point_, std::nullopt);
+    return end - begin >= 2 && std::abs(GetFrameDuration(end - 1) - GetFrameDuration(end - 2)) <= kMaxStepError;
+  }
+
+  Result<TrackTiming> TakeVideoTiming(const PlannedUnit& unit) {
+    const std::deque<TsVideoFrame>& frames = index_->video_frames;
+    const size_t end =
+        std::ranges::lower_bound(frames, unit.end_offset, {}, &TsVideoFrame::cut_offset) - frames.begin();
+    const size_t begin = std::exchange(next_frame_index_, end);
+    if (begin == end) return TrackTiming();
+    TrackTiming timing{RescaleTime(0, frames[begin].decode_time)};
+    if (AreFramesRegular(begin, end)) return timing;
+    proto::SampleTable& table = timing.table.emplace();
+    const auto get_stream_offset = [&](size_t index) {
+      return index < frames.size() ? frames[index].stream_offset : index_->video_stream_size;
+    };
+    for (size_t index = begin; index < end; ++index) {
+      table.add_sizes(get_stream_offset(index + 1) - get_stream_offset(index));
+      table.add_durations(ClampDuration(RescaleTime(0, GetFrameDuration(index))));
+      table.add_composition_offsets(static_cast<int32_t>(RescaleTime(0, frames[index].composition_offset)));
+    }
+    // A recording can start inside a frame, whose bytes then precede the first frame.
+    const uint64_t cut_offset = frames[begin].cut_offset + (frames[begin].is_cut_point ? 0 : 1);
+    const Result<std::string> skipped = ReadVideoStream(unit.begin_offset, cut_offset, begin == 0 ? SIZE_MAX : 0);
+    const Result<std::string> tail = ReadVideoStream(
+        unit.end_offset, file_.size(),
+        end < frames.size() && frames[end - 1].end_offset > unit.end_offset ? frames[end].cut_distance : 0);
+    if (!skipped || !tail) return ForwardError(skipped ? tail : skipped);
+    table.set_skipped_size(skipped->size() + frames[begin].cut_distance);
+    table.set_tail(*tail);
+    return timing;
+  }
+
+  // Returns the first `max_size` payload bytes of the video's PES packets between two offsets of the file.
+  [[nodiscard]] Result<std::string> ReadVideoStream(uint64_t begin_offset, uint64_t end_offset, size_t max_size) const {
+    begin_offset = std::max<uint64_t>(begin_offset, framing_.first_offset);
+    std::string bytes;
+    PesReader pes_reader;
+    for (TsPacketReader reader(file_.Slice(begin_offset, end_offset), {0, framing_.stride});
+         bytes.size() < max_size && reader.has_packet();) {
+      const Result<TsPacket> packet = reader.ReadPacket();
+      if (!packet) return ForwardError(packet);
+      if (pid_map_.FindTrack(packet->pid, begin_offset + reader.offset()) == 0U)
+        bytes += AsText(pes_reader.AddPacket(*packet).payload);
+    }
+    return bytes.substr(0, max_size);
+  }
+
+  // A frame follows the previous one exactly, unless its timestamp is at least half a frame from there.
+  TrackTiming TakeAudioTiming(int track, const PlannedUnit& unit) {
+    std::deque<TsAudioRun>& runs = index_->audio_runs[track - 1];
+    const int64_t frame_duration = GetDescription().tracks(track).frame_duration();
+    std::optional<int64_t>& time = audio_times_[track];
+    TrackTiming timing;
+    proto::SampleTable table;
+    for (; !runs.empty() && (runs.front().offset < unit.end_offset || unit.end_offset == file_.size());
+         runs.pop_front()) {
+      if (!time) time = RescaleTime(track, runs.front().time);
+      if (!timing.decode_time) timing.decode_time = time;
+      table.set_ends_stream(runs.front().offset == file_.size());
+      int64_t error =
+          runs.size() == 1 ? 0 : RescaleTime(track, runs[1].time) - *time - runs.front().frame_count * frame_duration;
+      if (2 * std::abs(error) < frame_duration) error = 0;
+      const bool ends_unit = runs.size() > 1 && runs[1].offset >= unit.end_offset && unit.end_offset < file_.size();
+      for (int64_t later_count = runs.front().frame_count - int64_t{1}; later_count >= 0; --later_count) {
+        // A gap lengthens the last frame, or precedes the next unit. An overlap shortens as many frames as it covers.
+        const int64_t change =
+            later_count == 0 ? error : std::min<int64_t>(0, error + later_count * (frame_duration - 1));
+        const int64_t duration = std::max<int64_t>(1, frame_duration + change);
+        table.add_durations(ClampDuration(ends_unit ? std::min(duration, frame_duration) : duration));
+        error -= duration - frame_duration;
+        *time += duration;
+      }
+    }
+    if (table.ends_stream() || std::ranges::count(table.durations(), frame_duration) < table.durations_size())
+      timing.table = std::move(table);
+    return timing;
   }
 
   InputFile file_;
-  TrackSelection selection_;
-  PidMap pid_map_{selection_.description};
-  ProgramScanner programs_;
-  TsPacketReader reader_;
-  std::map<uint32_t, Table> tables_;
-  std::map<uint32_t, size_t> missing_pes_sizes_;  // By track index.
-  TimestampMapper mapper_;
-
-  uint64_t tables_offset_ = 0;  // Of the tables just before the current packet, or of that packet.
-
-  std::optional<CutPoint> video_point_;
-  bool is_random_access_ = false;
-  std::string frame_header_;
-  bool is_video_packet_full_ = false;
+  TsTracks tracks_;
+  TsFraming framing_;
+  PidMap pid_map_{tracks_.selection.description};
+  std::optional<TsIndex> index_;
+  std::deque<CutPoint> cut_points_;
+  std::vector<uint32_t> timescales_;
+  size_t next_frame_index_ = 0;
+  std::vector<std::optional<int64_t>> audio_times_;  // Of the next frame, by track index.
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/manifest.h"
+#include "media/mp4/fragment.h"
 
 namespace stripecast {
 namespace {
@@ -24,6 +25,7 @@ void UnitPlanner::AddPoint(const CutPoint& point) {
   const bool is_first_video = point.kind != Kind::kAudio && video_end_time_ == Duration::min();
   end_time_ = std::max(end_time_, point.time + point.duration);
   if (point.kind != Kind::kAudio) video_end_time_ = point.time + point.duration;
+  if (point.kind != Kind::kAudio) last_frame_time_ = std::max(last_frame_time_, point.time + point.presentation_delay);
   // Unit 0 includes the header, and starts with the first video frame unless the audio starts much earlier.
   if (is_first_video && !points_.empty() && points_.front().offset == 0 && point.time < points_.front().time + 1s) {
     points_.clear();
@@ -34,6 +36,9 @@ void UnitPlanner::AddPoint(const CutPoint& point) {
 void UnitPlanner::FinishInput(uint64_t length) {
   is_finished_ = true;
   if (points_.empty()) return;
+  // With B-frames, the decode times of a variable frame rate can end long before its presentation.
+  if (video_end_time_ != Duration::min() && last_frame_time_ >= video_end_time_)
+    video_end_time_ = last_frame_time_ + kDelayedFrameDuration;
   points_.push_back(
       {length, Kind::kKeyframe, end_time_ - kIgnoredAudioTail < video_end_time_ ? video_end_time_ : end_time_});
 }

@@ -20,6 +20,7 @@ struct CutPoint {
   Kind kind = Kind::kKeyframe;
   Duration time{};
   Duration duration{};
+  Duration presentation_delay{};  // From `time` to the presentation of its latest video frame.
 };
 
 struct PlannedUnit {
@@ -51,6 +52,7 @@ class UnitPlanner {
   std::deque<CutPoint> points_;  // The first is the start of the next unit.
   Duration video_end_time_ = Duration::min();
   Duration end_time_ = Duration::min();
+  Duration last_frame_time_ = Duration::min();
   bool is_finished_ = false;
 };
 

@@ -25,6 +25,7 @@ UNCHANGED_SAMPLES = {
     "hevc-eac3.ts": f"{HEVC} -c:a eac3",
     "constant-rate-mpeg2.ts": "-c:v mpeg2video -g 12 -bf 2 -c:a mp2 -muxrate 2M",
     "open-gop-mp3.ts": f"{H264} -x264-params open-gop=1:b-adapt=0 -c:a libmp3lame",
+    "dts.ts": f"{H264} -c:a dca -strict -2",
     "opus.ts": f"{H264} -c:a libopus",
     "long-gop.ts": f"{H264} -g 250 {AAC}",
     "audio-tail.ts": f"{H264} {AAC} -vf trim=duration=2",

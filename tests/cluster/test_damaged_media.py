@@ -108,3 +108,9 @@ def test_gaps_of_the_source_are_no_truncation(cluster: LocalCluster, tmp_path: P
         "dash/index.mpd": f"{DASH} {STILLS}",
     }.items():
         assert ingest_title(cluster, write_package(tmp_path / name, arguments))[0].count_video_frames() == 100, name
+    # The segment muxer restarts the continuity counters in each segment.
+    gap = "-af \"aselect='not(between(t,1.5,2.5))'\""
+    write_package(tmp_path / "restarts/%d.ts", f"{H264} {AAC} {gap} -f segment -segment_list index.m3u8")
+    assert ingest_title(cluster, tmp_path / "restarts/index.m3u8")[0].count_video_frames() == 200
+    late_video = write_package(tmp_path / "late/index.mpd", f"{DASH} -vf trim=end=4,setpts=PTS+4/TB -fps_mode vfr")
+    assert ingest_title(cluster, late_video)[0].count_video_frames() == 100

@@ -67,7 +67,8 @@ def test_timestamp_discontinuities_become_one_timeline(cluster: LocalCluster, tm
     (tmp_path / "spliced.ts").write_bytes(b"".join(part.read_bytes() for part in parts))
     cluster.run("ingest", tmp_path / "spliced.ts")
     url = issue_url(cluster, "spliced")
-    assert HlsClient(cluster, url).fetch_durations("0/0") == pytest.approx([2] * 6, abs=0.03)
+    # The audio of each part has 189 frames, and lasts 32 ms longer than its video.
+    assert HlsClient(cluster, url).fetch_durations("0/0") == pytest.approx([2.021, 2.032, 2, 2.032, 2, 2], abs=0.002)
     played = compare_playback.decode_media(url, 60, discard_preroll=True)
     assert len(played.video_track.frames) == 300
     assert float(played.audio_tracks[0].frames[-1].end_time) == pytest.approx(12, abs=0.15)
@@ -166,3 +167,14 @@ def test_unusable_files_are_refused(cluster: LocalCluster, tmp_path: Path) -> No
     encryption = f"-encryption_scheme cenc-aes-ctr -encryption_key {'1' * 32} -encryption_kid {'2' * 32}"
     assert_refused(cluster, encode_media(tmp_path / "cenc.mp4", f"{H264} {encryption}"), "it is not fragmented")
     assert cluster.run_json("titles") == []
+
+
+def test_file_from_a_pipe_and_matroska_webvtt_are_saved(cluster: LocalCluster, tmp_path: Path) -> None:
+    source = encode_media(tmp_path / "film.mkv", f"{WITH_SUBTITLES} {H264} {AAC} -c:s ass -write_crc32 0")
+    piped = subprocess.check_output(["ffmpeg", "-v", "error", "-i", source, "-c:v", "mpeg4", "-f", "avi", "-"])
+    (tmp_path / "piped.avi").write_bytes(piped)
+    cluster.run("ingest", tmp_path / "piped.avi")
+    # FFmpeg writes only WebM's form of WebVTT, so a track is relabelled with a codec id that it does not know.
+    source.write_bytes(source.read_bytes().replace(b"S_TEXT/ASS", b"S_TEXT/VTT").replace(b"[Scrip", b"WEBVTT"))
+    cluster.run("ingest", source)
+    assert "second line" in HlsClient(cluster, issue_url(cluster, "film")).fetch_body("subtitles/0/cues.vtt").decode()

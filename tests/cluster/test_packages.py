@@ -66,8 +66,9 @@ def test_variants_audio_and_subtitles_of_hls_are_saved(cluster: LocalCluster, tm
         [189, 189],
     )
     assert [(tag["NAME"], tag["FORCED"]) for tag in title.list_media("SUBTITLES")] == [("A, B", "YES")]
+    # The map names the first video frame, which follows the first audio frame by 21 ms.
     assert title.fetch_subtitles() == [
-        "WEBVTT\n\n00:00:01.000 --> 00:00:03.000\nBoth\n\n00:00:03.000 --> 00:00:03.500\nLast\n"
+        "WEBVTT\n\n00:00:01.021 --> 00:00:03.021\nBoth\n\n00:00:03.021 --> 00:00:03.521\nLast\n"
     ]
 
 

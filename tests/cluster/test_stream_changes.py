@@ -70,8 +70,6 @@ def test_changes_of_codec_parameters_are_named(cluster: LocalCluster, tmp_path: 
         assert title.variants[0]["RESOLUTION"] == "640x360"
         assert title.count_video_frames() == count_frames(source.read_bytes())
     for codec, change, expected_format in (
-        ("aac", "-ar 44100", "to AAC-LC at 44100 Hz with 1 channel;"),
-        ("aac", "-ac 2", "to AAC-LC at 48000 Hz with 2 channels"),
         ("ac3", "-ac 2", "to ac3 at 48000 Hz with 2 channels"),
         ("eac3", "-ac 6", "to eac3 at 48000 Hz with 6 channels"),
         ("libopus", "-ac 6", "covers only a part of the title"),
@@ -87,6 +85,11 @@ def test_changes_of_codec_parameters_are_named(cluster: LocalCluster, tmp_path: 
 
 def test_changes_that_cannot_play_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
     assert_refused(cluster, join_parts(tmp_path / "codec.ts", "", "-c:v mpeg2video"), "the program map (PMT) at byte")
+    for change, expected_format in (
+        ("-ar 44100", "to AAC-LC at 44100 Hz with 1 channel near"),
+        ("-ac 2", "to AAC-LC at 48000 Hz with 2 channels"),
+    ):
+        assert_refused(cluster, join_parts(tmp_path / "aac.ts", "", change), expected_format)
     fragmented = "-movflags frag_keyframe+empty_moov+default_base_moof"
     for name, arguments in (
         ("fragmented.mp4", fragmented),
@@ -98,3 +101,8 @@ def test_changes_that_cannot_play_are_refused(cluster: LocalCluster, tmp_path: P
     ):
         assert_refused(cluster, join_parts(tmp_path / name, arguments, f"{arguments} -s 160x90"), "a second header")
     assert cluster.list_title_names() == []
+
+
+def test_codec_string_covers_every_configuration(cluster: LocalCluster, tmp_path: Path) -> None:
+    title, _ = ingest_title(cluster, join_parts(tmp_path / "film.ts", HEVC, f"{HEVC} -s 640x360 -pix_fmt yuv420p10le"))
+    assert title.variants[0]["CODECS"].startswith("hvc1.2.4.L63.")

@@ -6,17 +6,16 @@
 #include "cli/commands/title_format.h"
 #include "client/ingest/title_client.h"
 #include "media/input/subtitle_file.h"
+#include "media/media_file.h"
 
 namespace stripecast {
 namespace {
 
 constexpr int kMaxPathCount = CLI::detail::expected_max_vector_size + 1;  // The help shows it as unlimited.
 
-std::vector<std::string> FindUnsavedSubtitles(const PlannedTitle& title, const Manifest& manifest) {
-  proto::MediaDescription saved;
-  saved.ParseFromString(manifest.media_description);
+std::vector<std::string> FindUnsavedSubtitles(const MediaInput& source, const proto::MediaDescription& saved) {
   std::vector<std::string> warnings;
-  for (const TrackInput& input : title.subtitles) {
+  for (const TrackInput& input : source.subtitles) {
     const Result<std::string> digest = HashSubtitleInput(input);
     if (digest && std::ranges::count(saved.subtitles(), *digest, &proto::SubtitleTrack::source_sha256) > 0) continue;
     warnings.push_back(fmt::format(
@@ -45,6 +44,25 @@ Result<> CheckBackupIsSaved(const std::filesystem::path& path, const Manifest& m
   if (HasSubtitlesOf(manifest.media_description, (*backup)->GetSummary().media_description)) return {};
   return MakeError(ErrorCode::kAlreadyExists,
                    "the title exists with the backup's video but without its subtitles; restore them with --replace");
+}
+
+// Compares what the source hashes of `title` do not cover with the saved `manifest` of one of its renditions.
+Result<> CompareWithSaved(const PlannedTitle& title, uint32_t rendition, const Manifest& manifest,
+                          std::vector<std::string>& warnings) {
+  if (rendition == 0 && title.first_backup) return CheckBackupIsSaved(*title.first_backup, manifest);
+  if (rendition >= title.inputs.size() || !title.inputs[rendition]) return {};
+  const Result<MediaInput> input = title.inputs[rendition]();
+  if (!input) return ForwardError(input);
+  proto::MediaDescription saved;
+  saved.ParseFromString(manifest.media_description);
+  if (rendition == 0) std::ranges::move(FindUnsavedSubtitles(*input, saved), std::back_inserter(warnings));
+  // 0.2.0 stored no hash of the manifest.
+  const std::string digest = HashManifest(*input);
+  if (saved.manifest_sha256().empty() || digest.empty() || saved.manifest_sha256() == digest) return {};
+  return MakeError(
+      ErrorCode::kAlreadyExists,
+      "the title exists with these segments, but was saved from a manifest with other labels or times; save "
+      "this one with --replace");
 }
 
 // A failed title does not stop the others. A title that is already saved from the same files counts as a success, so
@@ -109,18 +127,19 @@ class IngestCommand {
     };
     client.IngestTitle(std::move(request), [&client, &title, store_result](Result<IngestResult> result) {
       if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
-          (title.subtitles.empty() && !title.first_backup)) {
+          (!title.has_unhashed_sources && !title.first_backup)) {
         return store_result(std::move(result));
       }
       // A title's source hashes cover only its video and audio.
       const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
-      const auto compare_subtitles = [&title, saved](const proto::TitleInfo&, uint32_t, const Manifest& manifest) {
-        std::ranges::move(FindUnsavedSubtitles(title, manifest), std::back_inserter((*saved)->warnings));
-        const Result<> restored = title.first_backup ? CheckBackupIsSaved(*title.first_backup, manifest) : Result<>();
-        if (!restored) *saved = ForwardError(restored);
+      const auto compare_manifest = [&title, saved](const proto::TitleInfo&, uint32_t rendition,
+                                                    const Manifest& manifest) {
+        const Result<> compared =
+            *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings) : Result<>();
+        if (!compared) *saved = ForwardError(compared);
         return std::string();
       };
-      client.ExportTitle({.name = title.name, .on_manifest = compare_subtitles},
+      client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = compare_manifest},
                          [saved, store_result](const Result<proto::TitleInfo>& fetched) {
                            if (!fetched && *saved)
                              (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
@@ -138,7 +157,9 @@ class IngestCommand {
 
   void ReportResult(size_t index, const Result<IngestResult>& result) {
     progress_bar_.Clear();
-    const PlannedTitle& title = plan_.titles[index];
+    PlannedTitle& title = plan_.titles[index];
+    title.renditions.clear();
+    title.inputs.clear();
     const std::vector<std::string> files(title.files.begin(), title.files.end());
     const auto print_diagnostic = [&](const std::string& message) {
       PrintDiagnostic(EscapeControlCharacters(fmt::format("stripecast: {}: {}", fmt::join(files, ", "), message)));

@@ -1,10 +1,10 @@
 #include "cli/commands/ingest_plan.h"
 
 #include <map>
+#include <mutex>
 
 #include "cli/commands/title_backup.h"
 #include "cli/config/exceptions.h"
-#include "media/input/subtitle_file.h"
 #include "media/media_file.h"
 #include "protocol/title_name.h"
 
@@ -18,33 +18,71 @@ Result<> AddBackup(const std::filesystem::path& path, PlannedTitle& title) {
   if (title.renditions.empty()) title.first_backup = path;
   for (int index = 0; index < stored->renditions_size(); ++index) {
     title.renditions.emplace_back([path, index] { return OpenBackupRendition(path, index); });
+    title.inputs.emplace_back();
     title.source_bytes += stored->renditions(index).data_bytes();
   }
   return {};
 }
 
-Result<> AddPackage(const Package& package, std::span<const TrackInput> sidecars, PlannedTitle& title) {
-  if (!package.validity) return package.validity;
-  std::ranges::copy(package.warnings, std::back_inserter(title.warnings));
-  for (MediaInput input : package.renditions) {
-    std::ranges::copy(sidecars, std::back_inserter(input.subtitles));
-    if (title.renditions.empty()) title.subtitles = input.subtitles;
-    title.source_bytes += ConcatenateInputs(input.streams).value_or(InputFile()).size();
-    title.renditions.emplace_back(
-        [input = std::make_shared<MediaInput>(std::move(input))] { return OpenMediaInput(*input); });
+// Reads the manifests of a title when its ingest starts. Thread-safe.
+class TimelineLoader {
+ public:
+  explicit TimelineLoader(std::span<const IngestSource> sources) : sources_(sources.begin(), sources.end()) {}
+
+  Result<std::shared_ptr<TitleTimeline>> GetTimeline() {
+    std::call_once(load_flag_, [this] { timeline_ = LoadTimeline(); });
+    return timeline_;
+  }
+
+ private:
+  // Every rendition gets all subtitle files, because a playback may be admitted for only some renditions.
+  [[nodiscard]] Result<std::shared_ptr<TitleTimeline>> LoadTimeline() const {
+    std::vector<std::vector<MediaInput>> inputs;
+    for (const IngestSource& source : sources_) {
+      if (source.is_backup) continue;
+      Result<std::vector<MediaInput>> renditions = ReadRenditions(source);
+      if (!renditions) return ForwardError(renditions);
+      for (MediaInput& input : *renditions) {
+        for (const IngestSource& other : sources_)
+          std::ranges::copy(other.sidecars, std::back_inserter(input.subtitles));
+      }
+      inputs.push_back(std::move(*renditions));
+    }
+    return std::make_shared<TitleTimeline>(std::move(inputs));
+  }
+
+  std::vector<IngestSource> sources_;
+  std::once_flag load_flag_;
+  Result<std::shared_ptr<TitleTimeline>> timeline_;
+};
+
+Result<> AddRenditions(const IngestSource& source, const std::shared_ptr<TimelineLoader>& loader, PlannedTitle& title) {
+  if (!source.validity) return source.validity;
+  std::ranges::copy(source.warnings, std::back_inserter(title.warnings));
+  title.source_bytes += source.size;
+  title.has_unhashed_sources |= source.is_package || !source.sidecars.empty();
+  const size_t first_index = std::ranges::count_if(title.inputs, [](const auto& input) { return input != nullptr; });
+  for (size_t index = first_index; index < first_index + source.rendition_count; ++index) {
+    title.renditions.emplace_back([loader, index] {
+      const auto timeline = loader->GetTimeline();
+      return timeline ? OpenMediaInput(*timeline, index) : ForwardError(timeline);
+    });
+    title.inputs.emplace_back([loader, index]() -> Result<MediaInput> {
+      const auto timeline = loader->GetTimeline();
+      if (!timeline) return ForwardError(timeline);
+      return (*timeline)->GetInput(index);
+    });
   }
   return {};
 }
 
-// Every rendition gets all subtitle files, because a playback may be admitted for only some renditions.
 PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name) {
   PlannedTitle title{.name = sources.front().title_name};
-  std::vector<TrackInput> sidecars;
-  for (const IngestSource& source : sources) std::ranges::copy(source.sidecars, std::back_inserter(sidecars));
+  const auto loader = std::make_shared<TimelineLoader>(sources);
   for (const IngestSource& source : sources) {
     title.files.push_back(source.path);
     if (title.validity)
-      title.validity = source.is_backup ? AddBackup(source.path, title) : AddPackage(source.package, sidecars, title);
+      title.validity = source.is_backup ? AddBackup(source.path, title) : AddRenditions(source, loader, title);
   }
   title.name = name.value_or(title.name);
   if (title.validity) title.validity = ValidateTitleName(title.name);

@@ -8,7 +8,10 @@ struct PlannedTitle {
   std::string name;
   std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
   std::vector<UnitSourceFactory> renditions;
-  std::vector<TrackInput> subtitles;                  // The subtitle files that the first rendition gets.
+  // For each rendition; null for one from a backup. Once one of these or of `renditions` has been called, they hold the
+  // title's segment lists until all are destroyed.
+  std::vector<std::function<Result<MediaInput>()>> inputs;
+  bool has_unhashed_sources = false;  // Subtitle files or manifests, which the title's source hashes do not cover.
   std::optional<std::filesystem::path> first_backup;  // Set if the first rendition comes from a backup.
   std::vector<std::string> warnings;
   uint64_t source_bytes = 0;

@@ -9,6 +9,7 @@
 #include "cli/commands/source_files.h"
 #include "cli/commands/title_backup.h"
 #include "cli/config/exceptions.h"
+#include "media/input/subtitle_file.h"
 #include "media/package/sidecar_label.h"
 
 namespace stripecast {
@@ -28,6 +29,12 @@ std::string NamePackage(const fs::path& manifest_path, const fs::path& name) {
   if (!kGenericStems.contains(absl::AsciiStrToLower(name.filename().string()))) return name;
   return name.has_parent_path() ? name.parent_path()
                                 : fs::absolute(manifest_path).lexically_normal().parent_path().filename();
+}
+
+// A video file is a package with one rendition.
+Package ReadSourcePackage(const IngestSource& source) {
+  if (!source.is_package) return {.renditions = {{.streams = {TrackInput::ForFile(source.path)}}}};
+  return ReadPackage(source.path).value_or(Package{MakeError(ErrorCode::kInvalidArgument, "the manifest has changed")});
 }
 
 enum class FileRole : uint8_t { kPackage, kVideo, kBackup, kAccounted, kOther };
@@ -78,16 +85,19 @@ std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::p
   for (auto role = roles.begin(); const fs::path& file : source_files) {
     IngestSource source{file, root.empty() ? file.stem() : file.lexically_relative(root).replace_extension()};
     source.is_backup = *role == FileRole::kBackup;
-    if (*role == FileRole::kVideo) source.package.renditions = {{.streams = {TrackInput::ForFile(file)}}};
-    if (*role++ == FileRole::kPackage) {
-      source.package =
-          ReadPackage(file).value_or(Package{MakeError(ErrorCode::kInvalidArgument, "the manifest has changed")});
-      source.title_name = NamePackage(file, source.title_name);
+    source.is_package = *role++ == FileRole::kPackage;
+    if (source.is_package) source.title_name = NamePackage(file, source.title_name);
+    const Package package = source.is_backup ? Package() : ReadSourcePackage(source);
+    source.validity = package.validity;
+    source.warnings = package.warnings;
+    source.rendition_count = package.renditions.size();
+    for (const MediaInput& rendition : package.renditions) {
+      if (package.validity) source.size += ConcatenateInputs(rendition.streams).value_or(InputFile()).size();
     }
     for (TrackInput& sidecar : source.is_backup ? std::vector<TrackInput>() : sidecar_finder.ListSidecars(file)) {
       const fs::path path = fs::path(sidecar.parts.front().ranges->front().path).lexically_normal();
       sidecar_paths.insert(path);
-      if (!source.package.files.contains(path)) source.sidecars.push_back(std::move(sidecar));
+      if (!package.files.contains(path)) source.sidecars.push_back(std::move(sidecar));
     }
     result.sources.push_back(std::move(source));
   }
@@ -101,7 +111,7 @@ void ReportUnreadableDirectory(const fs::path& directory, std::error_code error,
   result.sources.push_back(
       {.path = directory,
        .title_name = directory,
-       .package = {MakeError(ErrorCode::kInvalidArgument, "cannot read the directory: {}", error.message())}});
+       .validity = MakeError(ErrorCode::kInvalidArgument, "cannot read the directory: {}", error.message())});
 }
 
 // A manifest refers only to files in its own directory and below, so the packages of other directories are forgotten.
@@ -112,7 +122,8 @@ void ScanDirectory(const fs::path& directory, const fs::path& root, const Packag
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); entry != fs::end(entry); entry.increment(error)) {
     std::error_code type_error;
-    if (IsHidden(entry->path())) {
+    // A backup has the name of its title.
+    if (IsHidden(entry->path()) && !(HasExtension(entry->path(), kBackupExtension) && IsBackupFile(entry->path()))) {
       result.skipped_files.push_back({entry->path(), "hidden; pass it as an argument to save it"});
     } else if (!entry->is_directory(type_error)) {
       files.push_back(entry->path());
@@ -135,6 +146,14 @@ void ScanDirectory(const fs::path& directory, const fs::path& root, const Packag
 }
 
 }  // namespace
+
+Result<std::vector<MediaInput>> ReadRenditions(const IngestSource& source) {
+  Package package = ReadSourcePackage(source);
+  if (!package.validity) return ForwardError(package.validity);
+  if (package.renditions.size() != source.rendition_count)
+    return MakeError(ErrorCode::kInvalidArgument, "the manifest has changed");
+  return std::move(package.renditions);
+}
 
 void IngestSources::AddDirectory(const fs::path& directory) {
   const ptrdiff_t source_count = std::ssize(sources);

@@ -12,9 +12,17 @@ struct IngestSource {
   std::filesystem::path path;
   std::string title_name;
   bool is_backup = false;
-  Package package;  // For a video file, it has one rendition.
+  bool is_package = false;
+  // The segment lists of a package are not kept, because those of a library would not fit in memory.
+  Result<> validity;
+  std::vector<std::string> warnings;
+  size_t rendition_count = 1;
+  uint64_t size = 0;  // The sum over the renditions; 0 for a backup.
   std::vector<TrackInput> sidecars;
 };
+
+// Reads the renditions of `source`, which is valid and no backup.
+Result<std::vector<MediaInput>> ReadRenditions(const IngestSource& source);
 
 struct SkippedFile {
   std::filesystem::path path;

@@ -13,6 +13,12 @@ namespace {
 // Stands for the base URL in a cached manifest, which has no other control character but line breaks.
 constexpr std::string_view kBaseUrlPlaceholder = "\x01";
 
+// Without a checksum, equal sizes show equal content only in a codec whose frame sizes depend on the content.
+bool IsIdentifiable(const proto::MediaTrack& track) {
+  constexpr std::string_view kVariableSizeCodecs[] = {"aac", "alac", "flac", "opus", "vorbis"};
+  return track.sample_checksum() != 0 || std::ranges::count(kVariableSizeCodecs, track.codec_name()) > 0;
+}
+
 }  // namespace
 
 PresentationFiles::PresentationFiles(Presentation presentation)
@@ -30,6 +36,7 @@ bool PresentationFiles::HasSameAudio(TrackLocation audio, RenditionIndex renditi
   const RenditionMedia& first = presentation_.GetMedia(audio.rendition);
   const RenditionMedia& second = presentation_.GetMedia(rendition);
   entry->second = audio.track != kVideoTrack && audio.track < second.track_count() &&
+                  (audio.rendition == rendition || IsIdentifiable(first.GetTrack(audio.track))) &&
                   first.GetTrack(audio.track).SerializeAsString() == second.GetTrack(audio.track).SerializeAsString() &&
                   std::ranges::equal(first.GetMovieTrack(audio.track).sample_entry.bytes,
                                      second.GetMovieTrack(audio.track).sample_entry.bytes);

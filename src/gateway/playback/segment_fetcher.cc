@@ -44,6 +44,7 @@ void SegmentFetcher::FetchSegment(SegmentRequest request, Callback<Retryable<Buf
 Result<> SegmentFetcher::AddUnit(SessionPool::Session& session, const ReceivedUnit& unit) {
   auto fragments = session.feed->AddUnit(unit);
   if (!fragments) return ForwardError(fragments);
+  if (fragments->empty()) return {};
   if (recent_units_.size() == kRecentUnitCount) recent_units_.pop_front();
   recent_units_.push_back({session.rendition, unit.index, session.feed->id(), std::move(*fragments)});
   for (PendingRequest& request : requests_) CollectFragments(request);

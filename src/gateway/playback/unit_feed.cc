@@ -7,6 +7,8 @@ namespace {
 // it, that window doubles until it has a unit on about every node.
 constexpr UnitIndex kMinPrefetchWindow = 2;
 constexpr UnitIndex kMaxPrefetchWindow = 8;
+// An audio packet starts in the previous unit, unless that is very short or the audio has a gap.
+constexpr UnitIndex kMaxLookBackCount = 4;
 constexpr double kMaxClockReportsPerSecond = 10;
 
 // A player that starts at the end of a segment needs that one and the next at once.
@@ -33,8 +35,19 @@ UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options o
 }
 
 Result<std::vector<BufferList>> UnitFeed::AddUnit(const ReceivedUnit& unit) {
+  Result<std::vector<BufferList>> fragments = extractor_.ExtractTracks(unit.index, unit.data);
+  if (fragments && unit.index < options_.first_unit) {
+    session_.Seek(unit.index + 1, /*needs_pre_roll=*/false);
+    return {};
+  }
+  if (fragments && unit.index == options_.first_unit && extractor_.lacks_earlier_unit() &&
+      look_back_count_ < std::min(unit.index, kMaxLookBackCount)) {
+    look_back_count_ = std::min(look_back_count_ == 0 ? 1 : kMaxLookBackCount, unit.index);
+    session_.Seek(unit.index - look_back_count_, /*needs_pre_roll=*/false);
+    return {};
+  }
   next_unit_ = unit.index + 1;
-  return extractor_.ExtractTracks(unit.index, unit.data);
+  return fragments;
 }
 
 TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& limiter, TimePoint now) {

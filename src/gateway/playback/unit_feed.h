@@ -24,7 +24,8 @@ class UnitFeed {
   // Seeks `session`, which is open. The referents must outlive the feed.
   UnitFeed(StreamSession& session, const Rendition& rendition, Options options, TimePoint now);
 
-  // Returns the unit's fragments, by track.
+  // Returns the unit's fragments, by track. Returns none while the feed goes back for the start of an MPEG-TS audio
+  // packet that ends in its first unit.
   Result<std::vector<BufferList>> AddUnit(const ReceivedUnit& unit);
   // Notes that the player has taken a fragment of `unit`.
   void RecordServedUnit(UnitIndex unit) { served_end_unit_ = std::max(served_end_unit_, unit + 1); }
@@ -46,6 +47,7 @@ class UnitFeed {
   bool is_clock_running_ = false;
   bool has_unreported_clock_ = false;
   UnitIndex next_unit_;
+  UnitIndex look_back_count_ = 0;  // The units before the first that the last attempt has read.
   UnitIndex served_end_unit_;
   UnitIndex prefetch_end_unit_ = 0;
   UnitIndex prefetch_window_ = 0;  // The units that the last prefetch added to the awaited ones.

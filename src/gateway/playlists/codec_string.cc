@@ -31,8 +31,10 @@ std::string FormatColorFields(const proto::ColorDescription& color) {
 }
 
 // ISO/IEC 14496-15, annex E.3.
-std::string FormatHevcParameters(ByteReader config) {
-  const uint64_t profile = config.SkipBytes(1).ReadInteger(1);
+std::string FormatHevcParameters(ByteReader record, std::string_view max_profile) {
+  const std::string fields = CombineHevcProfiles(AsText(record.SkipBytes(1).ReadBytes(kHevcProfileSize)), max_profile);
+  ByteReader config(AsBytes(fields));
+  const uint64_t profile = config.ReadInteger(1);
   const uint32_t compatibility = config.ReadUint32();
   uint32_t reversed_compatibility = 0;
   for (int bit = 0; bit < 32; ++bit) reversed_compatibility |= (compatibility >> bit & 1) << (31 - bit);
@@ -101,7 +103,7 @@ std::string FormatParameters(const MovieTrack& movie_track, const proto::MediaTr
     const ByteReader reader(FindEntryBox(movie_track, type));
     if (reader.remainder().empty()) continue;
     if (type == "avcC") return FormatAvcParameters(reader, track.frame_properties().max_profile_and_level());
-    if (type == "hvcC") return FormatHevcParameters(reader);
+    if (type == "hvcC") return FormatHevcParameters(reader, track.frame_properties().max_hevc_profile());
     if (type == "vpcC") return FormatVpParameters(reader, track.color());
     if (type == "av1C") return FormatAv1Parameters(reader, track.color());
     return FormatMpeg4Parameters(reader);

@@ -28,7 +28,21 @@ std::vector<bool> FindSegmentStarts(const Timeline& timeline) {
   return starts;
 }
 
-std::vector<Segment> ListSegments(const proto::MediaTrack& track, const std::vector<bool>& starts) {
+// The first titles of format version 1 do not count the headers of further track fragments in a unit. The headers of
+// the source, which are the unit's other bytes, bound those.
+uint64_t EstimateUncountedSize(const proto::MediaDescription& description, const proto::MediaTrack& track, int unit) {
+  if (description.format_version() != 1 || description.ts_stride() != 0 || description.unit_offsets_size() < 2)
+    return 0;
+  // The length of the last unit is not stored, so it is assumed to be like the one before.
+  const int known_unit = std::min(unit, description.unit_offsets_size() - 2);
+  auto header_size =
+      static_cast<int64_t>(description.unit_offsets(known_unit + 1) - description.unit_offsets(known_unit));
+  for (const proto::MediaTrack& other : description.tracks()) header_size -= other.byte_counts(known_unit);
+  return std::clamp<int64_t>(header_size, 0, int64_t{kMaxTrackFragmentOverhead} * (track.sample_counts(unit) - 1));
+}
+
+std::vector<Segment> ListSegments(const proto::MediaDescription& description, const proto::MediaTrack& track,
+                                  const std::vector<bool>& starts) {
   std::vector<Segment> segments;
   bool is_start_due = false;
   for (int unit = 0; unit < std::ssize(starts); ++unit) {
@@ -41,10 +55,11 @@ std::vector<Segment> ListSegments(const proto::MediaTrack& track, const std::vec
     }
     is_start_due = false;
     segments.back().last_unit = unit;
-    segments.back().size += track.byte_counts(unit) + kUnitOverhead + kMaxSampleOverhead * track.sample_counts(unit);
+    segments.back().size += track.byte_counts(unit) + kUnitOverhead + kMaxSampleOverhead * track.sample_counts(unit) +
+                            EstimateUncountedSize(description, track, unit);
   }
-  segments.back().end_ticks =
-      std::max(track.end_decode_time() + track.presentation_offset(), segments.back().start_ticks + 1);
+  segments.back().end_ticks = std::max(track.end_decode_time() + track.presentation_offset() + track.end_delay(),
+                                       segments.back().start_ticks + 1);
   return segments;
 }
 
@@ -115,8 +130,9 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
   Rendition rendition{std::move(timeline), std::move(*media)};
   const std::vector<bool> starts = FindSegmentStarts(rendition.timeline);
   for (TrackIndex track = 0; track < rendition.media->track_count(); ++track) {
-    rendition.tracks.push_back(SummarizeSegments(ListSegments(rendition.media->GetTrack(track), starts),
-                                                 rendition.media->GetMovieTrack(track).timescale));
+    rendition.tracks.push_back(
+        SummarizeSegments(ListSegments(rendition.media->description(), rendition.media->GetTrack(track), starts),
+                          rendition.media->GetMovieTrack(track).timescale));
     rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
   }
   std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),

@@ -56,6 +56,13 @@ void CueList::AddCue(Duration start_time, Duration end_time, const std::string& 
       *cue.mutable_settings(), [](char character) { return !absl::ascii_isprint(character) || character == '>'; }, ' ');
 }
 
+void CueList::ShiftCues(Duration offset) {
+  for (proto::SubtitleCue& cue : *track.mutable_cues()) {
+    cue.set_start_us(cue.start_us() + offset.count());
+    cue.set_end_us(cue.end_us() + offset.count());
+  }
+}
+
 std::vector<proto::SubtitleTrack> FinishCueLists(std::vector<CueList> lists, std::vector<std::string>& warnings) {
   std::vector<proto::SubtitleTrack> tracks;
   for (CueList& list : lists) {

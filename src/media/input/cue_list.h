@@ -15,6 +15,7 @@ struct CueList {
   // `text` must be UTF-8. Ignores a cue without text, and counts one that has only markup.
   void AddCue(Duration start_time, Duration end_time, const std::string& text, CueMarkup markup,
               const std::string& settings = "");
+  void ShiftCues(Duration offset);
 
   std::string name;  // For messages.
   proto::SubtitleTrack track;

@@ -46,14 +46,14 @@ int GetDispositions(proto::TrackRole role) {
 
 Demuxer::Demuxer(InputFile file)
     : file_(std::move(file)),
-      input_(avio_alloc_context(static_cast<uint8_t*>(av_malloc(kInputBufferSize)), kInputBufferSize, 0, this,
-                                ReadInput, nullptr, SeekInput)),
-      context_(avformat_alloc_context()) {
+      input_(CheckAllocation(avio_alloc_context(static_cast<uint8_t*>(CheckAllocation(av_malloc(kInputBufferSize))),
+                                                kInputBufferSize, 0, this, ReadInput, nullptr, SeekInput))),
+      context_(CheckAllocation(avformat_alloc_context())) {
   context_->pb = input_;
   context_->max_analyze_duration = kMaxProbeDurationUs;
   context_->probesize = kMaxProbeSize;
-  context_->format_whitelist = av_strdup(kAllowedFormats);
-  context_->protocol_whitelist = av_strdup("none");
+  context_->format_whitelist = CheckAllocation(av_strdup(kAllowedFormats));
+  context_->protocol_whitelist = CheckAllocation(av_strdup("none"));
 }
 
 Demuxer::~Demuxer() {
@@ -83,6 +83,14 @@ Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, const std:
   std::unique_ptr<Demuxer> demuxer = std::move(*opened);
   if (const int status = avformat_find_stream_info(demuxer->context_, nullptr); status < 0)
     return MakeFormatError(status);
+  for (const AVStream* stream : demuxer->streams()) {
+    // libavformat 5.1 knows only WebM's codec id for WebVTT, not that of Matroska.
+    AVCodecParameters& codec = *stream->codecpar;
+    if (codec.codec_type == AVMEDIA_TYPE_SUBTITLE && codec.codec_id == AV_CODEC_ID_NONE &&
+        AsText(ByteSpan(codec.extradata, codec.extradata_size)).starts_with("WEBVTT")) {
+      codec.codec_id = AV_CODEC_ID_WEBVTT;
+    }
+  }
   if (const Result<> checked = demuxer->CheckIndex(); !checked) return ForwardError(checked);
   // libavformat makes the timestamps before a wrap negative, which in MP4 would hide their frames.
   if (const int64_t start_time = demuxer->context_->start_time;
@@ -110,7 +118,7 @@ int64_t Demuxer::SeekInput(void* opaque, int64_t offset, int whence) {
 }
 
 Result<Packet> Demuxer::ReadPacket() {
-  Packet packet(av_packet_alloc());
+  Packet packet(CheckAllocation(av_packet_alloc()));
   int status = av_read_frame(context_, packet.get());
   if (input_->error < 0) status = input_->error;
   if (status == AVERROR_EOF) {
@@ -148,7 +156,9 @@ Result<> Demuxer::CheckIndex() const {
 
 // An MP4 file's duration also depends on its edit lists, and CheckIndex is exact.
 Result<> Demuxer::CheckDuration() const {
-  if (HasFormat("mov") || context_->duration_estimation_method != AVFMT_DURATION_FROM_STREAM ||
+  // An AVI file that was written to a pipe has placeholders for its size and its duration.
+  const bool is_piped_avi = AsText(file_.ReadRange(0, 8).value_or(Buffer()).span()) == "RIFF\xff\xff\xff\xff";
+  if (HasFormat("mov") || is_piped_avi || context_->duration_estimation_method != AVFMT_DURATION_FROM_STREAM ||
       context_->duration <= av_sat_add64(end_time_us_, kDurationToleranceUs)) {
     return {};
   }

@@ -16,7 +16,7 @@ constexpr int kMaxUncodedFrameSize = 8;
 
 void ReplacePacketData(AVPacket& packet, std::string_view data) {
   av_packet_unref(&packet);
-  if (av_new_packet(&packet, static_cast<int>(data.size())) < 0) throw std::bad_alloc();
+  CheckAllocation(av_new_packet(&packet, static_cast<int>(data.size())));
   std::copy_n(AsBytes(data).data(), data.size(), packet.data);
 }
 
@@ -28,12 +28,42 @@ FrameQueue::FrameQueue(const AVStream& stream, uint32_t timescale) : stream_(str
 
 Result<> FrameQueue::AddPacket(Packet packet) {
   if (Result<> updated = UpdateConfiguration(*packet); !updated || packet->size == 0) return updated;
-  const bool is_hidden = (packet->flags & AV_PKT_FLAG_DISCARD) != 0 && packet->pts > 0;
-  hidden_packets_.push_back(std::move(packet));
-  if (is_hidden) return {};
-  for (Packet& needed_packet : hidden_packets_) AppendFrame(std::move(needed_packet));
-  hidden_packets_.clear();
+  const bool is_video = stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+  // The title's edit list hides the pre-roll before time 0.
+  const bool is_hidden = (packet->flags & AV_PKT_FLAG_DISCARD) != 0 && (packet->pts > 0 || latest_pts_);
+  // No later frame needs those before a keyframe.
+  if (!is_video || (packet->flags & AV_PKT_FLAG_KEY) != 0) {
+    hidden_packets_.clear();
+    if (is_video && is_hidden && latest_pts_) {
+      next_hidden_pts_ = av_sat_add64(*latest_pts_, std::max<int64_t>(1, latest_duration_ / 4 * 3));
+    }
+  }
+  if (is_hidden) {
+    hidden_packets_.push_back(std::move(packet));
+    return {};
+  }
+  AppendHiddenFrames(*packet);
+  if ((packet->flags & AV_PKT_FLAG_DISCARD) == 0 && packet->pts >= latest_pts_) {
+    latest_pts_ = packet->pts;
+    latest_duration_ = packet->duration;
+  }
+  AppendFrame(std::move(packet));
   return {};
+}
+
+// A fragmented MP4 cannot hide a frame in its middle, so those that precede a cut are presented within an instant.
+void FrameQueue::AppendHiddenFrames(const AVPacket& next_packet) {
+  for (int64_t count = std::ssize(hidden_packets_); Packet & packet : hidden_packets_) {
+    if (next_hidden_pts_ && packet->pts < next_packet.pts && packet->dts != AV_NOPTS_VALUE &&
+        next_packet.dts != AV_NOPTS_VALUE) {
+      packet->pts = (*next_hidden_pts_)++;
+      packet->dts = av_sat_sub64(next_packet.dts, count);
+      ++unhidden_frame_count_;
+    }
+    --count;
+    AppendFrame(std::move(packet));
+  }
+  hidden_packets_.clear();
 }
 
 Result<> FrameQueue::UpdateConfiguration(const AVPacket& packet) {
@@ -63,15 +93,17 @@ void FrameQueue::AppendFrame(Packet packet) {
   if (is_first && packet->pts == AV_NOPTS_VALUE && HasNalUnits(avcodec_get_name(stream_.codecpar->codec_id))) {
     order_parser_.emplace(stream_.codecpar->codec_id);
     order_parser_->state().flags |= PARSER_FLAG_COMPLETE_FRAMES;
-    avcodec_parameters_to_context(&order_parser_->codec(), stream_.codecpar);
+    CheckAllocation(avcodec_parameters_to_context(&order_parser_->codec(), stream_.codecpar));
   }
   const int64_t duration = GetNominalDuration(*packet);
+  if (is_first) is_awaiting_time_ = packet->dts == AV_NOPTS_VALUE && packet->pts == AV_NOPTS_VALUE;
+  if (is_awaiting_time_ && !is_first) AnchorFirstFrames(*packet);
   const int64_t decode_time = ChooseDecodeTime(*packet, duration);
   if (!is_first) frames_.back().sample.duration = ClampDuration(decode_time - frames_.back().decode_time);
   const bool is_keyframe = (packet->flags & AV_PKT_FLAG_KEY) != 0 || stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
   Sample sample{.duration = ClampDuration(duration), .flags = Sample::GetFlags(is_keyframe)};
   if (packet->pts != AV_NOPTS_VALUE && stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
-    sample.composition_offset = static_cast<int32_t>(RescaleTime(packet->pts) + discontinuity_offset_ - decode_time);
+    sample.composition_offset = static_cast<int32_t>(RescaleTime(packet->pts) - decode_time);
   }
   if (is_first) {
     min_decode_time_ = std::min<int64_t>(decode_time, 0);
@@ -86,6 +118,18 @@ void FrameQueue::AppendFrame(Packet packet) {
   ConvertBitstream(*frame.packet);
   frame.sample.size = frame.packet->size;
   memory_size_ += frame.sample.size + kFrameOverhead;
+}
+
+// libavformat gives no timestamps to the frames before time 0 of a Matroska file. They precede the first that has one.
+void FrameQueue::AnchorFirstFrames(const AVPacket& packet) {
+  constexpr size_t kMaxHeldSize = 16 << 20;
+  is_awaiting_time_ = packet.dts == AV_NOPTS_VALUE && memory_size_ < kMaxHeldSize;
+  if (packet.dts == AV_NOPTS_VALUE) return;
+  const int64_t shift =
+      std::min<int64_t>(0, RescaleTime(packet.dts) - frames_.back().decode_time - frames_.back().sample.duration);
+  for (Frame& frame : frames_) frame.decode_time += shift;
+  min_decode_time_ = shift;
+  untimed_lead_ = ConvertTicksToDuration(-shift, timescale_);
 }
 
 void FrameQueue::ConvertBitstream(AVPacket& packet) const {
@@ -129,11 +173,7 @@ int64_t FrameQueue::ChooseDecodeTime(const AVPacket& packet, int64_t duration) {
   const Frame& previous = frames_.back();
   const int64_t expected_time = previous.decode_time + previous.sample.duration;
   if (packet.dts == AV_NOPTS_VALUE) return expected_time;
-  const int64_t time = RescaleTime(packet.dts) + discontinuity_offset_;
-  if (time < previous.decode_time - timescale_) {
-    discontinuity_offset_ += expected_time - time;
-    return expected_time;
-  }
+  const int64_t time = RescaleTime(packet.dts);
   const bool is_rounded = stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO &&
                           std::abs(time - expected_time) <= ConvertDurationToTicks(kAudioRoundingError, timescale_);
   return is_rounded ? expected_time : std::max(time, previous.decode_time + 1);
@@ -163,6 +203,7 @@ void FrameQueue::PresentFirstUnorderedFrame(int64_t presentation_time) {
 
 void FrameQueue::FinishStream() {
   is_finished_ = true;
+  is_awaiting_time_ = false;
   for (int64_t count = 1; !unordered_frames_.empty(); ++count) {
     PresentFirstUnorderedFrame(frames_.back().decode_time + count * frames_.back().sample.duration);
   }
@@ -170,7 +211,8 @@ void FrameQueue::FinishStream() {
 
 bool FrameQueue::has_frame() const {
   const auto is_front = [&](const auto& entry) { return entry.second == &frames_.front(); };
-  return frames_.size() > (is_finished_ ? 0 : 1) && std::ranges::none_of(unordered_frames_, is_front);
+  return !is_awaiting_time_ && frames_.size() > (is_finished_ ? 0 : 1) &&
+         std::ranges::none_of(unordered_frames_, is_front);
 }
 
 Duration FrameQueue::GetNextTime() const {

@@ -23,7 +23,8 @@ class FrameQueue {
   // `stream` must outlive the queue.
   FrameQueue(const AVStream& stream, uint32_t timescale);
 
-  // Fails if the codec configuration changes, except for H.264 and HEVC.
+  // Fails if the codec configuration changes, except for H.264 and HEVC. Drops a packet with
+  // AV_PKT_FLAG_DISCARD unless it is pre-roll or a later frame needs it.
   Result<> AddPacket(Packet packet);
   // Ends the stream, and drops the final frames that its edit list hides.
   void FinishStream();
@@ -31,6 +32,10 @@ class FrameQueue {
   [[nodiscard]] bool has_frame() const;
   [[nodiscard]] uint32_t timescale() const { return timescale_; }
   [[nodiscard]] size_t memory_size() const { return memory_size_; }
+  // How long before time 0 the first frames start, if they have no timestamps. They are no pre-roll.
+  [[nodiscard]] Duration untimed_lead() const { return untimed_lead_; }
+  // The frames that the source hides before a cut, but that the frames after it need.
+  [[nodiscard]] size_t unhidden_frame_count() const { return unhidden_frame_count_; }
   // The decode time of the first frame, or 0 if that is later or not yet known.
   [[nodiscard]] int64_t min_decode_time() const { return min_decode_time_; }
 
@@ -40,7 +45,9 @@ class FrameQueue {
 
  private:
   Result<> UpdateConfiguration(const AVPacket& packet);
+  void AppendHiddenFrames(const AVPacket& next_packet);
   void AppendFrame(Packet packet);
+  void AnchorFirstFrames(const AVPacket& packet);
   void ConvertBitstream(AVPacket& packet) const;
   [[nodiscard]] int64_t RescaleTime(int64_t time) const;
   [[nodiscard]] int64_t GetNominalDuration(const AVPacket& packet) const;
@@ -60,7 +67,14 @@ class FrameQueue {
   bool is_finished_ = false;
   int64_t min_decode_time_ = 0;
   int64_t first_composition_offset_ = 0;
-  int64_t discontinuity_offset_ = 0;
+  Duration untimed_lead_{};
+  bool is_awaiting_time_ = false;  // No packet so far has a decode time.
+
+  // In the stream's time base.
+  std::optional<int64_t> latest_pts_;  // Of the frames that are shown.
+  int64_t latest_duration_ = 0;
+  std::optional<int64_t> next_hidden_pts_;
+  size_t unhidden_frame_count_ = 0;
 
   // AVI, MPEG-PS and raw streams lack presentation times. These derive them as a decoder does.
   std::optional<FrameParser> order_parser_;

@@ -15,9 +15,9 @@ void FreeMuxer(AVFormatContext* muxer) {
 }
 
 void AddStream(const AVStream& input, AVFormatContext& muxer) {
-  AVStream& output = *avformat_new_stream(&muxer, nullptr);
+  AVStream& output = *CheckAllocation(avformat_new_stream(&muxer, nullptr));
   AVCodecParameters& codec = *output.codecpar;
-  avcodec_parameters_copy(&codec, input.codecpar);
+  CheckAllocation(avcodec_parameters_copy(&codec, input.codecpar));
   if (codec.codec_id == AV_CODEC_ID_VP8) codec.codec_id = AV_CODEC_ID_VP9;  // See RestoreVp8EntryType.
   if (av_codec_get_id(muxer.oformat->codec_tag, codec.codec_tag) != codec.codec_id || codec.codec_tag <= UINT16_MAX) {
     codec.codec_tag = 0;
@@ -30,7 +30,7 @@ void AddStream(const AVStream& input, AVFormatContext& muxer) {
     av_dict_set(&output.metadata, "language", language->value, 0);
   }
   for (const AVPacketSideData& entry : std::span(input.side_data, input.nb_side_data)) {  // Rotation and HDR metadata.
-    std::copy_n(entry.data, entry.size, av_stream_new_side_data(&output, entry.type, entry.size));
+    std::copy_n(entry.data, entry.size, CheckAllocation(av_stream_new_side_data(&output, entry.type, entry.size)));
   }
 }
 
@@ -51,8 +51,8 @@ bool InitializeMuxer(AVFormatContext& muxer) {
 
 std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<const HeaderTrack> tracks) {
   AVFormatContext* muxer = nullptr;
-  avformat_alloc_output_context2(&muxer, nullptr, format_name, nullptr);
-  avio_open_dyn_buf(&muxer->pb);
+  CheckAllocation(avformat_alloc_output_context2(&muxer, nullptr, format_name, nullptr));
+  CheckAllocation(avio_open_dyn_buf(&muxer->pb));
   const std::unique_ptr<AVFormatContext, decltype(&FreeMuxer)> owner(muxer, FreeMuxer);
   muxer->flags |= AVFMT_FLAG_BITEXACT;
   muxer->strict_std_compliance = FF_COMPLIANCE_EXPERIMENTAL;  // For FLAC and TrueHD.
@@ -62,7 +62,7 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
   if (avformat_write_header(muxer, nullptr) < 0) return std::nullopt;
   bool has_failed = false;
   for (int index = 0; index < std::ssize(tracks); ++index) {
-    const Packet packet(av_packet_clone(tracks[index].first_packet.get()));
+    const Packet packet(CheckAllocation(av_packet_clone(tracks[index].first_packet.get())));
     av_packet_rescale_ts(packet.get(), tracks[index].stream->time_base, muxer->streams[index]->time_base);
     packet->stream_index = index;
     packet->pts = packet->dts = 0;
@@ -85,7 +85,12 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
 // The QuickTime muxer also accepts any WAVE codec, but the result is not always decodable, as for WMA.
 bool HasQuickTimeEntry(const HeaderTrack& track) {
   const AVCodecTag* const tags[] = {avformat_get_mov_video_tags(), avformat_get_mov_audio_tags(), nullptr};
-  return av_codec_get_tag(tags, track.stream->codecpar->codec_id) != 0;
+  const AVCodecParameters& codec = *track.stream->codecpar;
+  // For other layouts of uncompressed video, the muxer writes an entry that states a different one.
+  if (codec.codec_id == AV_CODEC_ID_RAWVIDEO) {
+    return av_codec_get_id(tags, codec.codec_tag) == AV_CODEC_ID_RAWVIDEO || codec.format == AV_PIX_FMT_UYVY422;
+  }
+  return av_codec_get_tag(tags, codec.codec_id) != 0;
 }
 
 }  // namespace

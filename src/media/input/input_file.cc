@@ -84,6 +84,12 @@ InputFile InputFile::Slice(uint64_t begin_offset, uint64_t end_offset) const {
   return slice;
 }
 
+InputFile InputFile::AppendZeros(uint64_t count) const {
+  InputFile padded = *this;
+  padded.size_ += count;
+  return padded;
+}
+
 Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const {
   if (offset + destination.size() > size_)
     return MakeTruncationError(*this, "last element", offset + destination.size());
@@ -94,6 +100,10 @@ Result<> InputFile::ReadInto(uint64_t offset, MutableByteSpan destination) const
   while (!destination.empty()) {
     const uint64_t position = begin_offset_ + offset;
     const auto located = std::ranges::upper_bound(state_->ranges, position, {}, &State::LocatedRange::end_offset);
+    if (located == state_->ranges.end()) {
+      std::ranges::fill(destination, 0);
+      break;
+    }
     const auto file = state_->OpenFile(located->range->path);
     if (!file) return ForwardError(file);
     const uint64_t range_position = position - (located == state_->ranges.begin() ? 0 : located[-1].end_offset);

@@ -42,6 +42,8 @@ class InputFile {
 
   // Both offsets are limited to size().
   [[nodiscard]] InputFile Slice(uint64_t begin_offset, uint64_t end_offset) const;
+  // Returns this file followed by `count` zeros. It must be neither a slice nor from bytes.
+  [[nodiscard]] InputFile AppendZeros(uint64_t count) const;
   [[nodiscard]] uint64_t size() const { return size_; }
   // Fills all of `destination`.
   [[nodiscard]] Result<> ReadInto(uint64_t offset, MutableByteSpan destination) const;

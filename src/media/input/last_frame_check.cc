@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/checksum.h"
 #include "media/input/demuxer.h"
@@ -57,7 +58,7 @@ int AllocatePicture(AVCodecContext* decoder, AVFrame* frame, int flags) {
 // A null `packet` ends the stream.
 void DecodePacket(AVCodecContext& decoder, const AVPacket* packet, DecodedFrames& frames) {
   frames.has_error |= avcodec_send_packet(&decoder, packet) < 0;
-  const CodecPointer<AVFrame> frame(av_frame_alloc());
+  const CodecPointer<AVFrame> frame(CheckAllocation(av_frame_alloc()));
   while (avcodec_receive_frame(&decoder, frame.get()) >= 0) {
     const auto format = static_cast<AVPixelFormat>(frame->format);
     std::vector<uint8_t> pixels(std::max(0, av_image_get_buffer_size(format, frame->width, frame->height, 1)));
@@ -70,7 +71,8 @@ void DecodePacket(AVCodecContext& decoder, const AVPacket* packet, DecodedFrames
 
 // Returns the frames that the last of `packets` completes, and whether that packet has an error.
 DecodedFrames DecodeLastPacket(const AVCodecParameters& codec, std::span<const Packet> packets, bool is_strict) {
-  const CodecPointer<AVCodecContext> decoder(avcodec_alloc_context3(avcodec_find_decoder(codec.codec_id)));
+  const CodecPointer<AVCodecContext> decoder(
+      CheckAllocation(avcodec_alloc_context3(avcodec_find_decoder(codec.codec_id))));
   decoder->get_buffer2 = AllocatePicture;
   if (avcodec_parameters_to_context(decoder.get(), &codec) < 0 || avcodec_open2(decoder.get(), nullptr, nullptr) < 0) {
     return {};
@@ -118,6 +120,19 @@ bool IsLastFrameComplete(const Demuxer& demuxer, const AVCodecParameters& codec,
          IsAudioFrameComplete(codec.codec_id, ByteSpan(tail.packets.back()->data, tail.packets.back()->size));
 }
 
+// NUT declares the size of each frame, but libavformat shortens a frame that the file ends in without an error. Such a
+// frame is longer if more bytes follow.
+bool IsLastNutFrameComplete(const InputFile& file, const AVPacket& last_packet) {
+  constexpr uint64_t kPaddingSize = 64;
+  if (std::cmp_less(last_packet.pos + last_packet.size, file.size())) return true;
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file.AppendZeros(kPaddingSize));
+  if (!demuxer) return true;
+  for (auto packet = (*demuxer)->ReadPacket(); packet && *packet != nullptr; packet = (*demuxer)->ReadPacket()) {
+    if ((*packet)->pos == last_packet.pos) return (*packet)->size == last_packet.size;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<> CheckLastFrames(const InputFile& file) {
@@ -127,7 +142,8 @@ Result<> CheckLastFrames(const InputFile& file) {
   if (!tails) return ForwardError(tails);
   for (const auto& [index, tail] : *tails) {
     const AVStream& stream = *(*demuxer)->streams()[index];
-    if (IsLastFrameComplete(**demuxer, *stream.codecpar, tail)) continue;
+    const bool is_cut = (*demuxer)->HasFormat("nut") && !IsLastNutFrameComplete(file, *tail.packets.back());
+    if (!is_cut && IsLastFrameComplete(**demuxer, *stream.codecpar, tail)) continue;
     return MakeError(ErrorCode::kInvalidArgument, "the file is truncated: the last frame of {} is incomplete",
                      DescribeStream(stream));
   }

@@ -9,12 +9,18 @@
 
 namespace stripecast {
 
+struct TimeWindow {
+  Duration start{};
+  Duration end{};
+};
+
 // Bytes with one header and continuous timestamps: a file, a DASH period, or HLS segments between discontinuities.
 struct InputPart {
   SharedRanges ranges;
-  Duration start_time{};   // In the title.
-  Duration duration{};     // As the manifest declares it, or 0.
-  Duration time_offset{};  // Added to the timestamps, to synchronize them with those of the other inputs.
+  Duration start_time{};             // In the title, as the manifest declares it.
+  Duration duration{};               // As the manifest declares it, or 0.
+  Duration time_offset{};            // Added to the timestamps, to synchronize them with those of the other inputs.
+  std::optional<TimeWindow> window;  // The times that are shown, after that offset. Only a placed period has one.
 };
 
 // A file, or the segments of one media playlist or representation.
@@ -33,6 +39,7 @@ struct TrackInput {
 struct MediaInput {
   std::vector<TrackInput> streams;  // The first has the video, and any may have audio.
   std::vector<TrackInput> subtitles;
+  bool has_periods = false;  // The parts are DASH periods.
 };
 
 }  // namespace stripecast

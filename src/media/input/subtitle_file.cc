@@ -2,14 +2,13 @@
 
 #include <absl/strings/str_join.h>
 
-#include "media/input/part_reader.h"
+#include "media/input/part_demuxer.h"
 #include "media/input/subtitle_parsers.h"
 #include "media/input/subtitle_reader.h"
 #include "media/input/text_encoding.h"
 #include "media/input/track_selection.h"
 #include "media/input/webvtt_parser.h"
 #include "media/mp4/movie.h"
-#include "media/ts/ts_packet.h"
 
 namespace stripecast {
 namespace {
@@ -73,40 +72,42 @@ std::vector<SharedRanges> SplitDocuments(const InputPart& part) {
   return documents;
 }
 
-// Converts MPEG-TS times to times in the title.
-class VideoClock {
- public:
-  explicit VideoClock(const TrackInput& video) : video_(video) {}
-
-  Result<Duration> ConvertTime(size_t part_index, Duration time) {
-    const InputPart& part = video_.parts[std::min(part_index, video_.parts.size() - 1)];
-    if (std::exchange(probed_part_, &part) != &part) {
-      const auto demuxer = OpenDemuxer(part);
-      if (!demuxer) return ForwardError(demuxer);
-      first_ticks_ = ConvertDurationToTicks((*demuxer)->GetStartTime(), kTsTimescale);
-    }
-    const int64_t ticks = SubtractTimestamps(ConvertDurationToTicks(time, kTsTimescale), first_ticks_);
-    return part.start_time + ConvertTicksToDuration(ticks, kTsTimescale);
-  }
-
- private:
-  const TrackInput& video_;
-  const InputPart* probed_part_ = nullptr;
-  int64_t first_ticks_ = 0;
+struct Document {
+  CueList list;
+  std::optional<Duration> origin;  // See ParseWebVtt.
 };
+
+// Returns the video timestamp of cue time 0 for HLS segments without an X-TIMESTAMP-MAP. By RFC 8216 3.5 that is 0.
+// But FFmpeg delays only the video, by 1.4 s, and cues that were added to a finished package count from its start.
+Duration GuessCueOrigin(std::span<const Document> documents, const InputPart& part, const InputPart& video_part,
+                        const PartClock& clock) {
+  constexpr Duration kFfmpegDelay = 1400ms;
+  const Duration start_time = clock.source_time - (clock.audio_lead > 100ms ? clock.audio_lead : 0s);
+  if (start_time > kFfmpegDelay - 50ms && start_time < kFfmpegDelay + 200ms) return kFfmpegDelay;
+  const bool has_earlier_cue = std::ranges::any_of(documents, [&](const Document& document) {
+    return std::ranges::any_of(document.list.track.cues(),
+                               [&](const proto::SubtitleCue& cue) { return Duration(cue.end_us()) < start_time; });
+  });
+  const bool has_earlier_segments = part.duration > video_part.duration + start_time / 2;
+  return has_earlier_cue && !has_earlier_segments ? start_time : Duration::zero();
+}
 
 class CueJoiner {
  public:
   explicit CueJoiner(CueList& list) : list_(list) {}
 
-  void AddCues(const CueList& document, Duration offset) {
+  // `window` is after the offset.
+  void AddCues(const CueList& document, Duration offset, TimeWindow window) {
     list_.malformed_count += document.malformed_count;
     list_.drawing_count += document.drawing_count;
     list_.markup_count += document.markup_count;
     if (document.conversion.text_count > 0) list_.conversion = document.conversion;
     for (proto::SubtitleCue cue : document.track.cues()) {
-      cue.set_start_us(cue.start_us() + offset.count());
-      cue.set_end_us(cue.end_us() + offset.count());
+      const Duration start_time = Duration(cue.start_us()) + offset;
+      const Duration end_time = Duration(cue.end_us()) + offset;
+      if (start_time >= window.end || (end_time <= window.start && start_time < window.start)) continue;
+      cue.set_start_us(std::max(start_time, window.start).count());
+      cue.set_end_us(std::min(end_time, window.end).count());
       proto::SubtitleCue*& last_cue = last_cues_[{cue.text(), cue.settings()}];
       if (last_cue != nullptr && cue.start_us() >= last_cue->start_us() && cue.start_us() <= last_cue->end_us()) {
         last_cue->set_end_us(std::max(last_cue->end_us(), cue.end_us()));
@@ -141,28 +142,39 @@ Result<std::string> HashSubtitleInput(const TrackInput& input) {
   return file->ComputeSha256();
 }
 
-Result<CueList> ReadSubtitleInput(const TrackInput& input, const TrackInput& video) {
+Result<CueList> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed, Duration file_origin) {
+  const TrackInput& video = placed.input.streams.front();
   const Result<std::string> digest = HashSubtitleInput(input);
   if (!digest) return ForwardError(digest);
   CueList list{.name = "the subtitle file " + input.name};
   list.track.set_source_sha256(*digest);
   *list.track.mutable_label() = input.label;
   CueJoiner joiner(list);
-  VideoClock clock(video);
   for (size_t part_index = 0; const InputPart& part : input.parts) {
     if (input.is_packaged) {
       list.empty_segment_count +=
           std::ranges::count(*part.ranges, 0U, [](const FileRange& range) { return MeasureRange(range).value_or(0); });
     }
+    std::vector<Document> documents;
     for (const SharedRanges& ranges : SplitDocuments(part)) {
-      CueList document;
+      Document& document = documents.emplace_back();
       const Result<InputFile> file = InputFile::Concatenate({&ranges, 1});
-      const Result<std::optional<Duration>> origin =
-          file ? ParseDocument(*file, input, video, document) : ForwardError(file);
+      const auto origin = file ? ParseDocument(*file, input, video, document.list) : ForwardError(file);
       if (!origin) return ForwardError(origin);
-      const Result<Duration> offset = *origin ? clock.ConvertTime(part_index, **origin) : part.time_offset;
-      if (!offset) return ForwardError(offset);
-      joiner.AddCues(document, *offset);
+      document.origin = *origin;
+    }
+    const size_t video_index = part.window ? 0 : FindAccompaniedPart(input, part_index, video);
+    const PartClock& clock = placed.video_clocks[video_index];
+    const Duration default_origin = GuessCueOrigin(documents, part, video.parts[video_index], clock);
+    TimeWindow window{Duration::min(), Duration::max()};
+    if (part.window)
+      window = {part.window->start - placed.video_start_time, part.window->end - placed.video_start_time};
+    for (const Document& document : documents) {
+      const Duration difference = document.origin.value_or(default_origin) - clock.source_time;
+      const Duration wraps = document.origin ? RoundToTsWraps(difference) : 0s;
+      const Duration offset =
+          (part.window ? part.time_offset : clock.title_time + difference - wraps) - placed.video_start_time;
+      joiner.AddCues(document.list, input.is_packaged || document.origin ? offset : file_origin, window);
     }
     ++part_index;
   }

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "media/input/cue_list.h"
-#include "media/input/media_input.h"
+#include "media/input/package_placement.h"
 
 namespace stripecast {
 
-// Reads a subtitle file, or the subtitle segments of a package, that belongs to `video`. The cues' times count from the
-// first frame, and a cue that several segments repeat or divide is one cue.
-Result<CueList> ReadSubtitleInput(const TrackInput& input, const TrackInput& video);
+// Reads a subtitle file, or the subtitle segments of a package, that belongs to `placed`. The cues' times count from
+// the first video frame, and a cue that several segments repeat or divide is one cue. Time 0 of a file beside the film
+// is `file_origin`.
+Result<CueList> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed, Duration file_origin);
 
 // Returns the source_sha256 of the track that ReadSubtitleInput returns.
 Result<std::string> HashSubtitleInput(const TrackInput& input);

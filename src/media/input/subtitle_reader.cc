@@ -26,8 +26,9 @@ bool IsTextSubtitle(const AVStream& stream) {
 SubtitleReader::SubtitleReader(const Demuxer& demuxer) : is_mp4_(demuxer.HasFormat("mov")) {
   for (const AVStream* stream : demuxer.streams()) {
     if (!IsTextSubtitle(*stream)) continue;
-    Track track{CodecPointer<AVCodecContext>(avcodec_alloc_context3(avcodec_find_decoder(stream->codecpar->codec_id)))};
-    avcodec_parameters_to_context(track.decoder.get(), stream->codecpar);
+    Track track{CodecPointer<AVCodecContext>(
+        CheckAllocation(avcodec_alloc_context3(avcodec_find_decoder(stream->codecpar->codec_id))))};
+    CheckAllocation(avcodec_parameters_to_context(track.decoder.get(), stream->codecpar));
     track.decoder->pkt_timebase = stream->time_base;
     track.decoder->sub_charenc_mode = FF_SUB_CHARENC_MODE_IGNORE;
     track.cues.name = DescribeStream(*stream);
@@ -88,7 +89,7 @@ void SubtitleReader::DecodeCues(AVPacket& packet, Track& track) {
 
 std::vector<CueList> SubtitleReader::TakeTracks() {
   std::vector<CueList> tracks;
-  const Packet flush_packet(av_packet_alloc());
+  const Packet flush_packet(CheckAllocation(av_packet_alloc()));
   for (auto& [index, track] : tracks_) {
     if (avcodec_is_open(track.decoder.get()) != 0) DecodeCues(*flush_packet, track);
     track.cues.conversion = ConvertLegacyTexts(track.texts, track.cues.track.label().language());

@@ -3,9 +3,19 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "media/mp4/box.h"
 
 namespace stripecast {
+
+// How long the last frame of a video is shown if it is presented after the end of its decode times.
+constexpr Duration kDelayedFrameDuration = 40ms;
+
+// Returns whether `box` is the form that `senc` has in the Protected Interoperable File Format (PIFF).
+inline bool IsPiffEncryptionBox(const Box& box) {
+  return box.type == "uuid" &&
+         AsText(box.payload).starts_with("\xa2\x39\x4f\x52\x5a\x9b\x4f\x14\xa2\x44\x6c\x42\x7c\x64\x8d\xf4");
+}
 
 struct Sample {
   static constexpr uint32_t kNonSyncFlag = 0x10000;
@@ -43,8 +53,12 @@ struct TrackFragment {
   uint32_t description_index = 1;
   std::optional<int64_t> decode_time;  // If absent, the fragment continues the previous one.
   std::vector<Sample> samples;
-  std::vector<ByteSpan> data;          // Concatenated, these are the samples.
-  std::vector<Box> auxiliary_boxes;    // Encryption parameters and sample groups.
+  std::vector<ByteSpan> data;        // Concatenated, these are the samples.
+  std::vector<Box> auxiliary_boxes;  // Encryption parameters and sample groups.
+  std::vector<Box> movie_boxes;      // The `pssh` boxes of its `moof`.
+  // Concatenated, the initialization vectors and subsamples that no box of `auxiliary_boxes` holds.
+  std::vector<ByteSpan> encryption_data;
+  bool has_subsamples = false;         // Of `encryption_data`.
   std::vector<uint16_t> adts_formats;  // Of the headers that were removed from the samples; one for each run.
 };
 

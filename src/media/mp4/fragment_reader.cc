@@ -1,6 +1,9 @@
 #include "media/mp4/fragment_reader.h"
 
 #include <algorithm>
+#include <set>
+
+#include "media/mp4/sample_entry.h"
 
 namespace stripecast {
 namespace {
@@ -37,6 +40,33 @@ bool ParseRun(ByteSpan payload, const SampleDefaults& defaults, uint64_t base_of
   return !reader.has_failed();
 }
 
+// Returns a reader at the fields of a `saiz` or `saio` payload that follow its optional type.
+ByteReader SkipAuxiliaryType(ByteSpan payload) {
+  ByteReader reader(payload);
+  return reader.SkipBytes((reader.ReadUint32() & 1) != 0 ? 8 : 0);
+}
+
+// Locates the data that the `saiz` and `saio` boxes of `traf` describe. It has one offset, or one for each run.
+void LocateEncryptionData(ByteSpan traf, const MovieTrack& track, uint64_t base_offset,
+                          std::span<const size_t> run_ends, LocatedFragment& located) {
+  const ByteSpan offset_box = FindBox(traf, {"saio"});
+  ByteReader offsets = SkipAuxiliaryType(offset_box);
+  ByteReader sizes = SkipAuxiliaryType(FindBox(traf, {"saiz"}));
+  const uint64_t default_size = sizes.ReadInteger(1);
+  const size_t sample_count = std::min<size_t>(sizes.ReadUint32(), located.fragment.samples.size());
+  const size_t offset_count = std::min<size_t>(offsets.ReadUint32(), run_ends.size());
+  const size_t vector_size = GetProtection(track).vector_size;
+  for (size_t run = 0, sample = 0; run < offset_count; ++run) {
+    ByteRange range{base_offset + offsets.ReadInteger(offset_box[0] == 0 ? 4 : 8)};
+    for (; sample < sample_count && (run + 1 == offset_count || sample < run_ends[run]); ++sample) {
+      const uint64_t size = default_size != 0 ? default_size : sizes.ReadInteger(1);
+      located.fragment.has_subsamples |= size > vector_size;
+      range.size += size;
+    }
+    if (range.size > 0) located.encryption_ranges.push_back(range);
+  }
+}
+
 // `data_offset` is the end of the previous track's data, which is the implicit base of this one.
 std::optional<LocatedFragment> ParseTrackFragment(const Movie& movie, ByteSpan traf, uint64_t moof_offset,
                                                   uint64_t& data_offset) {
@@ -55,6 +85,8 @@ std::optional<LocatedFragment> ParseTrackFragment(const Movie& movie, ByteSpan t
 
   const uint64_t base_offset = data_offset;
   LocatedFragment located{{.track_id = track->id, .description_index = defaults.description_index}};
+  std::vector<size_t> run_ends;
+  bool has_encryption_box = false;
   for (const Box& box : ParseBoxes(traf)) {
     if (box.type == "tfdt") {
       ByteReader reader(box.payload);
@@ -62,10 +94,13 @@ std::optional<LocatedFragment> ParseTrackFragment(const Movie& movie, ByteSpan t
       located.fragment.decode_time = std::clamp(decode_time, -kMaxTicks, kMaxTicks);
     } else if (box.type == "trun") {
       if (!ParseRun(box.payload, defaults, base_offset, data_offset, located)) return std::nullopt;
-    } else if (IsAuxiliaryBox(box.type)) {
+      run_ends.push_back(located.fragment.samples.size());
+    } else if (IsAuxiliaryBox(box.type) || IsPiffEncryptionBox(box)) {
       located.fragment.auxiliary_boxes.push_back(box);
+      has_encryption_box |= box.type == "senc" || box.type == "uuid";
     }
   }
+  if (track->is_encrypted() && !has_encryption_box) LocateEncryptionData(traf, *track, base_offset, run_ends, located);
   return located;
 }
 
@@ -125,14 +160,20 @@ Result<std::vector<LocatedFragment>> ParseMovieFragment(const Movie& movie, Byte
   std::vector<LocatedFragment> fragments;
   uint64_t data_offset = file_offset;
   size_t sample_count = 0;
-  for (const Box& box : ParseBoxes(moof_payload)) {
+  const std::vector<Box> boxes = ParseBoxes(moof_payload);
+  std::vector<Box> key_boxes;
+  std::ranges::copy_if(boxes, std::back_inserter(key_boxes), [](const Box& box) { return box.type == "pssh"; });
+  std::set<uint32_t> track_ids;
+  for (const Box& box : boxes) {
     if (box.type != "traf") continue;
     std::optional<LocatedFragment> located = ParseTrackFragment(movie, box.payload, file_offset, data_offset);
     if (located) sample_count += located->fragment.samples.size();
     if (!located || sample_count > kMaxSampleCount) {
       return MakeError(ErrorCode::kInvalidArgument, "the moof box at byte {} is corrupt", file_offset);
     }
-    if (!located->fragment.samples.empty()) fragments.push_back(std::move(*located));
+    if (located->fragment.samples.empty()) continue;
+    if (track_ids.insert(located->fragment.track_id).second) located->fragment.movie_boxes = key_boxes;
+    fragments.push_back(std::move(*located));
   }
   return fragments;
 }

@@ -14,6 +14,7 @@ struct ByteRange {
 struct LocatedFragment {
   TrackFragment fragment;
   std::vector<ByteRange> ranges;
+  std::vector<ByteRange> encryption_ranges;  // Likewise for `encryption_data`.
 };
 
 // Parses the `moof` box that starts at `file_offset`.

@@ -27,16 +27,32 @@ size_t WriteRun(const std::vector<Sample>& samples, BoxWriter& writer) {
   return data_offset_field;
 }
 
-void WriteAuxiliaryBoxes(const std::vector<Box>& boxes, BoxWriter& writer) {
-  for (const Box& box : boxes) {
+void WriteAuxiliaryBoxes(const TrackFragment& fragment, BoxWriter& writer) {
+  constexpr size_t kPiffIdSize = 16;
+  constexpr size_t kPiffOverrideSize = 20;
+  std::optional<size_t> first_entry_offset;
+  const bool has_sizes = std::ranges::count(fragment.auxiliary_boxes, "saiz", &Box::type) > 0;
+  for (const Box& box : fragment.auxiliary_boxes) {
     writer.WriteBytes(box.bytes);
-    if (box.type != "senc") continue;
-    const size_t first_entry_offset = writer.size() - box.payload.size() + 8;
-    writer.BeginFullBox("saio", 0, 0);
-    writer.WriteInteger(1, 4);
-    writer.WriteInteger(first_entry_offset, 4);
+    const size_t payload_offset = writer.size() - box.payload.size();
+    if (box.type == "senc") first_entry_offset = payload_offset + 8;
+    if (IsPiffEncryptionBox(box) && has_sizes && !first_entry_offset) {
+      const bool has_overrides = (ByteReader(box.payload).SkipBytes(kPiffIdSize).ReadUint32() & 1) != 0;
+      first_entry_offset = payload_offset + kPiffIdSize + 8 + (has_overrides ? kPiffOverrideSize : 0);
+    }
+  }
+  if (!fragment.encryption_data.empty()) {
+    writer.BeginFullBox("senc", 0, fragment.has_subsamples ? 2 : 0);
+    writer.WriteInteger(fragment.samples.size(), 4);
+    first_entry_offset = writer.size();
+    for (const ByteSpan bytes : fragment.encryption_data) writer.WriteBytes(bytes);
     writer.EndBox();
   }
+  if (!first_entry_offset) return;
+  writer.BeginFullBox("saio", 0, 0);
+  writer.WriteInteger(1, 4);
+  writer.WriteInteger(*first_entry_offset, 4);
+  writer.EndBox();
 }
 
 size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
@@ -51,7 +67,7 @@ size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
   writer.WriteInteger(*fragment.decode_time, 8);
   writer.EndBox();
   const size_t data_offset_field = WriteRun(fragment.samples, writer);
-  WriteAuxiliaryBoxes(fragment.auxiliary_boxes, writer);
+  WriteAuxiliaryBoxes(fragment, writer);
   writer.EndBox();
   return data_offset_field;
 }
@@ -64,6 +80,9 @@ std::string WriteFragmentHeader(uint32_t sequence_number, std::span<const TrackF
   writer.BeginFullBox("mfhd", 0, 0);
   writer.WriteInteger(sequence_number, 4);
   writer.EndBox();
+  for (const TrackFragment& fragment : fragments) {
+    for (const Box& box : fragment.movie_boxes) writer.WriteBytes(box.bytes);
+  }
   std::vector<size_t> data_offset_fields;
   for (const TrackFragment& fragment : fragments) data_offset_fields.push_back(WriteTrackFragment(fragment, writer));
   writer.EndBox();

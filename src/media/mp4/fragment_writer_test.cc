@@ -23,7 +23,7 @@ TEST_F(FragmentWriterTest, ReaderFindsTheSamples) {
   const auto parsed = ParseMovieFragment(movie, FindBox(output.span(), {"moof"}), 0).value();
   ASSERT_EQ(parsed.size(), 2);
   for (size_t index = 0; const std::string_view expected_data : {"video", "audio"}) {
-    const auto& [fragment, ranges] = parsed[index];
+    const auto& [fragment, ranges, encryption_ranges] = parsed[index];
     EXPECT_EQ(fragment.samples, fragments[index].samples);
     EXPECT_EQ(fragment.decode_time, fragments[index++].decode_time);
     EXPECT_EQ(AsText(output.span()).substr(ranges.at(0).offset, ranges.at(0).size), expected_data);

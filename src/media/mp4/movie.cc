@@ -54,8 +54,8 @@ MovieTrack ParseTrack(ByteSpan trak, ByteSpan movie_extends, uint32_t movie_time
   track.edit_offset = ReadEditOffset(FindBox(trak, {"edts", "elst"}), movie_timescale, track.timescale);
   const auto entries = ParseBoxes(ByteReader(FindBox(track.sample_table, {"stsd"})).SkipBytes(8).remainder());
   if (!entries.empty()) track.sample_entry = entries.front();
-  track.has_encrypted_entry =
-      std::ranges::any_of(entries, [](const Box& entry) { return entry.type.starts_with("enc"); });
+  const auto encrypted = std::ranges::find_if(entries, [](const Box& entry) { return entry.type.starts_with("enc"); });
+  if (encrypted != entries.end()) track.encrypted_entry = *encrypted;
   for (const Box& box : ParseBoxes(movie_extends)) {
     if (box.type != "trex" || ReadExtendedTrackId(box) != track.id) continue;
     ByteReader reader(box.payload);

@@ -25,7 +25,7 @@ struct SampleDefaults {
 
 struct MovieTrack {
   [[nodiscard]] bool is_video() const { return handler == "vide"; }
-  [[nodiscard]] bool is_encrypted() const { return has_encrypted_entry; }
+  [[nodiscard]] bool is_encrypted() const { return !encrypted_entry.type.empty(); }
 
   uint32_t id = 0;
   std::string_view handler;
@@ -34,8 +34,8 @@ struct MovieTrack {
   SampleDefaults defaults;
   ByteSpan sample_table;  // The payload of `stbl`.
   Box sample_entry;
-  ByteSpan user_data;                // The payload of `udta`.
-  bool has_encrypted_entry = false;  // A track that starts in the clear has a second sample entry.
+  ByteSpan user_data;   // The payload of `udta`.
+  Box encrypted_entry;  // The first, if any. A track that starts in the clear has two sample entries.
 };
 
 // A view of a `moov` box.

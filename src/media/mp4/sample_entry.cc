@@ -45,10 +45,21 @@ std::string ExtractParameterSets(ByteSpan configuration, bool is_hevc) {
   return writer.bytes();
 }
 
+std::string CombineHevcProfiles(std::string_view first, std::string_view second) {
+  constexpr int kProfileMask = 0x1f;
+  constexpr int kTierFlag = 0x20;
+  if (first.size() != kHevcProfileSize || second.size() != kHevcProfileSize) return std::string(first);
+  std::string combined((second[0] & kProfileMask) > (first[0] & kProfileMask) ? second : first);
+  combined.front() = static_cast<char>(combined.front() | ((first[0] | second[0]) & kTierFlag));
+  combined.back() = static_cast<char>(std::max(AsBytes(first).back(), AsBytes(second).back()));
+  return combined;
+}
+
 TrackProtection GetProtection(const MovieTrack& track) {
-  const ByteSpan info = FindEntryBox(track, "sinf");
+  const ByteSpan info = FindBox(GetChildBoxes(track.encrypted_entry, track.is_video()), {"sinf"});
   return {.scheme = AsText(ByteReader(FindBox(info, {"schm"})).SkipBytes(4).ReadBytes(4)),
-          .default_key_id = ByteReader(FindBox(info, {"schi", "tenc"})).SkipBytes(8).ReadBytes(16)};
+          .default_key_id = ByteReader(FindBox(info, {"schi", "tenc"})).SkipBytes(8).ReadBytes(16),
+          .vector_size = ByteReader(FindBox(info, {"schi", "tenc"})).SkipBytes(7).ReadInteger(1)};
 }
 
 }  // namespace stripecast

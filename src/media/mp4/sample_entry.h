@@ -25,13 +25,19 @@ constexpr uint32_t CombineAvcProfiles(uint32_t first, uint32_t second) {
   return (std::max(first, second) & ~0xffU) | std::max(first & 0xff, second & 0xff);
 }
 
+constexpr size_t kHevcProfileSize = 12;
+
+// Likewise for the bytes of HEVC's general profile, tier and level. Returns `first` unless both have that size.
+std::string CombineHevcProfiles(std::string_view first, std::string_view second);
+
 // Common Encryption signalling.
 struct TrackProtection {
   std::string_view scheme;  // Such as "cenc" or "cbcs".
   ByteSpan default_key_id;
+  size_t vector_size = 0;  // Of each sample's initialization vector.
 };
 
-// Both fields are empty for a clear track.
+// The fields are empty for a clear track.
 TrackProtection GetProtection(const MovieTrack& track);
 
 }  // namespace stripecast

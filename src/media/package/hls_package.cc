@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "media/input/part_reader.h"
+#include "media/input/part_demuxer.h"
 #include "media/input/track_selection.h"
 #include "media/mp4/movie.h"
 #include "media/package/package_builder.h"

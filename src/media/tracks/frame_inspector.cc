@@ -84,10 +84,16 @@ void FrameInspector::InspectVideoFrame(ByteSpan frame) {
 void FrameInspector::InspectNalUnit(ByteSpan unit) {
   constexpr int kAvcSei = 6;
   constexpr int kAvcSequenceParameters = 7;
+  constexpr int kHevcSequenceParameters = 33;
   constexpr int kHevcPrefixSei = 39;
   if (unit.size() < 4) return;
   if (track_.codec_name() == "hevc") {
     if (unit[0] >> 1 == kHevcPrefixSei) captions_.ScanSei(unit.subspan(2));
+    if (unit[0] != kHevcSequenceParameters << 1 || unit[1] >> 3 != 0) return;  // Only those of the base layer.
+    const std::string profile = RemoveEmulationPrevention(unit.subspan(3)).substr(0, kHevcProfileSize);
+    proto::FrameProperties& properties = *track_.mutable_frame_properties();
+    if (profile.size() == kHevcProfileSize)
+      properties.set_max_hevc_profile(CombineHevcProfiles(profile, properties.max_hevc_profile()));
   } else if ((unit[0] & 0x1f) == kAvcSei) {
     captions_.ScanSei(unit.subspan(1));
   } else if ((unit[0] & 0x1f) == kAvcSequenceParameters) {

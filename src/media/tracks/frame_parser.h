@@ -22,9 +22,21 @@ struct CodecDeleter {
 template <typename T>
 using CodecPointer = std::unique_ptr<T, CodecDeleter>;
 
+// Returns `pointer`, which a function of libav has allocated. Fails like `new` if it is null.
+template <typename T>
+T* CheckAllocation(T* pointer) {
+  if (pointer == nullptr) throw std::bad_alloc();
+  return pointer;
+}
+
+// Likewise for the `status` of a function that fails only for lack of memory.
+inline void CheckAllocation(int status) {
+  if (status < 0) throw std::bad_alloc();
+}
+
 // `codec` must have no extradata yet.
 inline void SetExtradata(ByteSpan bytes, AVCodecContext& codec) {
-  codec.extradata = static_cast<uint8_t*>(av_mallocz(bytes.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  codec.extradata = static_cast<uint8_t*>(CheckAllocation(av_mallocz(bytes.size() + AV_INPUT_BUFFER_PADDING_SIZE)));
   codec.extradata_size = static_cast<int>(bytes.size());
   std::ranges::copy(bytes, codec.extradata);
 }
@@ -38,7 +50,7 @@ class FrameParser {
 
   // Requires IsAvailable(codec_id).
   explicit FrameParser(AVCodecID codec_id)
-      : parser_(av_parser_init(codec_id)), codec_(avcodec_alloc_context3(nullptr)) {
+      : parser_(CheckAllocation(av_parser_init(codec_id))), codec_(CheckAllocation(avcodec_alloc_context3(nullptr))) {
     codec_->codec_id = codec_id;
   }
 

@@ -13,7 +13,7 @@ namespace {
 // The HEVC and AV1 decoders read their sequence headers when they are opened.
 void ReadSequenceHeaderColor(AVCodecID codec_id, ByteSpan configuration, proto::MediaTrack& track) {
   if (track.has_color() || configuration.empty()) return;
-  const CodecPointer<AVCodecContext> decoder(avcodec_alloc_context3(avcodec_find_decoder(codec_id)));
+  const CodecPointer<AVCodecContext> decoder(CheckAllocation(avcodec_alloc_context3(avcodec_find_decoder(codec_id))));
   SetExtradata(configuration, *decoder);
   if (avcodec_open2(decoder.get(), nullptr, nullptr) < 0) return;
   SetMissingColor(decoder->color_primaries, decoder->color_trc, decoder->colorspace,

@@ -89,9 +89,14 @@ Result<std::vector<BufferList>> TrackExtractor::ExtractTracks(UnitIndex unit, co
   const int index = static_cast<int>(unit);
   const auto unit_fragments = demuxer_->DemuxUnit(unit_data.span(), media_.description().unit_offsets(index));
   if (!unit_fragments) return ForwardError(unit_fragments);
+  lacks_earlier_unit_ = false;
   std::vector<BufferList> outputs(media_.track_count());
   for (TrackIndex track = 0; track < outputs.size(); ++track) {
     const std::vector<TrackFragment> fragments = SelectFragments(*unit_fragments, media_.GetTrack(track), index);
+    if (track != kVideoTrack && media_.description().ts_stride() != 0) {
+      const size_t byte_count = fragments.empty() ? 0 : fragments.front().data.front().size();
+      lacks_earlier_unit_ |= byte_count != media_.GetTrack(track).byte_counts(index);
+    }
     if (fragments.empty()) continue;
     outputs[track] = track == kVideoTrack && media_.description().ts_stride() == 0
                          ? SliceMovieFragment(unit + 1, fragments, unit_data)

@@ -7,7 +7,9 @@
 
 namespace stripecast {
 
-constexpr uint32_t kMediaDescriptionVersion = 2;
+constexpr uint32_t kMediaDescriptionVersion = 3;
+// A description without sample tables keeps this version, which older gateways read.
+constexpr uint32_t kVersionWithoutSampleTables = 2;
 
 // An index in MediaDescription::tracks.
 using TrackIndex = uint32_t;
@@ -45,10 +47,13 @@ class TrackExtractor {
   // Returns a fragment for each track, which is empty if the unit has no sample of that track. MP4 video shares the
   // memory of `unit_data`. Audio is copied, so that keeping it does not keep the whole unit.
   Result<std::vector<BufferList>> ExtractTracks(UnitIndex unit, const Buffer& unit_data);
+  // Returns whether the last result lacks audio that starts in an earlier unit, which the extractor has not had.
+  [[nodiscard]] bool lacks_earlier_unit() const { return lacks_earlier_unit_; }
 
  private:
   const RenditionMedia& media_;
   std::unique_ptr<UnitDemuxer> demuxer_;
+  bool lacks_earlier_unit_ = false;
 };
 
 }  // namespace stripecast

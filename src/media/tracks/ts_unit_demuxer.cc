@@ -1,151 +1,134 @@
 #include "media/tracks/ts_unit_demuxer.h"
 
-#include <deque>
 #include <utility>
 
-#include "media/tracks/frame_parser.h"
 #include "media/tracks/pid_map.h"
+#include "media/tracks/ts_audio_splitter.h"
 #include "media/ts/elementary_stream.h"
-#include "media/ts/timestamp_mapper.h"
-#include "media/ts/ts_packet.h"
-
-extern "C" {
-#include <libavcodec/ac3_parser.h>
-}
 
 namespace stripecast {
 namespace {
 
-bool HasOnlyWholeAc3Frames(ByteSpan payload) {
-  uint8_t bitstream_id = 0;
-  for (uint16_t size = 0; !payload.empty(); payload = payload.subspan(size)) {
-    if (av_ac3_parse_header(payload.data(), payload.size(), &bitstream_id, &size) < 0 || size > payload.size())
-      return false;
-  }
-  return true;
-}
-
-// Reassembles the PES packets of one track and converts them to samples.
-class PesConverter {
+// Converts the packets of one track to samples without a decode time, which the description has.
+class TrackConverter {
  public:
-  PesConverter(const proto::MediaTrack& track, const MovieTrack& movie_track, TimestampMapper& mapper,
-               uint32_t format_version)
-      : track_(track),
-        timescale_(movie_track.timescale),
-        mapper_(mapper),
-        flushes_parser_(format_version > 1 && track.codec_name().ends_with("ac3")) {
-    if (IsSelfFramingAudio(track.codec_name())) {
-      audio_parser_.emplace(avcodec_descriptor_get_by_name(track.codec_name().c_str())->id);
-    }
-  }
+  explicit TrackConverter(const proto::MediaTrack& track) : track_(track) {}
+  virtual ~TrackConverter() = default;
 
-  void BeginUnit() {
+  void BeginUnit(uint32_t unit) {
     fragment_ = {.track_id = track_.track_id()};
     sample_data_.clear();
+    const auto table = std::ranges::lower_bound(track_.sample_tables(), unit, {}, &proto::SampleTable::unit);
+    table_ = table != track_.sample_tables().end() && table->unit() == unit ? &*table : nullptr;
   }
 
-  void AddPacket(const TsPacket& packet) {
-    if (packet.starts_payload) {
-      FinishPes();
-    } else if (pes_.empty()) {
-      return;
-    }
-    pes_ += AsText(packet.payload);
-    if (!audio_parser_) return;
-    const std::optional<PesHeader> header = ParsePesHeader(AsBytes(pes_));
-    if (header && header->packet_size != 0 && pes_.size() >= header->packet_size) FinishPes();
-  }
+  virtual void AddPacket(const TsPacket& packet) = 0;
 
   TrackFragment FinishUnit() {
-    if (audio_parser_) {
-      AlignAudioTime();
-    } else {
-      FinishPes();  // Units end between video frames.
+    FinishSamples();
+    // The first frames of audio may be missing.
+    const int count =
+        table_ == nullptr ? 0 : std::min(table_->durations_size(), static_cast<int>(fragment_.samples.size()));
+    for (int index = 1; index <= count; ++index) {
+      fragment_.samples.end()[-index].duration = table_->durations(table_->durations_size() - index);
     }
     fragment_.data = {AsBytes(sample_data_)};
     return std::move(fragment_);
   }
 
- private:
-  void FinishPes() {
-    if (const std::optional<PesHeader> header = ParsePesHeader(AsBytes(pes_))) {
-      const size_t payload_size = pes_.size() - header->header_size;
-      pes_.append(AV_INPUT_BUFFER_PADDING_SIZE, '\0');
-      const ByteSpan payload = AsBytes(pes_).subspan(header->header_size, payload_size);
-      const int64_t time =
-          header->dts ? RescaleTime(mapper_.MapTimestamp(track_.track_id(), *header->dts)) : AV_NOPTS_VALUE;
-      if (audio_parser_) {
-        AddAudioFrames(payload, time);
-      } else {
-        AddVideoFrame(payload, time, header->composition_offset);
-      }
-    }
-    pes_.clear();
-  }
-
-  // A packet without a timestamp continues the previous frame.
-  void AddVideoFrame(ByteSpan payload, int64_t time, int32_t composition_offset) {
-    if (time != AV_NOPTS_VALUE) {
-      const auto step = static_cast<uint32_t>(RescaleTime(mapper_.GetLastStep(track_.track_id())));
-      if (fragment_.samples.empty()) {
-        fragment_.decode_time = time;
-      } else {
-        fragment_.samples.back().duration = step;
-      }
-      const bool is_keyframe = DetectKeyframe(track_.codec_name(), payload, false).value_or(false);
-      fragment_.samples.push_back(
-          {step, 0, Sample::GetFlags(is_keyframe), static_cast<int32_t>(RescaleTime(composition_offset))});
-    }
-    if (fragment_.samples.empty()) return;
-    const size_t previous_size = sample_data_.size();
-    if (HasNalUnits(track_.codec_name())) {
-      AppendLengthPrefixedFrame(payload, sample_data_);
-    } else {
-      sample_data_ += AsText(payload);
-    }
-    fragment_.samples.back().size += sample_data_.size() - previous_size;
-  }
-
-  void AddAudioFrames(ByteSpan payload, int64_t time) {
-    const bool needs_flush = flushes_parser_ && !payload.empty() && HasOnlyWholeAc3Frames(payload);
-    for (bool is_flush_due = needs_flush; !payload.empty() || std::exchange(is_flush_due, false);) {
-      ByteSpan frame = audio_parser_->ParseFrame(payload, std::exchange(time, AV_NOPTS_VALUE));
-      if (frame.empty()) continue;
-      if (const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt) {
-        std::vector<uint16_t>& formats = fragment_.adts_formats;
-        if (formats.empty() || formats.back() != *format) formats.push_back(*format);
-        frame = RemoveAdtsHeader(frame);
-      }
-      if (!fragment_.decode_time && audio_parser_->state().pts != AV_NOPTS_VALUE) {
-        fragment_.decode_time = audio_parser_->state().pts - fragment_.GetDuration();
-      }
-      fragment_.samples.push_back(
-          {track_.frame_duration(), static_cast<uint32_t>(frame.size()), Sample::GetFlags(true)});
-      sample_data_ += AsText(frame);
-    }
-    if (needs_flush) audio_parser_ = FrameParser(audio_parser_->codec().codec_id);
-  }
-
-  // Makes the fragment continue the previous one, unless there is a gap of at least half a frame.
-  void AlignAudioTime() {
-    if (end_time_ && (!fragment_.decode_time || *fragment_.decode_time < *end_time_ + track_.frame_duration() / 2)) {
-      fragment_.decode_time = end_time_;
-    }
-    if (fragment_.decode_time) end_time_ = *fragment_.decode_time + fragment_.GetDuration();
-  }
-
-  [[nodiscard]] int64_t RescaleTime(int64_t time) const { return av_rescale(time, timescale_, kTsTimescale); }
+ protected:
+  virtual void FinishSamples() = 0;
 
   const proto::MediaTrack& track_;
-  uint32_t timescale_;
-  TimestampMapper& mapper_;
-  // The AC-3 parser holds a frame until the next sync word. The sample counts of format version 1 depend on that.
-  bool flushes_parser_;
-  std::optional<FrameParser> audio_parser_;
-  std::string pes_;
+  const proto::SampleTable* table_ = nullptr;  // Of the current unit, if it has one.
   TrackFragment fragment_;
   std::string sample_data_;
-  std::optional<int64_t> end_time_;
+};
+
+// Without a table, a frame starts with each PES packet that has a timestamp, and lasts until the next.
+class VideoConverter : public TrackConverter {
+ public:
+  VideoConverter(const proto::MediaTrack& track, uint32_t timescale) : TrackConverter(track), timescale_(timescale) {}
+
+  void AddPacket(const TsPacket& packet) override {
+    const auto [header, payload] = reader_.AddPacket(packet);
+    if (table_ == nullptr && header && header->dts) {
+      const int64_t step = last_header_ ? SubtractTimestamps(*header->dts, *last_header_->dts) : 0;
+      if (step > 0 && step <= kMaxTsStep) step_ = step;
+      FinishFrame();
+      last_header_ = header;
+    }
+    bytes_ += AsText(payload);
+  }
+
+ private:
+  void FinishSamples() override {
+    if (table_ == nullptr) {
+      FinishFrame();
+    } else {
+      ByteReader reader(AsBytes(bytes_ += table_->tail()));
+      reader.SkipBytes(table_->skipped_size());
+      for (int index = 0; index < std::min(table_->sizes_size(), table_->composition_offsets_size()); ++index) {
+        AddSample(reader.ReadBytes(table_->sizes(index)), table_->composition_offsets(index));
+      }
+    }
+    bytes_.clear();
+    last_header_.reset();
+    reader_ = {};
+  }
+
+  void FinishFrame() {
+    if (last_header_) AddSample(AsBytes(bytes_), RescaleTime(last_header_->composition_offset));
+    bytes_.clear();
+  }
+
+  void AddSample(ByteSpan frame, int32_t composition_offset) {
+    const size_t previous_size = sample_data_.size();
+    if (HasNalUnits(track_.codec_name())) {
+      AppendLengthPrefixedFrame(frame, sample_data_);
+    } else {
+      sample_data_ += AsText(frame);
+    }
+    const bool is_keyframe = DetectKeyframe(track_.codec_name(), frame, false).value_or(false);
+    fragment_.samples.push_back({static_cast<uint32_t>(RescaleTime(step_)),
+                                 static_cast<uint32_t>(sample_data_.size() - previous_size),
+                                 Sample::GetFlags(is_keyframe), composition_offset});
+  }
+
+  [[nodiscard]] int32_t RescaleTime(int64_t time) const {
+    return static_cast<int32_t>(av_rescale(time, timescale_, kTsTimescale));
+  }
+
+  uint32_t timescale_;
+  PesReader reader_;
+  std::optional<PesHeader> last_header_;  // Of the frame in `bytes_`.
+  std::string bytes_;
+  int64_t step_ = kDefaultTsStep;
+};
+
+class AudioConverter : public TrackConverter {
+ public:
+  AudioConverter(const proto::MediaTrack& track, uint32_t format_version)
+      : TrackConverter(track), splitter_(track, format_version, [this](ByteSpan frame, auto) { AddSample(frame); }) {}
+
+  void AddPacket(const TsPacket& packet) override { splitter_.AddPacket(packet); }
+
+ private:
+  void FinishSamples() override {
+    if (table_ != nullptr && table_->ends_stream()) splitter_.FinishStream();
+  }
+
+  void AddSample(ByteSpan frame) {
+    if (const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt) {
+      std::vector<uint16_t>& formats = fragment_.adts_formats;
+      if (formats.empty() || formats.back() != *format) formats.push_back(*format);
+      frame = RemoveAdtsHeader(frame);
+    }
+    fragment_.samples.push_back({track_.frame_duration(), static_cast<uint32_t>(frame.size()), Sample::GetFlags(true)});
+    sample_data_ += AsText(frame);
+  }
+
+  TsAudioSplitter splitter_;
 };
 
 class TsUnitDemuxer : public UnitDemuxer {
@@ -156,16 +139,19 @@ class TsUnitDemuxer : public UnitDemuxer {
   Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) override {
     if (file_offset != next_offset_) ResetConverters();
     next_offset_ = file_offset + unit.size();
-    for (PesConverter& converter : converters_) converter.BeginUnit();
+    const auto& offsets = description_.unit_offsets();
+    for (const auto& converter : converters_)
+      converter->BeginUnit(std::ranges::lower_bound(offsets, file_offset) - offsets.begin());
     const size_t stride = description_.ts_stride();
     for (size_t offset = file_offset == 0 ? description_.ts_first_offset() : 0; offset + stride <= unit.size();
          offset += stride) {
       const std::optional<TsPacket> packet = ParseTsPacket(unit.subspan(offset, stride));
       const auto track = packet ? pid_map_.FindTrack(packet->pid, file_offset + offset) : std::nullopt;
-      if (track) converters_[*track].AddPacket(*packet);
+      if (track) converters_[*track]->AddPacket(*packet);
     }
     std::vector<TrackFragment> fragments;
-    for (PesConverter& converter : converters_) fragments.push_back(converter.FinishUnit());
+    fragments.reserve(converters_.size());
+    for (const auto& converter : converters_) fragments.push_back(converter->FinishUnit());
     std::erase_if(fragments, [](const TrackFragment& fragment) { return fragment.samples.empty(); });
     return fragments;
   }
@@ -173,17 +159,19 @@ class TsUnitDemuxer : public UnitDemuxer {
  private:
   void ResetConverters() {
     converters_.clear();
-    mapper_ = {};
     for (const proto::MediaTrack& track : description_.tracks()) {
-      converters_.emplace_back(track, *movie_.FindTrack(track.track_id()), mapper_, description_.format_version());
+      if (IsSelfFramingAudio(track.codec_name())) {
+        converters_.push_back(std::make_unique<AudioConverter>(track, description_.format_version()));
+      } else {
+        converters_.push_back(std::make_unique<VideoConverter>(track, movie_.FindTrack(track.track_id())->timescale));
+      }
     }
   }
 
   const proto::MediaDescription& description_;
   const Movie& movie_;
-  TimestampMapper mapper_;
   PidMap pid_map_;
-  std::deque<PesConverter> converters_;
+  std::vector<std::unique_ptr<TrackConverter>> converters_;
   std::optional<uint64_t> next_offset_;
 };
 

@@ -6,6 +6,16 @@
 namespace stripecast {
 namespace {
 
+// Appends the bytes of `ranges` to `spans`. Returns false unless they are inside `unit`, which is at `file_offset`.
+bool ResolveRanges(ByteSpan unit, uint64_t file_offset, std::span<const ByteRange> ranges,
+                   std::vector<ByteSpan>& spans) {
+  return std::ranges::all_of(ranges, [&](const ByteRange& range) {
+    ByteReader reader(unit);
+    spans.push_back(reader.SkipBytes(range.offset - file_offset).ReadBytes(range.size));
+    return !reader.has_failed();
+  });
+}
+
 class Mp4UnitDemuxer : public UnitDemuxer {
  public:
   explicit Mp4UnitDemuxer(const Movie& movie) : movie_(movie) {}
@@ -18,14 +28,11 @@ class Mp4UnitDemuxer : public UnitDemuxer {
       auto located =
           box.type == "moof" ? ParseMovieFragment(movie_, box.payload, box_offset) : ParseSampleTables(movie_);
       if (!located) return ForwardError(located);
-      for (auto& [fragment, ranges] : *located) {
-        for (const ByteRange& range : ranges) {
-          ByteReader reader(unit);
-          fragment.data.push_back(reader.SkipBytes(range.offset - file_offset).ReadBytes(range.size));
-          if (reader.has_failed()) {
-            return MakeError(ErrorCode::kInvalidArgument, "the {} box at byte {} refers to data outside its fragment",
-                             box.type, box_offset);
-          }
+      for (auto& [fragment, ranges, encryption_ranges] : *located) {
+        if (!ResolveRanges(unit, file_offset, ranges, fragment.data) ||
+            !ResolveRanges(unit, file_offset, encryption_ranges, fragment.encryption_data)) {
+          return MakeError(ErrorCode::kInvalidArgument, "the {} box at byte {} refers to data outside its fragment",
+                           box.type, box_offset);
         }
         fragments.push_back(std::move(fragment));
       }

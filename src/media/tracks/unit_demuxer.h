@@ -18,7 +18,7 @@ class UnitDemuxer {
 
   // Returns the samples of `unit`, which starts at `file_offset` in the rendition. The result is valid while `unit` is,
   // until the next call. In MPEG-TS, an audio packet that crosses units belongs to the unit in which it ends, and is
-  // missing unless the previous call had the previous unit.
+  // missing unless the previous call had the previous unit. Its fragments have no decode times.
   virtual Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) = 0;
 };
 

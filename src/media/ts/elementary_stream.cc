@@ -76,6 +76,27 @@ void AppendLengthPrefixedFrame(ByteSpan frame, std::string& output) {
   }
 }
 
+std::string ExtractSequenceHeaders(std::string_view codec_name, ByteSpan frame) {
+  std::string headers;
+  bool has_sequence_header = false;
+  while (!(frame = SkipStartCode(frame)).empty()) {
+    const std::string_view unit = AsText(frame.first(FindStartCode(frame)));
+    const int code = codec_name == "h264" ? frame[0] & 0x1f : codec_name == "hevc" ? frame[0] >> 1 : frame[0];
+    const auto is_between = [code](int first, int last) { return code >= first && code <= last; };
+    if (HasNalUnits(codec_name)) {
+      has_sequence_header |= code == (codec_name == "h264" ? 7 : 33);
+      if (codec_name == "h264" ? !is_between(7, 8) : !is_between(32, 34)) continue;
+    } else {
+      // MPEG-4 and MPEG-2 headers end at a group of pictures or a picture.
+      if (codec_name == "mpeg4" ? code == 0xb3 || code == 0xb6 : code == 0xb8 || code == 0) break;
+      has_sequence_header |= codec_name == "mpeg4" ? is_between(0x20, 0x2f) : code == 0xb3;
+    }
+    headers.append("\0\0\1", 3)
+        .append(HasNalUnits(codec_name) ? unit.substr(0, unit.find_last_not_of('\0') + 1) : unit);
+  }
+  return has_sequence_header ? headers : "";
+}
+
 ByteSpan RemoveAdtsHeader(ByteSpan frame) {
   if (frame.size() < 9 || frame[0] != 0xff || (frame[1] & 0xf6) != 0xf0) return frame;
   const bool has_checksum = (frame[1] & 1) == 0;

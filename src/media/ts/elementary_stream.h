@@ -25,6 +25,10 @@ std::string RemoveEmulationPrevention(ByteSpan bytes);
 // Appends the Annex B `frame` to `output`, with a 4-byte length instead of each start code.
 void AppendLengthPrefixedFrame(ByteSpan frame, std::string& output);
 
+// Returns the parameter sets or sequence headers of `frame`, with their start codes. Returns no bytes if it has no
+// sequence parameter set or sequence header.
+std::string ExtractSequenceHeaders(std::string_view codec_name, ByteSpan frame);
+
 // Returns `frame` without its ADTS header, if it has one.
 ByteSpan RemoveAdtsHeader(ByteSpan frame);
 

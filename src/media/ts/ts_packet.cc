@@ -57,4 +57,38 @@ std::optional<PesHeader> ParsePesHeader(ByteSpan bytes) {
   return header;
 }
 
+PesReader::Output PesReader::AddPacket(const TsPacket& packet) {
+  if (packet.starts_payload) header_bytes_.clear();
+  if (!packet.starts_payload && header_bytes_.empty()) return {.payload = packet.payload};
+  const size_t previous_size = header_bytes_.size();
+  header_bytes_ += AsText(packet.payload);
+  const std::optional<PesHeader> header = ParsePesHeader(AsBytes(header_bytes_));
+  const bool may_be_header = std::string_view("\0\0\1", 3).starts_with(std::string_view(header_bytes_).substr(0, 3));
+  if (!header && may_be_header) return {};
+  header_bytes_.clear();
+  return {header, packet.payload.subspan(header ? header->header_size - previous_size : 0)};
+}
+
+std::string WriteVideoPes(uint32_t pid, ByteSpan payload, uint32_t stride) {
+  constexpr size_t kMaxPayloadSize = kTsPacketSize - 4;
+  const std::string pes = std::string("\0\0\1\xe0\0\0\x80\0\0", 9) + std::string(AsText(payload));
+  std::string packets;
+  for (size_t offset = 0; offset < pes.size(); offset += kMaxPayloadSize) {
+    const std::string chunk = pes.substr(offset, kMaxPayloadSize);
+    const size_t padding_size = kMaxPayloadSize - chunk.size();
+    std::string packet = {static_cast<char>(kSyncByte),
+                          static_cast<char>((offset == 0 ? 0x40 : 0) | pid >> 8),
+                          static_cast<char>(pid),
+                          static_cast<char>((padding_size > 0 ? 0x30 : 0x10) | offset / kMaxPayloadSize % 16),
+                          static_cast<char>(padding_size - 1),
+                          0};
+    packet.resize(4 + padding_size, '\xff');
+    packets.append(GetPrefixSize(stride), '\0')
+        .append(packet)
+        .append(chunk)
+        .append(stride - kTsPacketSize - GetPrefixSize(stride), '\0');
+  }
+  return packets;
+}
+
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/buffer.h"
 
@@ -9,6 +10,10 @@ namespace stripecast {
 constexpr size_t kTsPacketSize = 188;
 constexpr uint32_t kTsTimescale = 90'000;
 constexpr int64_t kTsWrapTicks = int64_t{1} << 33;
+// A larger step between two timestamps is no frame duration.
+constexpr int64_t kMaxTsStep = int64_t{10} * kTsTimescale;
+// The frame duration until one is known: that of 25 Hz.
+constexpr int64_t kDefaultTsStep = 3600;
 constexpr uint32_t kTsStrides[] = {188, 192, 204};
 constexpr size_t kFramingProbeSize = 16 << 10;
 // That of a packet with a PCR. A muxer pads the last packet of a frame, unless the frame happens to fill it.
@@ -51,6 +56,23 @@ struct PesHeader {
 
 // Returns nullopt unless `bytes` starts with a complete PES header.
 std::optional<PesHeader> ParsePesHeader(ByteSpan bytes);
+
+// Separates the PES headers of one PID from their payloads. It may start inside a PES packet.
+class PesReader {
+ public:
+  struct Output {
+    std::optional<PesHeader> header;  // If the packet completes one.
+    ByteSpan payload;                 // Valid while the packet is, until the next call.
+  };
+
+  Output AddPacket(const TsPacket& packet);
+
+ private:
+  std::string header_bytes_;  // Of a header that spans packets.
+};
+
+// Returns the packets of a video PES packet without a timestamp.
+std::string WriteVideoPes(uint32_t pid, ByteSpan payload, uint32_t stride);
 
 // Returns `minuend - subtrahend` for 33-bit timestamps that may have wrapped.
 constexpr int64_t SubtractTimestamps(int64_t minuend, int64_t subtrahend) { return (minuend - subtrahend) << 31 >> 31; }

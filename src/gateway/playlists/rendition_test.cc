@@ -1,0 +1,51 @@
+#include "gateway/playlists/rendition.h"
+
+#include <gtest/gtest.h>
+
+#include "media/mp4/fragment_writer.h"
+
+namespace stripecast {
+namespace {
+
+constexpr uint32_t kSampleCount = 50;
+constexpr uint32_t kSampleSize = 500;
+
+std::string WriteMovieHeader() {
+  const std::string fields = std::string(15, '\0') + '\1';  // The track id and the timescales are 1.
+  BoxWriter writer;
+  for (const auto& [parent, type] : {std::pair("moov", "mvhd"), {"trak", "tkhd"}, {"mdia", "mdhd"}}) {
+    writer.BeginBox(parent);
+    writer.BeginBox(type);
+    writer.WriteBytes(AsBytes(fields));
+    writer.EndBox();
+  }
+  for (int depth = 0; depth < 3; ++depth) writer.EndBox();
+  return writer.bytes();
+}
+
+TEST(RenditionTest, BoundsSegmentsOfTheFirstFormatWithOneFragmentForEachFrame) {
+  const std::string sample(kSampleSize, 'x');
+  const TrackFragment fragment{.decode_time = 0, .samples = {{.size = kSampleSize}}, .data = {AsBytes(sample)}};
+  proto::MediaDescription description;
+  description.set_format_version(1);
+  description.set_movie_header(WriteMovieHeader());
+  proto::MediaTrack& track = *description.add_tracks();
+  track.set_track_id(1);
+  track.set_end_decode_time(4);
+  Timeline timeline;
+  for (int64_t unit = 0; unit < 2; ++unit) {
+    timeline.AddUnit(2s, /*starts_on_keyframe=*/true);
+    description.add_unit_offsets(unit * kSampleCount * WriteMovieFragment(1, {&fragment, 1}).size());
+    track.add_decode_times(2 * unit);
+    track.add_sample_counts(kSampleCount);
+    track.add_byte_counts(kSampleCount * kSampleSize);
+  }
+  const auto rendition = Rendition::Create(timeline, description.SerializeAsString());
+  ASSERT_TRUE(rendition);
+  for (const Segment& segment : (*rendition)->tracks[kVideoTrack].segments) {
+    EXPECT_GE(segment.size, WriteMovieFragment(1, std::vector(kSampleCount, fragment)).size());
+  }
+}
+
+}  // namespace
+}  // namespace stripecast

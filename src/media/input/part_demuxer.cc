@@ -1,0 +1,92 @@
+#include "media/input/part_demuxer.h"
+
+#include "media/input/track_selection.h"
+#include "media/mp4/movie.h"
+
+namespace stripecast {
+namespace {
+
+int64_t ConvertToMicroseconds(int64_t time, AVRational time_base) {
+  return std::clamp(av_rescale_q(time, time_base, {1, AV_TIME_BASE}), -kMaxTicks, kMaxTicks);
+}
+
+int64_t GetFrameDuration(const AVPacket& packet, const AVStream& stream) {
+  const AVCodecParameters& codec = *stream.codecpar;
+  if (const int count = IsAudioStream(stream) ? av_get_audio_frame_duration2(stream.codecpar, packet.size) : 0;
+      count > 0) {
+    return ConvertToMicroseconds(count, {1, codec.sample_rate});
+  }
+  if (packet.duration > 0) return ConvertToMicroseconds(packet.duration, stream.time_base);
+  return stream.r_frame_rate.num > 0 ? ConvertToMicroseconds(1, av_inv_q(stream.r_frame_rate)) : 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
+  const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
+  return file ? Demuxer::Open(*file) : ForwardError(file);
+}
+
+PartDemuxer::PartDemuxer(InputPart part, std::unique_ptr<Demuxer> demuxer)
+    : part_(std::move(part)), demuxer_(std::move(demuxer)), joiner_(AV_TIME_BASE, demuxer_->HasFormat("mpeg,mpegts")) {}
+
+Result<PartDemuxer> PartDemuxer::Open(const InputPart& part) {
+  Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(part);
+  if (!demuxer) return ForwardError(demuxer);
+  return PartDemuxer(part, std::move(*demuxer));
+}
+
+void PartDemuxer::SkipTo(Duration time) { av_seek_frame(&demuxer_->context(), -1, time.count(), AVSEEK_FLAG_BACKWARD); }
+
+Result<Packet> PartDemuxer::ReadUnshiftedPacket() {
+  frame_times_.reset();
+  Result<Packet> result = demuxer_->ReadPacket();
+  if (!result || *result == nullptr) return result;
+  const AVPacket& packet = **result;
+  const AVStream& stream = *demuxer_->streams()[packet.stream_index];
+  const bool has_time =
+      packet.dts != AV_NOPTS_VALUE || packet.pts != AV_NOPTS_VALUE || next_decode_times_.contains(stream.index);
+  // The frames that an edit list hides overlap the others.
+  if (!(IsVideoStream(stream) || IsAudioStream(stream)) || !has_time || (packet.flags & AV_PKT_FLAG_DISCARD) != 0)
+    return result;
+  FrameTimes times{.duration = GetFrameDuration(packet, stream)};
+  if (packet.dts != AV_NOPTS_VALUE) {
+    times.decode_time = ConvertToMicroseconds(packet.dts, stream.time_base);
+  } else if (next_decode_times_.contains(stream.index)) {
+    times.decode_time = next_decode_times_.at(stream.index);
+  } else {
+    times.decode_time = ConvertToMicroseconds(packet.pts, stream.time_base) -
+                        stream.codecpar->video_delay * std::min<int64_t>(times.duration, AV_TIME_BASE);
+  }
+  times.presentation_time =
+      packet.pts == AV_NOPTS_VALUE ? times.decode_time : ConvertToMicroseconds(packet.pts, stream.time_base);
+  next_decode_times_[stream.index] = std::min(times.decode_time + times.duration, kMaxTicks);
+  frame_times_ = times;
+  sequence_ = joiner_.AddFrame(stream.index, times);
+  return result;
+}
+
+Result<> PartDemuxer::FindOffsets() {
+  Result<PartDemuxer> scanner = Open(part_);
+  Result<Packet> packet = scanner ? scanner->ReadUnshiftedPacket() : ForwardError(scanner);
+  while (packet && *packet != nullptr) packet = scanner->ReadUnshiftedPacket();
+  if (!packet) return ForwardError(packet);
+  offsets_ = scanner->joiner_.ComputeOffsets();
+  return {};
+}
+
+Result<Packet> PartDemuxer::ReadPacket() {
+  Result<Packet> packet = ReadUnshiftedPacket();
+  if (!packet || *packet == nullptr || sequence_ == 0) return packet;
+  if (const Result<> found = offsets_ ? Result<>() : FindOffsets(); !found) return ForwardError(found);
+  if (sequence_ >= offsets_->size())
+    return MakeError(ErrorCode::kInvalidArgument, "the file changed while it was read");
+  const int64_t offset = (*offsets_)[sequence_];
+  ShiftTimestamps(Duration(offset), demuxer_->streams()[(*packet)->stream_index]->time_base, **packet);
+  if (frame_times_)
+    frame_times_ = {frame_times_->decode_time + offset, frame_times_->presentation_time + offset,
+                    frame_times_->duration};
+  return packet;
+}
+
+}  // namespace stripecast

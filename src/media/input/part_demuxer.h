@@ -1,0 +1,40 @@
+#pragma once
+
+#include "media/input/demuxer.h"
+#include "media/input/media_input.h"
+#include "media/tracks/timeline_joiner.h"
+
+namespace stripecast {
+
+// Reads one part of an input, and removes the discontinuities inside it. At the first, it reads the whole part once
+// more, because an offset depends on the ends of all tracks.
+class PartDemuxer {
+ public:
+  static Result<PartDemuxer> Open(const InputPart& part);
+
+  [[nodiscard]] Demuxer& demuxer() const { return *demuxer_; }
+  // As Demuxer::ReadPacket.
+  Result<Packet> ReadPacket();
+  // The times of the last packet in microseconds, if it is a video or audio frame that has or follows a timestamp.
+  [[nodiscard]] const std::optional<FrameTimes>& frame_times() const { return frame_times_; }
+  // Continues at a keyframe before `time`, or where it is if the format cannot seek.
+  void SkipTo(Duration time);
+
+ private:
+  PartDemuxer(InputPart part, std::unique_ptr<Demuxer> demuxer);
+  // Sets `frame_times_` and `sequence_`, but leaves the timestamps as they are.
+  Result<Packet> ReadUnshiftedPacket();
+  Result<> FindOffsets();
+
+  InputPart part_;
+  std::unique_ptr<Demuxer> demuxer_;
+  TimelineJoiner joiner_;
+  std::map<int, int64_t> next_decode_times_;  // By stream index.
+  std::optional<FrameTimes> frame_times_;
+  size_t sequence_ = 0;
+  std::optional<std::vector<int64_t>> offsets_;
+};
+
+Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part);
+
+}  // namespace stripecast

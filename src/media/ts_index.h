@@ -1,0 +1,33 @@
+#pragma once
+
+#include "media/ts_tracks.h"
+#include "media/ts_video_scanner.h"
+
+namespace stripecast {
+
+// Consecutive audio frames that one packet of an MPEG-TS file completes.
+struct TsAudioRun {
+  uint64_t offset = 0;      // Of that packet. The frames belong to the unit that has it.
+  uint64_t cut_offset = 0;  // Of its PES packet.
+  int64_t time = 0;
+  uint32_t frame_count = 0;
+  bool has_timestamp = false;  // Without one, `time` is unset.
+};
+
+// The frames of the selected tracks of an MPEG-TS file. Times are in kTsTimescale.
+struct TsIndex {
+  std::deque<TsVideoFrame> video_frames;
+  uint64_t video_stream_size = 0;
+  std::vector<std::deque<TsAudioRun>> audio_runs;  // For each audio track. A run at the file's size needs a flush.
+  std::string init_segment;
+};
+
+// Reads all of `file`. Timestamps are as coded. Fails if it is truncated, corrupt or scrambled, or if AAC changes its
+// format, which one MP4 track cannot follow.
+Result<TsIndex> IndexTsFile(const InputFile& file, const TsTracks& tracks);
+
+// Gives every frame of `index` its times, on one timeline without wraps and discontinuities. Fails if the video has no
+// timestamp.
+Result<> AssignTsTimes(const proto::MediaDescription& description, TsIndex& index);
+
+}  // namespace stripecast

@@ -1,0 +1,167 @@
+"""Clips with random lengths, clocks, gaps and PES boundaries are joined with every frame, and stay synchronized."""
+
+import random
+import re
+import shlex
+import subprocess
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.local_cluster import LocalCluster
+from tests.cluster.media_checks import SavedTitle, ingest_title
+from tests.cluster.ts_repacker import repack_stream
+
+CLIP_COUNT = 5
+AUDIO_FRAME_S = 1024 / 48000
+H264 = "-c:v libx264 -preset veryfast -g 25 -sc_threshold 0 -pix_fmt yuv420p -c:a aac"
+# The hash of each decoded picture or audio packet, and its presentation time in seconds.
+FrameTimes = list[tuple[str, float]]
+
+
+@dataclass
+class Clip:
+    path: Path
+    video: FrameTimes
+    audio: FrameTimes
+    cue_time_s: float | None = None
+
+
+def run_ffmpeg(arguments: str, content: bytes = b"") -> bytes:
+    return subprocess.check_output(["ffmpeg", "-v", "error", "-y", *shlex.split(arguments)], input=content)
+
+
+def read_frame_times(content: bytes, is_video: bool) -> FrameTimes:
+    audio_filter = "-bsf:a aac_adtstoasc" if content.startswith(b"\x47") else ""
+    options = "-an -fps_mode passthrough -enc_time_base 1/90000" if is_video else f"-vn -c copy {audio_filter}"
+    text = run_ffmpeg(f"-copyts -i - {options} -f framemd5 -", content).decode()
+    [(numerator, denominator)] = re.findall(r"#tb 0: (\d+)/(\d+)", text)
+    rows = [line.split(",") for line in text.splitlines() if not line.startswith("#")]
+    return [(row[5].strip(), int(row[2]) * int(numerator) / int(denominator)) for row in rows]
+
+
+def list_times(frames: FrameTimes) -> list[float]:
+    return [time_s for _, time_s in frames]
+
+
+def compute_offsets(served: FrameTimes, clips: list[FrameTimes]) -> list[list[float]]:
+    """Checks that `served` has exactly the frames of `clips`. Returns how much later each frame of each clip is."""
+    assert [digest for digest, _ in served] == [digest for clip in clips for digest, _ in clip]
+    served_times = iter(list_times(served))
+    return [[next(served_times) - time_s for time_s in list_times(clip)] for clip in clips]
+
+
+def encode_clip(path: Path, generator: random.Random, options: str, drops_audio: bool = False) -> Clip:
+    """The audio starts and ends up to 0.3 s from the video. Noise makes each frame unique."""
+    duration_s, seed = generator.randint(30, 90) / 25, generator.randrange(10**6)
+    audio_duration_s, audio_delay_s = duration_s + generator.uniform(-0.3, 0.3), generator.choice([0, 0.3])
+    first_dropped = generator.randint(10, 20)
+    drop_filter = rf"-bsf:a 'noise=drop=between(n\,{first_dropped}\,{first_dropped + 15})' -pes_payload_size 0"
+    run_ffmpeg(
+        f"-f lavfi -i testsrc2=d={duration_s}:s=160x90,noise=alls=20:allf=t:all_seed={seed} -itsoffset {audio_delay_s}"
+        f" -f lavfi -i anoisesrc=d={audio_duration_s}:r=48000:seed={seed} {options} -bf {generator.choice([0, 2])}"
+        f" -output_ts_offset {generator.choice([0, 0, 7, 900, 50_000])} {drop_filter if drops_audio else ''}"
+        f" -threads 1 {path}"
+    )
+    return Clip(path, read_frame_times(path.read_bytes(), True), read_frame_times(path.read_bytes(), False))
+
+
+def join_transport_streams(directory: Path, generator: random.Random) -> tuple[Path, list[Clip]]:
+    clips = [encode_clip(directory / f"{index}.ts", generator, H264, index % 2 == 1) for index in range(CLIP_COUNT)]
+    parts = [repack_stream(clip.path.read_bytes(), generator, generator.choice([600, 3000, 9000])) for clip in clips]
+    (directory / "film.ts").write_bytes(b"".join(parts))
+    return directory / "film.ts", clips
+
+
+def join_program_streams(directory: Path, generator: random.Random) -> tuple[Path, list[Clip]]:
+    options = "-c:v mpeg2video -q:v 4 -c:a ac3"
+    clips = [encode_clip(directory / f"{index}.vob", generator, options) for index in range(CLIP_COUNT)]
+    (directory / "film.vob").write_bytes(b"".join(clip.path.read_bytes() for clip in clips))
+    return directory / "film.vob", clips
+
+
+def join_playlists(directory: Path, generator: random.Random) -> tuple[Path, list[Clip]]:
+    """The first variant has no audio, and durations are rounded to whole seconds."""
+    clips = [encode_clip(directory / f"{index}.ts", generator, H264) for index in range(CLIP_COUNT)]
+    for index, clip in enumerate(clips):
+        run_ffmpeg(f"-copyts -i {clip.path} -an -c copy -mpegts_copyts 1 {directory}/{index}.video.ts")
+        clip.cue_time_s = min(list_times(clip.video)) + 0.5
+        origin = f"X-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:{round(min(list_times(clip.video)) * 90_000)}"
+        (directory / f"{index}.vtt").write_text(f"WEBVTT\n{origin}\n\n00:00.500 --> 00:00.900\nCue {index}\n")
+    for name, suffix in (("video", ".video.ts"), ("both", ".ts"), ("text", ".vtt")):
+        entries = [f"#EXTINF:{round(len(clip.video) / 25)},\n{index}{suffix}\n" for index, clip in enumerate(clips)]
+        body = "#EXT-X-DISCONTINUITY\n".join(entries)
+        (directory / f"{name}.m3u8").write_text(f"#EXTM3U\n{body}#EXT-X-ENDLIST\n")
+    variants = "".join(f'#EXT-X-STREAM-INF:SUBTITLES="s"\n{name}.m3u8\n' for name in ("video", "both"))
+    subtitles = '#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="a",URI="text.m3u8"\n'
+    (directory / "master.m3u8").write_text(f"#EXTM3U\n{subtitles}{variants}")
+    return directory / "master.m3u8", clips
+
+
+def join_periods(directory: Path, generator: random.Random) -> tuple[Path, list[Clip]]:
+    """Each clip is divided into two periods at a random frame, and the second ends up to 1 s after its frames."""
+    clips, text = [], ""
+    for index in range(CLIP_COUNT):
+        source = encode_clip(directory / f"{index}.ts", generator, H264).path
+        paths = {kind: directory / f"{index}.{kind}.mp4" for kind in ("video", "audio")}
+        for kind, path in paths.items():
+            options = "-bsf:a aac_adtstoasc -movflags dash+delay_moov+frag_discont -frag_duration 1000000"
+            run_ffmpeg(f"-copyts -i {source} -map 0:{kind[0]} -c copy {options} {path}")
+        video, audio = (read_frame_times(path.read_bytes(), kind == "video") for kind, path in paths.items())
+        clips.append(Clip(source, video, audio, min(list_times(video)) + 0.5))
+        start_s = min(*list_times(video), *list_times(audio))
+        end_s = max(*list_times(video), *list_times(audio)) + generator.uniform(0.04, 1)
+        cue_time_s = min(list_times(video)) + 0.5
+        cue_times = [f"{time_s // 60:02.0f}:{time_s % 60:06.3f}" for time_s in (cue_time_s, cue_time_s + 0.4)]
+        (directory / f"{index}.vtt").write_text(f"WEBVTT\n\n{' --> '.join(cue_times)}\nCue {index}\n")
+        middle_s = generator.choice(sorted(list_times(video))[10:])
+        for begin_s, period_end_s in ((start_s, middle_s), (middle_s, end_s)):
+            text += f'<Period duration="PT{period_end_s - begin_s:.6f}S">'
+            for kind, path in {**paths, "text": directory / f"{index}.vtt"}.items():
+                text += (
+                    f'<AdaptationSet contentType="{kind}"><Representation><BaseURL>{path.name}</BaseURL><SegmentBase'
+                    f' timescale="90000" presentationTimeOffset="{round(begin_s * 90_000)}"/></Representation>'
+                    "</AdaptationSet>"
+                )
+            text += "</Period>"
+    (directory / "manifest.mpd").write_text(f"<MPD>{text}</MPD>")
+    return directory / "manifest.mpd", clips
+
+
+def read_cue_times(title: SavedTitle) -> list[float]:
+    times = re.findall(r"00:(\d+):([\d.]+) -->", "".join(title.fetch_subtitles()))
+    return [60 * int(minutes) + float(seconds) for minutes, seconds in times]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("join_clips", [join_transport_streams, join_program_streams, join_playlists, join_periods])
+def test_joined_clips_keep_every_frame_in_sync(
+    cluster: LocalCluster,
+    tmp_path: Path,
+    join_clips: Callable[[Path, random.Random], tuple[Path, list[Clip]]],
+    seed: int,
+) -> None:
+    source, clips = join_clips(tmp_path, random.Random(seed))
+    title, warnings = ingest_title(cluster, source)
+    assert warnings == ""
+    audio = read_frame_times(title.fetch_track(title.list_media("AUDIO")[0]["URI"]), False)
+    audio_offsets = compute_offsets(audio, [clip.audio for clip in clips])
+    cue_times = read_cue_times(title)
+    assert len(cue_times) == sum(clip.cue_time_s is not None for clip in clips)
+    for rendition in range(len(title.variants)):
+        video = read_frame_times(title.fetch_track(f"{rendition}/0/playlist.m3u8"), True)
+        for index, offsets in enumerate(compute_offsets(video, [clip.video for clip in clips])):
+            assert max(offsets) - min(offsets) < 0.002, index
+            assert max(abs(offset - offsets[0]) for offset in audio_offsets[index]) < AUDIO_FRAME_S, index
+            if (cue_time_s := clips[index].cue_time_s) is not None:
+                assert abs(cue_times[index] - cue_time_s - offsets[0]) < AUDIO_FRAME_S, index
+
+
+def test_segments_do_not_depend_on_earlier_requests(cluster: LocalCluster, tmp_path: Path) -> None:
+    source, _ = join_transport_streams(tmp_path, random.Random(3))
+    title, _ = ingest_title(cluster, source)
+    names = [f"0/{track}/{index}.m4s" for track in (0, 1) for index in range(4)]
+    segments = [title.client.fetch_body(name) for name in names]
+    assert [SavedTitle(cluster, source.name).client.fetch_body(name) for name in names] == segments
