@@ -17,8 +17,14 @@ Result<Claims> VerifyClaims(const KeyRing& keys, std::string_view token, WallTim
 
 }  // namespace
 
-std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims) {
+std::string SignClaims(const KeyRing& keys, const proto::LinkClaims& claims) {
   return keys.Sign(claims.GetTypeName(), claims.SerializeAsString(), KeyScope::kGateway);
+}
+
+std::string SignClaims(const KeyRing& keys, const proto::PlaybackClaims& claims) {
+  proto::PlaybackClaims prefix;
+  prefix.set_routing_key(claims.link().link_id());
+  return keys.Sign(claims.GetTypeName(), prefix.SerializeAsString() + claims.SerializeAsString(), KeyScope::kGateway);
 }
 
 Result<proto::LinkClaims> VerifyLinkToken(const KeyRing& keys, std::string_view token, WallTime now) {

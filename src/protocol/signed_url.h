@@ -12,8 +12,9 @@ enum class LinkId : uint64_t {};
 constexpr std::string_view kHlsFileName = "master.m3u8";
 constexpr std::string_view kDashFileName = "manifest.mpd";
 
-// `claims` is a LinkClaims or a PlaybackClaims.
-std::string SignClaims(const KeyRing& keys, const google::protobuf::Message& claims);
+std::string SignClaims(const KeyRing& keys, const proto::LinkClaims& claims);
+// The token has the link's id at the same offset as the link's own token.
+std::string SignClaims(const KeyRing& keys, const proto::PlaybackClaims& claims);
 
 // Both fail with kUnauthenticated if `token` is altered, of the other kind, or has expired at `now`.
 Result<proto::LinkClaims> VerifyLinkToken(const KeyRing& keys, std::string_view token, WallTime now);
