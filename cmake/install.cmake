@@ -43,7 +43,8 @@ set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The CLI, storage node, head-end and gatewa
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS etcd-server)
+# Not recommended, since its installation starts an etcd without authentication. `cluster up` needs its program.
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS etcd-server)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA packaging/debian/*)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libstripecast-dev)

@@ -2,6 +2,7 @@
 # Every head-end reports the whole cluster, so the rules take the maximum over the head-ends.
 groups:
   - name: stripecast
+    interval: 5s
     rules:
       - alert: StripecastNodeDown
         expr: max(sum without (state) (stripecast_cluster_nodes{state=~"down|suspected|disk_failed"})) > 0
@@ -60,9 +61,10 @@ groups:
           description: Delete titles, or add a group and run `stripecast groups rebalance`.
       - alert: StripecastViewersStalling
         expr: >-
-          sum(stripecast_stalled_viewers) + sum(increase(stripecast_stalls_total[1m]))
-          > 0.01 * max(stripecast_cluster_viewers)
-        for: 10s
+          min_over_time((
+            sum(stripecast_stalled_viewers) + (sum(increase(stripecast_stalls_total[1m])) or vector(0))
+            - 0.01 * max(stripecast_cluster_viewers)
+          )[15s:5s]) > 0
         labels: { severity: critical }
         annotations:
           summary: "Over 1% of the viewers are stalled, or have stalled in the last minute"

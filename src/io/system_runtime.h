@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -10,7 +11,8 @@
 namespace stripecast {
 
 struct TlsOptions {
-  // "auto": TLS on every connection whose peer is not a loopback address. "always" and "off" apply to all connections.
+  // "auto": TLS on every connection whose peer is not a loopback address, and for loopback clients that start a
+  // handshake. "always" and "off" apply to all connections.
   std::string mode = "auto";
   std::string ca_file;           // Verifies servers; empty selects the system's trust store.
   std::string certificate_file;  // Servers only.
@@ -18,7 +20,7 @@ struct TlsOptions {
   bool accepts_tls_1_2 = false;  // Set by the gateway, for televisions from before 2020.
 
   void VisitFields(auto&& visit) {
-    visit("mode", mode);
+    visit("mode", mode, std::array{"auto", "always", "off"});
     visit("ca_file", ca_file);
     visit("certificate_file", certificate_file);
     visit("private_key_file", private_key_file);

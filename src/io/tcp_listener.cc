@@ -1,6 +1,9 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+#include <map>
+
 #include "io/anonymous_sockets.h"
 #include "io/system_network.h"
 #include "io/threaded_connection.h"
@@ -12,6 +15,14 @@ namespace {
 constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerWakeup = 64;
 constexpr Duration kAcceptRetryDelay = 20ms;
+constexpr Duration kFirstByteTimeout = 10s;
+
+// Neither an HTTP request nor the first frame of a channel starts with the type and version of a handshake record.
+bool StartsWithTlsHandshake(const Socket& socket) {
+  std::array<uint8_t, 3> bytes{};
+  return recv(socket.descriptor(), bytes.data(), bytes.size(), MSG_PEEK) == std::ssize(bytes) &&
+         bytes[0] == SSL3_RT_HANDSHAKE && bytes[1] == SSL3_VERSION_MAJOR && bytes[2] != 0;
+}
 
 bool HasPeerClosed(const Socket& socket) {
   pollfd request = {.fd = socket.descriptor(), .events = POLLRDHUP, .revents = 0};
@@ -52,6 +63,12 @@ class TcpListener final : public Listener {
   }
 
  private:
+  // An accepted socket whose first bytes have yet to show whether it uses TLS.
+  struct SilentSocket {
+    std::unique_ptr<Socket> socket;
+    std::unique_ptr<Timer> timer;
+  };
+
   void WaitForConnections() {
     socket_->WaitReadable([this] { AcceptConnections(); });
   }
@@ -73,10 +90,26 @@ class TcpListener final : public Listener {
   }
 
   void HandleAccepted(std::unique_ptr<Socket> socket, const boost::asio::ip::address& peer) {
-    IoThreads& threads = network_.loop.io_threads();
     anonymous_sockets_.Add(*socket);
-    if (!network_.tls.IsRequired(IsLoopback(peer)))
-      return on_accept_(CreateThreadedConnection(threads, CreateTcpConnection(std::move(socket))));
+    const bool is_tls_required = network_.tls.IsRequired(IsLoopback(peer));
+    const bool offers_tls = network_.tls.IsRequired(/*is_loopback_peer=*/false) && network_.tls.HasCertificate();
+    if (is_tls_required || !offers_tls) return StartConnection(std::move(socket), is_tls_required);
+
+    // A client on this machine chooses by its URL. In every protocol, the client sends first.
+    const int descriptor = socket->descriptor();
+    socket->WaitReadable([this, descriptor] {
+      std::unique_ptr<Socket> readable = std::move(silent_sockets_.extract(descriptor).mapped().socket);
+      const bool is_tls = StartsWithTlsHandshake(*readable);
+      StartConnection(std::move(readable), is_tls);
+    });
+    auto timer = network_.loop.CreateTimer([this, descriptor] { silent_sockets_.erase(int{descriptor}); });
+    timer->StartAfter(kFirstByteTimeout);
+    silent_sockets_[descriptor] = {std::move(socket), std::move(timer)};
+  }
+
+  void StartConnection(std::unique_ptr<Socket> socket, bool is_tls) {
+    IoThreads& threads = network_.loop.io_threads();
+    if (!is_tls) return on_accept_(CreateThreadedConnection(threads, CreateTcpConnection(std::move(socket))));
     // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
     if (HasPeerClosed(*socket)) return;
     on_accept_(
@@ -97,6 +130,7 @@ class TcpListener final : public Listener {
   Callback<std::unique_ptr<Connection>> on_accept_;
   std::unique_ptr<Timer> retry_timer_;
   AnonymousSockets anonymous_sockets_{network_.loop};
+  std::map<int, SilentSocket> silent_sockets_;  // By descriptor.
   bool is_failing_ = false;
   Lifetime lifetime_;
 };

@@ -11,7 +11,13 @@ namespace stripecast {
 
 // Returns `bound_address` ("host:port") with its host replaced by `advertise_host`, unless that is empty.
 inline std::string AdvertiseAddress(const std::string& bound_address, const std::string& advertise_host) {
-  return advertise_host.empty() ? bound_address : advertise_host + bound_address.substr(bound_address.rfind(':'));
+  return advertise_host.empty()
+             ? bound_address
+             : advertise_host + bound_address.substr(std::min(bound_address.rfind(':'), bound_address.size()));
+}
+
+inline bool IsWildcardAddress(std::string_view address) {
+  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
 }
 
 inline Result<> ValidateServerName(std::string_view name) {
@@ -26,7 +32,7 @@ inline Result<> ValidateServerName(std::string_view name) {
 // Checks the name and the address under which a node or head-end joins the cluster.
 inline Result<> ValidateServerIdentity(std::string_view name, std::string_view advertised_address) {
   if (auto valid = ValidateServerName(name); !valid) return valid;
-  if (advertised_address.starts_with("0.0.0.0:") || advertised_address.starts_with("[::]:")) {
+  if (IsWildcardAddress(advertised_address)) {
     return MakeError(ErrorCode::kInvalidArgument, "other servers cannot connect to {}; set advertise_host",
                      advertised_address);
   }

@@ -14,6 +14,8 @@ namespace {
 
 // A dead or silent node fails much sooner; this allows for a node that has little idle capacity.
 constexpr Duration kReadTimeout = 60s;
+// A large unit must also get through a slow link.
+constexpr uint64_t kMinBytesPerSecond = 32 << 10;
 constexpr Duration kManifestTimeout = 10s;
 constexpr Duration kAvoidancePeriod = 60s;
 constexpr size_t kMaxReadAttemptCount = 3;
@@ -97,12 +99,17 @@ Task<Buffer> ReplicaReader::ReadPiecesOfSlot(const Manifest& manifest, SlotIndex
   proto::ReadPiecesRequest request;
   request.set_replica_id(location_.replica().replica_id());
   request.set_is_for_rebuild(is_for_rebuild_);
-  for (const PieceId piece : pieces) request.add_pieces(piece.Encode());
+  uint64_t length = 0;
+  for (const PieceId piece : pieces) {
+    request.add_pieces(piece.Encode());
+    length += GetPieceLength(manifest, map_, piece);
+  }
+  const Duration timeout = kReadTimeout + std::chrono::seconds(length / kMinBytesPerSecond);
 
   const std::vector<SlotIndex> senders = OrderSlots(slot);
   Error error;
   for (const SlotIndex sender : std::span(senders).first(kMaxReadAttemptCount)) {
-    auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, kReadTimeout);
+    auto bytes = co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), sender), request, timeout);
     const Result<> verified = bytes ? VerifyPieces(manifest, map_, pieces, bytes->span()) : ForwardError(bytes);
     if (verified) co_return bytes;
     error = verified.error();

@@ -33,6 +33,8 @@ void EditKeyFile(const CommandContext& context, const std::function<void(KeyRing
 struct GenerateKeysCommand {
   static void Run(CommandContext& context) {
     const KeyRing keys = KeyRing::Generate();
+    CheckFileIsAbsent(GetKeyFile(context));
+    CheckFileIsAbsent(GetGatewayKeyPath(GetKeyFile(context)));
     CreateSecretFile(GetKeyFile(context), keys.Serialize());
     WriteGatewayKeyFile(GetKeyFile(context));
     PrintKeys(context, keys);

@@ -45,7 +45,7 @@ class ExportCommand {
 
   void Run(CommandContext& context) {
     ClientSession& session = context.OpenSession(Role::kIngest);
-    if (path_ == "-" || std::filesystem::is_other(path_)) {
+    if (OutputStream::FindDescriptor(path_) || std::filesystem::is_other(path_)) {
       ExportTitle(session, [stream = std::make_shared<OutputStream>(path_)](ByteSpan unit) { stream->Write(unit); });
       return;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -11,16 +12,29 @@
 
 namespace stripecast {
 
-// A file, device or FIFO that is written directly, or standard output for the path "-". Calls may block, and throw.
+// A file, device or FIFO that is written directly, or an inherited descriptor. Calls may block, and throw.
 class OutputStream {
  public:
   explicit OutputStream(std::string path) : path_(std::move(path)) {}
 
   // The first call opens and truncates the file.
   void Write(ByteSpan bytes) {
-    if (path_ == "-") return WriteToDescriptor(STDOUT_FILENO, AsText(bytes), "standard output");
+    if (const auto descriptor = FindDescriptor(path_)) {
+      return WriteToDescriptor(*descriptor, AsText(bytes), path_ == "-" ? "standard output" : path_);
+    }
     if (!file_) file_.emplace(path_, O_WRONLY | O_CREAT | O_TRUNC);
     WriteToDescriptor(file_->get(), AsText(bytes), path_);
+  }
+
+  // Returns the descriptor that `path` names. Opening such a path again would lose the offset and the append mode.
+  static std::optional<int> FindDescriptor(const std::string& path) {
+    if (path == "-" || path == "/dev/stdout") return STDOUT_FILENO;
+    if (path == "/dev/stderr") return STDERR_FILENO;
+    for (const std::string prefix : {"/dev/fd/", "/proc/self/fd/"}) {
+      int descriptor = 0;
+      if (path.starts_with(prefix) && absl::SimpleAtoi(path.substr(prefix.size()), &descriptor)) return descriptor;
+    }
+    return std::nullopt;
   }
 
   // A CLI11 validator: returns the reason why video cannot be written to `path`, or an empty string.

@@ -7,6 +7,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
+#include "cli/config/files.h"
 
 namespace stripecast {
 namespace {
@@ -45,6 +46,7 @@ void RejectEmptyAssignments(std::span<char*> arguments) {
 }
 
 int RunCli(int argc, char** argv) {
+  ReserveStandardDescriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("stripecast"));
   spdlog::set_pattern("%n: %l: %v");
   spdlog::set_level(spdlog::level::warn);

@@ -75,13 +75,21 @@ void WriteIdentity(const std::string& stem, const Identity& identity) {
                       EncodePem([&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); }));
 }
 
+// During a change of authority, the certificate file has several certificates.
 Identity ReadIdentity(const std::string& stem) {
-  const std::string pem = ReadSmallFile(stem + ".crt") + ReadSmallFile(stem + ".key");
-  const std::shared_ptr<BIO> input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const auto open_pem = [](const std::string& pem) {
+    return std::shared_ptr<BIO>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  };
+  const std::string certificates_pem = ReadSmallFile(stem + ".crt");
+  const std::string key_pem = ReadSmallFile(stem + ".key");
   Identity identity;
-  identity.certificate.reset(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
-  identity.key.reset(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
-  if (!identity.certificate || !identity.key) ThrowError("{0}.crt or {0}.key is not valid PEM", stem);
+  identity.key.reset(PEM_read_bio_PrivateKey(open_pem(key_pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  if (!identity.key) ThrowError("{}.key is not valid PEM", stem);
+  const std::shared_ptr<BIO> certificates = open_pem(certificates_pem);
+  do {
+    identity.certificate.reset(PEM_read_bio_X509(certificates.get(), nullptr, nullptr, nullptr), X509_free);
+    if (!identity.certificate) ThrowError("{0}.crt is not valid PEM, or has no certificate of the key {0}.key", stem);
+  } while (X509_check_private_key(identity.certificate.get(), identity.key.get()) != 1);
   return identity;
 }
 
@@ -100,6 +108,7 @@ std::string FormatAlternativeName(const std::string& host) {
 }  // namespace
 
 void CreateCertificateAuthority(const std::filesystem::path& directory) {
+  CheckFileIsAbsent(directory / "ca.crt");
   const Identity authority = GenerateIdentity("Stripecast CA", kAuthorityValidityDays);
   SignCertificate(authority.certificate.get(), authority,
                   {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});

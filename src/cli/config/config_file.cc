@@ -24,6 +24,12 @@ void TableReader::ReadValue(const toml::node& value, std::string& field) const {
   field = value.ref<std::string>();
 }
 
+void TableReader::ReadValue(const toml::node& value, std::string& field, std::span<const char* const> choices) const {
+  ReadValue(value, field);
+  if (std::ranges::count(choices, field) == 0)
+    RejectValue(value, fmt::format("\"{}\"", fmt::join(choices, "\" or \"")));
+}
+
 void TableReader::ReadValue(const toml::node& value, std::vector<std::string>& field) const {
   if (!value.is_array()) RejectValue(value, R"(an array of strings, such as ["a", "b"])");
   field.clear();

@@ -6,6 +6,7 @@
 #include <concepts>
 #include <filesystem>
 #include <limits>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,7 +16,8 @@ namespace stripecast {
 
 // The visitor that reads one TOML table into the fields of an options struct.
 //
-// A struct's VisitFields calls it as `visit(key, field)` or, for a number, `visit(key, field, minimum, maximum)`.
+// A struct's VisitFields calls it as `visit(key, field)` or, for a number, `visit(key, field, minimum, maximum)`,
+// or for a string with fixed values, `visit(key, field, std::array{"a", "b"})`.
 // Numbers without bounds must not be negative, a Duration is in seconds, and a nested struct is a table. An absent key
 // keeps the field's value. An unknown key, a wrong type or a value out of range throws "FILE:LINE: KEY: ...".
 class TableReader {
@@ -42,6 +44,7 @@ class TableReader {
 
   void ReadValue(const toml::node& value, bool& field) const;
   void ReadValue(const toml::node& value, std::string& field) const;
+  void ReadValue(const toml::node& value, std::string& field, std::span<const char* const> choices) const;
   void ReadValue(const toml::node& value, std::vector<std::string>& field) const;
   void ReadValue(const toml::node& value, double& field, double minimum = 0, double maximum = kMaxNumber) const;
   void ReadValue(const toml::node& value, Duration& field, double minimum = 0, double maximum = kMaxNumber) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "io/system_runtime.h"
@@ -14,7 +15,7 @@ struct DaemonOptions {
 
   void VisitFields(auto&& visit) {
     visit("key_file", key_file);
-    visit("log_level", log_level);
+    visit("log_level", log_level, std::array{"trace", "debug", "info", "warning", "warn", "error", "err", "critical"});
     visit("tls", tls);
   }
 };

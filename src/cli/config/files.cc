@@ -93,6 +93,13 @@ std::filesystem::path FindMountPoint(std::filesystem::path path) {
   return {};
 }
 
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // Each gets the lowest free descriptor. A result that is written to a closed standard output must still fail.
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 std::string ReadSmallFile(const std::filesystem::path& path) {
   const FileDescriptor descriptor(path, O_RDONLY);
   std::string text;
@@ -111,8 +118,12 @@ void WriteFileAtomically(const std::filesystem::path& path, std::string_view dat
   file.Commit();
 }
 
+void CheckFileIsAbsent(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) ThrowError("{} already exists; a credential is never overwritten", path.string());
+}
+
 void CreateSecretFile(const std::filesystem::path& path, std::string_view data) {
-  if (std::filesystem::exists(path)) ThrowError("{} already exists; a secret is never overwritten", path.string());
+  CheckFileIsAbsent(path);
   WriteFileAtomically(path, data, kSecretFileMode);
 }
 
@@ -128,9 +139,13 @@ KeyRing ReadKeyFile(const std::filesystem::path& path, KeyScope expected_scope) 
       path.string(), path.filename().string());
 }
 
+std::filesystem::path GetGatewayKeyPath(const std::filesystem::path& key_file) {
+  return key_file.parent_path() / ("gateway-" + key_file.filename().string());
+}
+
 void WriteGatewayKeyFile(const std::filesystem::path& key_file) {
-  WriteFileAtomically(key_file.parent_path() / ("gateway-" + key_file.filename().string()),
-                      ReadKeyFile(key_file).DeriveGatewayRing().Serialize(), kSecretFileMode);
+  WriteFileAtomically(GetGatewayKeyPath(key_file), ReadKeyFile(key_file).DeriveGatewayRing().Serialize(),
+                      kSecretFileMode);
 }
 
 }  // namespace stripecast

@@ -65,15 +65,22 @@ void WriteToDescriptor(int descriptor, std::string_view data, const std::filesys
 // system.
 std::filesystem::path FindMountPoint(std::filesystem::path path);
 
+// Opens /dev/null on each closed standard descriptor, so that no file that is opened later receives messages.
+void ReserveStandardDescriptors();
+
 // Refuses a file over 1 MiB.
 std::string ReadSmallFile(const std::filesystem::path& path);
 void WriteFileAtomically(const std::filesystem::path& path, std::string_view data, mode_t mode = kPublicFileMode);
+// Throws if `path`, which would hold a key or an authority, exists.
+void CheckFileIsAbsent(const std::filesystem::path& path);
 // Writes a file of mode 0600, and refuses to replace one.
 void CreateSecretFile(const std::filesystem::path& path, std::string_view data);
 
 // Refuses a file of another scope than `expected_scope`.
 KeyRing ReadKeyFile(const std::filesystem::path& path, KeyScope expected_scope = KeyScope::kCluster);
-// Derives the gateways' file from the cluster's `key_file`, and writes it with the name prefix "gateway-".
+// Returns the path of the cluster's `key_file` with the name prefix "gateway-".
+std::filesystem::path GetGatewayKeyPath(const std::filesystem::path& key_file);
+// Derives the gateways' file from the cluster's `key_file`, and writes it to that path.
 void WriteGatewayKeyFile(const std::filesystem::path& key_file);
 
 }  // namespace stripecast

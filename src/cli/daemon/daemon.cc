@@ -26,11 +26,11 @@ void EnableCrashStackTraces(const char* program_path) {
 
 Daemon::Daemon(const DaemonOptions& options, KeyScope key_scope)
     : tls_(options.tls),
-      key_file_(std::filesystem::absolute(options.key_file)),
+      key_file_(options.key_file),
       keys_(ReadKeyFile(key_file_, key_scope)),
       system_(GetValueOrThrow(SystemRuntime::Create(options.tls))),
       reload_timer_(GetRuntime().loop.CreateTimer([this] { ReloadKeyFile(); })) {
-  SetLogLevel(options.log_level);
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
   reload_timer_->StartAfter(kKeyReloadInterval);
   system_->HandleSignal(
       SIGHUP, [] { spdlog::info("SIGHUP has no effect: keys and certificates are reloaded when their files change"); });
@@ -82,6 +82,22 @@ void Daemon::ApplyKeys(Result<KeyRing> keys) {
   }
 }
 
+void ResolveReloadedPaths(const std::filesystem::path& directory, DaemonOptions& options) {
+  TlsOptions& tls = options.tls;
+  for (std::string* path : {&options.key_file, &tls.ca_file, &tls.certificate_file, &tls.private_key_file}) {
+    if (!path->empty()) *path = directory / *path;
+  }
+}
+
+void CheckRequiredKey(std::string_view key, bool is_empty) {
+  if (is_empty) ThrowError("the configuration lacks the required key {}", key);
+}
+
+std::string ChooseAdvertisedHost(const std::string& address, const std::string& main_address) {
+  const std::string& source = IsWildcardAddress(address) ? main_address : address;
+  return source.substr(0, source.rfind(':'));
+}
+
 void WarnUnlessBbrIsAvailable() {
   if (IsBbrAvailable()) return;
   spdlog::warn(
@@ -89,15 +105,15 @@ void WarnUnlessBbrIsAvailable() {
       "net.ipv4.tcp_allowed_congestion_control");
 }
 
-int RunDaemonMain(int argc, char** argv, const std::string& description,
-                  const std::function<void(const toml::table& config, bool is_check_only)>& run) {
+int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run) {
+  ReserveStandardDescriptors();
   CLI::App app(description, program_invocation_short_name);
   std::string config_file;
   bool is_check_only = false;
   app.add_option("--config", config_file, "TOML configuration; its paths are relative to its directory")
       ->required()
       ->type_name("FILE");
-  app.add_flag("--check", is_check_only, "Check the file's keys, types and ranges, and exit");
+  app.add_flag("--check", is_check_only, "Check the file's keys and values, and exit");
   app.set_version_flag("--version", STRIPECAST_VERSION);
   CLI11_PARSE(app, argc, argv);
 
@@ -106,8 +122,9 @@ int RunDaemonMain(int argc, char** argv, const std::string& description,
   std::signal(SIGPIPE, SIG_IGN);
   try {
     const toml::table config = ReadTomlFile(config_file);
-    std::filesystem::current_path(std::filesystem::absolute(config_file).parent_path());
-    run(config, is_check_only);
+    const std::filesystem::path directory = std::filesystem::absolute(config_file).parent_path();
+    std::filesystem::current_path(directory);
+    run(config, directory, is_check_only);
     return EXIT_SUCCESS;
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());

@@ -8,6 +8,7 @@
 #include "cli/config/config_file.h"
 #include "cli/config/daemon_config.h"
 #include "cli/config/exceptions.h"
+#include "protocol/address.h"
 #include "protocol/key_ring.h"
 
 namespace stripecast {
@@ -44,23 +45,36 @@ class Daemon {
 // For the daemons that send to viewers.
 void WarnUnlessBbrIsAvailable();
 
+// Prefixes the relative paths of keys and certificates with `directory`. Unlike the working directory, it keeps its
+// symbolic links, so each reload follows them again.
+void ResolveReloadedPaths(const std::filesystem::path& directory, DaemonOptions& options);
+void CheckRequiredKey(std::string_view key, bool is_empty);
+// Returns the host of the listening `address`, or that of `main_address` if `address` is a wildcard.
+std::string ChooseAdvertisedHost(const std::string& address, const std::string& main_address);
+
+using DaemonRunner =
+    std::function<void(const toml::table& config, const std::filesystem::path& directory, bool is_check_only)>;
+
 // The main function of a daemon: parses the command line and calls `run` with the configuration file, whose directory
 // becomes the working directory. Returns the exit status.
-int RunDaemonMain(int argc, char** argv, const std::string& description,
-                  const std::function<void(const toml::table& config, bool is_check_only)>& run);
+int RunDaemonMain(int argc, char** argv, const std::string& description, const DaemonRunner& run);
 
-// As above, with the file read into ServerOptions. `serve` starts the server and calls Daemon::RunUntilStopped.
+// As above, with the file read into ServerOptions. `complete_options` fills in the defaults that depend on other keys,
+// and throws if the options are invalid together. `serve` starts the server and calls Daemon::RunUntilStopped.
 template <typename ServerOptions>
-int RunDaemonMain(int argc, char** argv, const std::string& description, void (*serve)(Daemon&, ServerOptions),
-                  KeyScope key_scope = KeyScope::kCluster) {
-  return RunDaemonMain(argc, argv, description, [serve, key_scope](const toml::table& table, bool is_check_only) {
+int RunDaemonMain(int argc, char** argv, const std::string& description, void (*complete_options)(ServerOptions&),
+                  void (*serve)(Daemon&, ServerOptions), KeyScope key_scope = KeyScope::kCluster) {
+  const auto run = [=](const toml::table& table, const std::filesystem::path& directory, bool is_check_only) {
     DaemonConfig<ServerOptions> config;
     if (key_scope == KeyScope::kGateway) config.daemon.key_file = "gateway-keys.json";
     TableReader::ReadTable(table, config);
-    if (is_check_only) return;
+    if (is_check_only) return complete_options(config.server);
+    ResolveReloadedPaths(directory, config.daemon);
     Daemon daemon(config.daemon, key_scope);
+    complete_options(config.server);
     serve(daemon, std::move(config.server));
-  });
+  };
+  return RunDaemonMain(argc, argv, description, run);
 }
 
 }  // namespace stripecast

@@ -8,12 +8,16 @@
 namespace stripecast {
 namespace {
 
-void ServeGateway(Daemon& daemon, GatewayOptions options) {
+void CompleteGatewayOptions(GatewayOptions& options) {
+  CheckRequiredKey("headends", options.headends.empty());
   if (options.name.empty()) {
     utsname host{};
     uname(&host);
     options.name = fmt::format("{}-{}", host.nodename, options.listen.substr(options.listen.rfind(':') + 1));
   }
+}
+
+void ServeGateway(Daemon& daemon, GatewayOptions options) {
   std::vector<std::unique_ptr<SystemRuntime>> systems;
   std::vector<Runtime> workers;
   TlsOptions tls = daemon.GetTlsOptions();
@@ -39,5 +43,6 @@ void ServeGateway(Daemon& daemon, GatewayOptions options) {
 
 int main(int argc, char** argv) {
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast gateway for HLS and DASH players.",
-                                   stripecast::ServeGateway, stripecast::KeyScope::kGateway);
+                                   stripecast::CompleteGatewayOptions, stripecast::ServeGateway,
+                                   stripecast::KeyScope::kGateway);
 }

@@ -8,6 +8,15 @@
 namespace stripecast {
 namespace {
 
+void CompleteHeadendOptions(HeadendOptions& options) {
+  CheckRequiredKey("name", options.name.empty());
+  CheckRequiredKey("etcd.endpoints", options.etcd.endpoints.empty());
+  if (options.advertise_host.empty() && IsWildcardAddress(options.http_listen)) {
+    options.advertise_host = ChooseAdvertisedHost(options.http_listen, options.listen);
+  }
+  GetValueOrThrow(ValidateServerIdentity(options.name, AdvertiseAddress(options.listen, options.advertise_host)));
+}
+
 void ServeHeadend(Daemon& daemon, HeadendOptions options) {
   options.process_id = getpid();
   options.url_scheme =
@@ -30,5 +39,5 @@ void ServeHeadend(Daemon& daemon, HeadendOptions options) {
 
 int main(int argc, char** argv) {
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast head-end: catalog, admission and dashboard.",
-                                   stripecast::ServeHeadend);
+                                   stripecast::CompleteHeadendOptions, stripecast::ServeHeadend);
 }

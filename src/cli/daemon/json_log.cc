@@ -33,12 +33,4 @@ void InstallJsonLogger(const std::string& program_name) {
   spdlog::set_formatter(std::move(formatter));
 }
 
-void SetLogLevel(const std::string& level_name) {
-  const spdlog::level::level_enum level = spdlog::level::from_str(level_name);
-  if (level == spdlog::level::off) {
-    ThrowError("log_level: expected debug, info, warning or error, found \"{}\"", level_name);
-  }
-  spdlog::set_level(level);
-}
-
 }  // namespace stripecast

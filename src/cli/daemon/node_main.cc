@@ -10,8 +10,24 @@ namespace {
 
 constexpr double kMaxReservedLinkSeconds = 0.5;
 
+void CompleteNodeOptions(NodeOptions& options) {
+  CheckRequiredKey("name", options.name.empty());
+  CheckRequiredKey("data_directory", options.data_directory.empty());
+  CheckRequiredKey("headends", options.headends.empty());
+  if (options.viewer_advertise_host.empty()) options.viewer_advertise_host = options.advertise_host;
+  if (options.viewer_advertise_host.empty()) {
+    options.viewer_advertise_host = ChooseAdvertisedHost(options.viewer_listen, options.listen);
+  }
+  if (options.advertise_host.empty() && IsWildcardAddress(options.http_listen)) {
+    options.advertise_host = ChooseAdvertisedHost(options.http_listen, options.listen);
+  }
+  for (const std::string& address : {AdvertiseAddress(options.listen, options.advertise_host),
+                                     AdvertiseAddress(options.viewer_listen, options.viewer_advertise_host)}) {
+    GetValueOrThrow(ValidateServerIdentity(options.name, address));
+  }
+}
+
 void ServeNode(Daemon& daemon, NodeOptions options) {
-  if (options.data_directory.empty()) ThrowError("the configuration lacks the required key data_directory");
   options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
   options.process_id = getpid();
   const auto disk = GetValueOrThrow(daemon.GetSystem().OpenDisk(options.data_directory));
@@ -32,5 +48,5 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
 int main(int argc, char** argv) {
   stripecast::ShareHeapAmongThreads();
   return stripecast::RunDaemonMain(argc, argv, "A Stripecast storage node, which serves one disk.",
-                                   stripecast::ServeNode);
+                                   stripecast::CompleteNodeOptions, stripecast::ServeNode);
 }

@@ -36,7 +36,7 @@ struct IngestResult {
   proto::TitleInfo title;
   bool was_already_saved = false;  // The name existed with the same sources, so nothing was written.
   std::vector<std::string> warnings;
-  bool has_saved_manifest = false;  // A repair has kept a manifest of the title, with its subtitles, for the source's.
+  bool has_saved_manifest = false;  // The title has kept an earlier manifest, whose subtitles may be others.
 };
 
 struct ExportRequest {

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMinBatchBytes = size_t{1} << 20;
 constexpr size_t kWindowBytes = size_t{48} << 20;
+// Reads that queue for longer would approach their timeout on a slow link or behind other exports.
+constexpr Duration kTargetReadLatency = 4s;
+constexpr size_t kInitialReadBytes = 2 * kMinBatchBytes;
 // Consecutive rounds over all replicas in which no unit was exported.
 constexpr int kMaxFailedRoundCount = 3;
 constexpr Duration kRetryDelay = 1s;
@@ -25,6 +28,7 @@ class Export {
         rendition_(title.renditions(static_cast<int>(index))),
         sink_(std::make_shared<UnitSink>(request.sink)),
         window_(context.loop, kWindowBytes),
+        read_window_(context.loop, kWindowBytes),
         sink_stage_(context.loop) {}
 
   Task<> RunRounds(proto::TitleLocation title) {
@@ -83,11 +87,27 @@ class Export {
         pieces.push_back(PieceId::ForUnit(unit));
         length += manifest->unit_lengths[unit];
       }
-      auto permit = co_await window_.Acquire(std::max(length, kMinBatchBytes));
-      batches.AddTask(
-          ForwardBatch(pieces.front().index, reader.ReadPieces(*manifest, pieces), order_lock, std::move(*permit)));
+      length = std::max(length, kMinBatchBytes);
+      auto permit = co_await window_.Acquire(length);
+      auto read_permit = co_await read_window_.Acquire(length * kWindowBytes / max_read_bytes_);
+      auto read = ReadBatch(reader.ReadPieces(*manifest, pieces), length, std::move(*read_permit));
+      batches.AddTask(ForwardBatch(pieces.front().index, std::move(read), order_lock, std::move(*permit)));
     }
     co_return co_await batches.WaitForResult();
+  }
+
+  // Doubles the bytes in flight in each round of fast reads, and lowers them to what arrives in the target latency.
+  Task<std::vector<Buffer>> ReadBatch(Task<std::vector<Buffer>> read, size_t length, Permit permit) {
+    const TimePoint start_time = context_.loop.Now();
+    const size_t start_read_bytes = max_read_bytes_;
+    auto units = co_await read;
+    permit.reset();
+    const Duration latency = context_.loop.Now() - start_time;
+    max_read_bytes_ = latency < kTargetReadLatency
+                          ? max_read_bytes_ + length
+                          : std::min<size_t>(max_read_bytes_, start_read_bytes * kTargetReadLatency / latency);
+    max_read_bytes_ = std::clamp(max_read_bytes_, kMinBatchBytes, kWindowBytes);
+    co_return units;
   }
 
   Task<> ForwardBatch(UnitIndex first_unit, Task<std::vector<Buffer>> read, Semaphore& order_lock, Permit permit) {
@@ -122,7 +142,10 @@ class Export {
   std::shared_ptr<UnitSink> sink_;
   UnitIndex next_unit_ = 0;  // The first unit that is not yet queued for the sink.
   uint64_t done_bytes_ = 0;
-  Semaphore window_;
+  Semaphore window_;  // Bounds the bytes that the sink has yet to take.
+  // Bounds the bytes in flight to `max_read_bytes_`: each read takes that share of its capacity.
+  Semaphore read_window_;
+  size_t max_read_bytes_ = kInitialReadBytes;
   WorkerSequence sink_stage_;
   TaskGroup writes_;
 };

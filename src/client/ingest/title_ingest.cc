@@ -47,7 +47,11 @@ class Ingest {
       const auto grant = co_await BeginAttempt();
       if (!grant && result) co_return ForwardError(grant);
       if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);
-      if (grant->has_existing_title()) co_return IngestResult{grant->existing_title(), failure_count_ == 0};
+      if (grant->has_existing_title()) {
+        co_return IngestResult{.title = grant->existing_title(),
+                               .was_already_saved = !begin_request_.has_retried_publish(),
+                               .has_saved_manifest = true};
+      }
 
       if (grant->last_version() <= begin_request_.retried_publish().last_version()) {
         begin_request_.clear_retried_publish();  // It has had no effect, and the grant has aborted it.
@@ -57,6 +61,11 @@ class Ingest {
       // A publish whose response was lost may have succeeded. The abort then does nothing, and the next attempt finds
       // the title by `retried_publish`.
       co_await CallAsync(&CatalogApi::AbortIngest, context_.catalog, *grant);
+      // Another client has published the name first, possibly from the same sources.
+      if (result.error().code == ErrorCode::kAlreadyExists && begin_request_.source_sha256s().empty()) {
+        begin_request_.clear_retried_publish();
+        continue;
+      }
       if (!IsClusterFailure(result.error())) break;
       begin_request_.add_excluded_groups(grant->group().group());
     }

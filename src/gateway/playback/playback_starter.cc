@@ -22,15 +22,19 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
   start->done = std::move(done);
   const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
     if (!location) return FinishLookup(start, ForwardError(location));
-    const proto::TitleInfo& title = start->title = location->title();
-    const auto known = adaptivities_.find({title.title_id(), title.version()});
-    start->adaptivity =
-        known != adaptivities_.end() ? known->second : Adaptivity{.is_adaptive = true, .has_separate_audio = true};
+    SetTitle(*start, location->title());
     FinishLookup(start, {});
   };
   CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
   StreamApi(table_.headend())
       .CheckLink(start->claims.link(), std::bind_front(&PlaybackStarter::FinishLookup, this, start));
+}
+
+void PlaybackStarter::SetTitle(Start& start, const proto::TitleInfo& title) const {
+  start.title = title;
+  const auto known = adaptivities_.find({title.title_id(), title.version()});
+  start.adaptivity =
+      known != adaptivities_.end() ? known->second : Adaptivity{.is_adaptive = true, .has_separate_audio = true};
 }
 
 void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result) {
@@ -97,7 +101,21 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
                   open_playback);
 }
 
+void PlaybackStarter::RestartIfReplaced(const std::shared_ptr<Start>& start, const ApiError& error) {
+  start->reservation = {};
+  const auto handle_title = [this, start, error](const Result<proto::TitleLocation>& location) {
+    if (!location) return start->done(MakeRetryable(ForwardError(location)));
+    if (location->title().version() == start->title.version()) return start->done(std::unexpected(error));
+    SetTitle(*start, location->title());
+    RequestAdmission(start, /*is_new_playback=*/true);
+  };
+  CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
+}
+
 void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission) {
+  if (!admission && admission.error().code == ErrorCode::kNotFound && start->claims.stream_id() == 0) {
+    return RestartIfReplaced(start, admission.error());
+  }
   if (!admission) return start->done(std::unexpected(admission.error()));
   const Result<proto::Ticket> ticket = ReadUnverifiedTicket(admission->ticket);
   if (!ticket) return start->done(MakeRetryable(ForwardError(ticket)));

@@ -42,9 +42,12 @@ class PlaybackStarter {
 
   // Reserves the gateway for as much of `ladder` as fits, and notes that in the claims. Returns the highest rendition.
   Retryable<RenditionIndex> ReserveLadder(Start& start, Ladder ladder, bool is_new_playback);
+  void SetTitle(Start& start, const proto::TitleInfo& title) const;
   void FinishLookup(const std::shared_ptr<Start>& start, const Result<>& result);
   void LookUpStream(const std::shared_ptr<Start>& start);
   void RequestAdmission(const std::shared_ptr<Start>& start, bool is_new_playback);
+  // Admits the title's current version if it is not the one that was looked up, and otherwise fails with `error`.
+  void RestartIfReplaced(const std::shared_ptr<Start>& start, const ApiError& error);
   void OpenPlayback(const std::shared_ptr<Start>& start, const AdmissionResult& admission);
 
   EventLoop& loop_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "base/time.h"
@@ -21,7 +22,7 @@ struct CatalogOptions {
 
   void VisitFields(auto&& visit) {
     visit("max_storage_overhead", max_storage_overhead, 1.0, 100.0);
-    visit("mirrors", mirrors);
+    visit("mirrors", mirrors, std::array{"graded", "full", "off"});
     visit("reclaim_delay_s", reclaim_delay);
     visit("ingest_timeout_s", ingest_timeout);
   }

@@ -95,10 +95,6 @@ class CatalogServiceImpl final : public CatalogService {
 Result<std::unique_ptr<CatalogService>> CatalogService::Start(HeadendContext headend, ClusterController& cluster,
                                                               CatalogStore& store, DemandSource& demand,
                                                               CatalogOptions options, ViewerXor viewer_xor) {
-  if (options.mirrors != "graded" && options.mirrors != "full" && options.mirrors != "off") {
-    return MakeError(ErrorCode::kInvalidArgument, R"(catalog.mirrors is "{}", expected "graded", "full" or "off")",
-                     options.mirrors);
-  }
   return std::make_unique<CatalogServiceImpl>(
       CatalogContext{headend, headend.runtime.loop, cluster.view(), store, demand, std::move(options)}, cluster,
       viewer_xor);

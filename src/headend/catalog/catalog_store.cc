@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kUpdateTimeout = 5s;
+// Longer than one read from a dead member of etcd, and far shorter than a client's timeout.
+constexpr Duration kStallTimeout = 3s;
+constexpr Duration kStalledCallTimeout = 500ms;
 constexpr Duration kMaxWriteDelay = 50ms;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
@@ -124,8 +127,19 @@ void CatalogStore::ScheduleNextOperation(Duration write_delay) {
   timer_->StartAfter(queued_updates_.empty() ? kPollInterval : write_delay);
 }
 
+void CatalogStore::FailWaitingCalls() {
+  if (!is_busy_) return;
+  stall_timer_->StartAfter(kStalledCallTimeout);
+  const auto error = MakeError(ErrorCode::kUnavailable, "etcd has not answered for {} s", ToSeconds(kStallTimeout));
+  for (auto* refreshes : {&active_refreshes_, &queued_refreshes_}) {
+    for (Completion<>& done : std::exchange(*refreshes, {})) done(error);
+  }
+  for (Update& update : std::exchange(queued_updates_, {})) update.done(error);
+}
+
 void CatalogStore::RunNextOperation() {
   is_busy_ = true;
+  stall_timer_->StartAfter(kStallTimeout);
   // A transaction that succeeds also proves that the copy is current.
   active_refreshes_ = std::exchange(queued_refreshes_, {});
   while (!queued_updates_.empty() && queued_updates_.front().deadline < loop_.Now()) {

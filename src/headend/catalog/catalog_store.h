@@ -102,6 +102,8 @@ class CatalogStore final : public CatalogView {
   void QueueUpdate(std::function<Result<>()> add_to_batch, Completion<> done);
   void ScheduleNextOperation(Duration write_delay = {});
   void RunNextOperation();
+  // Fails the callers that wait for an operation which etcd does not answer.
+  void FailWaitingCalls();
   Task<> RunRead();
   Task<> UpdateIndex();
   // Replaces the catalog that `changes` was read from with an empty one that includes each of `stamps`.
@@ -135,6 +137,7 @@ class CatalogStore final : public CatalogView {
   std::deque<Update> queued_updates_;
   Batch batch_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> stall_timer_ = loop_.CreateTimer([this] { FailWaitingCalls(); });
   TaskGroup reads_;
   Lifetime lifetime_;
 };

@@ -57,6 +57,7 @@ GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController&
 void GroupDirectory::StartStep() {
   if (!context_.cluster.IsLoaded()) return;
   if (step_.running_count() != 0) return;
+  if (!ListUnrecordedRemovals().empty()) return step_.AddTask(RecordRemovals());
   step_.AddTask(context_.store.state().is_complete() ? ApplyRemovals() : CompleteCatalog());
 }
 
@@ -116,6 +117,37 @@ Task<> GroupDirectory::StoreOnEveryGroup(bool includes_spares) {
   if (!includes_spares) is_sufficient = [=](const auto& slots) { return check_majorities(slots).has_value(); };
   const auto accepting_slots = co_await detector_.ExchangeStamp(groups, includes_spares, is_sufficient);
   co_return accepting_slots ? check_majorities(*accepting_slots) : ForwardError(accepting_slots);
+}
+
+std::map<GroupIndex, uint64_t> GroupDirectory::ListUnrecordedRemovals() const {
+  std::map<GroupIndex, uint64_t> group_ids;
+  for (const auto& [id, node] : controller_.state().nodes) {
+    if (!node.report.has_removed_group()) continue;
+    const proto::GroupConfig& config = node.report.removed_group();
+    const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), config.group());
+    if (entry != nullptr && (entry->is_removed() || entry->group_id() != config.group_id())) continue;
+    // Version 0.1.0 could give the index to another group, whose nodes may have yet to be adopted.
+    const proto::GroupConfig* recorded = controller_.state().records.FindGroup(config.group());
+    const auto has_other_group = [&config](const NodeObservation& other) {
+      return !other.report.is_spare() && other.report.group() == config.group() &&
+             other.report.group_id() != config.group_id();
+    };
+    if (recorded != nullptr
+            ? recorded->group_id() == config.group_id()
+            : context_.loop.Now() - context_.store.load_time() >= kRegistrationWindow &&
+                  std::ranges::none_of(controller_.state().nodes | std::views::values, has_other_group)) {
+      group_ids[config.group()] = config.group_id();
+    }
+  }
+  return group_ids;
+}
+
+Task<> GroupDirectory::RecordRemovals() {
+  const CatalogStore::StateEdit record_removals = [this](StateDraft& draft) {
+    for (const auto& [index, group_id] : ListUnrecordedRemovals()) MarkRemoved(draft.state, index, group_id);
+    return Result<>();
+  };
+  co_return co_await CallAsync(&CatalogStore::UpdateState, context_.store, record_removals);
 }
 
 std::vector<proto::GroupEntry> GroupDirectory::ListUnappliedRemovals() const {
@@ -196,6 +228,12 @@ void GroupDirectory::CopyTombstones(TaskGroup& commits) {
 Task<> GroupDirectory::GuardFormation(Completion<> done) {
   const auto check_records = [this]() -> Result<> {
     const bool is_new_cluster = context_.store.state().stamp().groups().empty() && context_.cluster.GetGroups().empty();
+    for (const auto& [id, node] : controller_.state().nodes) {
+      const GroupIndex index = node.report.removed_group().group();
+      if (node.report.has_removed_group() && FindGroupEntry(context_.store.state().stamp(), index) == nullptr) {
+        return MakeError(ErrorCode::kUnavailable, "the removal of group {} is being recorded; retry", index);
+      }
+    }
     if (is_new_cluster) return {};
     if (!ListUnappliedRemovals().empty()) return MakeError(ErrorCode::kUnavailable, "a group is being removed");
     return context_.CheckComplete();

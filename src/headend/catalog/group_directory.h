@@ -25,6 +25,9 @@ class GroupDirectory {
   Task<> StoreOnEveryGroup(bool includes_spares);
   // Brings the cluster's records and the title records up to date with the removed entries.
   Task<> ApplyRemovals();
+  // Returns the groups whose removal a former node reports, but the stamp lacks. Version 0.1.0 wrote no stamps.
+  [[nodiscard]] std::map<GroupIndex, uint64_t> ListUnrecordedRemovals() const;
+  Task<> RecordRemovals();
   // Returns the removed entries that the cluster's records do not show as removed.
   [[nodiscard]] std::vector<proto::GroupEntry> ListUnappliedRemovals() const;
 

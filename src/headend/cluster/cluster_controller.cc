@@ -33,6 +33,7 @@ void ClusterController::StartRound() {
   store_.ReadChanges([this, waiters = std::exchange(state_waiters_, {})](const Result<>& read) mutable {
     for (Completion<>& waiter : waiters) PostResult(loop_, Completion<>(lifetime_.Bind(std::move(waiter))), read);
     if (!read) return FinishRound(read);
+    state_.last_read_time = loop_.Now();
     if (state_.records.read_count == 1) headend_poller_.PollHeadends();
     PropagateRecords();
     if (const auto unique = CheckNameIsUnique(); !unique) return FinishRound(unique);

@@ -57,6 +57,7 @@ struct ClusterState {
   TimePoint start_time;
   ClusterRecords records;
   bool is_metadata_available = false;
+  TimePoint last_read_time;  // Of `records` from etcd.
   std::map<NodeId, NodeObservation> nodes;
   // The spares and rebuilding nodes that have neither a recent report nor a failed poll, as after a start or a pause of
   // this process.

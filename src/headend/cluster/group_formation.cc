@@ -26,6 +26,7 @@ GroupIndex GetNextGroupIndex(const ClusterState& state) {
   GroupIndex index = state.records.groups.empty() ? 0 : state.records.groups.rbegin()->first + 1;
   for (const auto& [id, node] : state.nodes) {
     if (!node.report.is_spare()) index = std::max(index, node.report.group() + 1);
+    if (node.report.has_removed_group()) index = std::max(index, node.report.removed_group().group() + 1);
   }
   return index;
 }

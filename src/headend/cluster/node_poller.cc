@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kUnreachableIntervalCount = 2;
 constexpr Duration kObservationRetention = 1min;
+constexpr Duration kMaxRecordAge = 3s;
 constexpr double kRateSampleWeight = 0.2;
 
 void UpdateObservation(proto::NodeReport report, TimePoint now, NodeObservation& observation) {
@@ -113,7 +114,9 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   proto::PollNode poll;
   poll.set_node_id(std::to_underlying(id));
   const proto::NodeProperties* recorded_properties = state_.records.FindNode(id);
-  poll.set_needs_registration(recorded_properties == nullptr);
+  // Without etcd, this head-end cannot tell whether the node's record still exists there.
+  poll.set_needs_registration(recorded_properties == nullptr ||
+                              context_.runtime.loop.Now() - state_.last_read_time > kMaxRecordAge);
   if (recorded_properties != nullptr) poll.set_recorded_properties_hash(HashNodeProperties(*recorded_properties));
   if (reported_config != nullptr) poll.set_known_config_hash(HashGroupConfig(*reported_config));
   // A node must learn that it has left its previous group before it accepts another.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "base/time.h"
@@ -26,7 +27,8 @@ struct AdmissionOptions {
 
   void VisitFields(auto&& visit) {
     visit("utilization", utilization, 0.2, 1.0);
-    visit("reconstruction", reconstruction);
+    visit("reconstruction", reconstruction,
+          std::array{"default", "full_chain", "fixed_collector", "rotating_collector"});
     visit("look_ahead", look_ahead);
     visit("reconnect_grace_s", reconnect_grace);
     visit("max_pause_s", max_pause);

@@ -45,19 +45,23 @@ Task<> MarkerLog::LoadMarkers() {
   if (!file) co_return ForwardError(file);
   if (!file->is_intact) spdlog::warn("{} is torn or corrupt after {} records", kPath, file->records.size());
 
+  std::vector<proto::ReplicaMarker> batch;
   proto::ReplicaMarker marker;
   for (const std::string_view record : file->records) {
     if (!ParseMessage(AsBytes(record), marker)) continue;
     if (marker.has_stamp()) {
       stamp_ = marker.stamp();
-    } else {
-      markers_[GetReplicaId(marker)] = marker;
+      continue;
     }
+    batch.push_back(marker);
+    batch.back().clear_is_continued();
+    if (marker.is_continued()) continue;
+    for (proto::ReplicaMarker& loaded : std::exchange(batch, {})) markers_[GetReplicaId(loaded)] = std::move(loaded);
   }
   for (const auto& [id, loaded] : markers_) digest_ ^= HashMarker(loaded);
   record_count_ = file->records.size();
   file_length_ = bytes->size();
-  is_file_intact_ = file->is_intact;
+  is_file_intact_ = file->is_intact && batch.empty();
   // The previous process may have ended between an append and its sync.
   co_return co_await CallAsync(&Disk::SyncFile, disk_, kPath);
 }
@@ -106,7 +110,12 @@ void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
   if (IsTombstone(merged)) {  // It never expires, and a restore needs only the title's identity from it.
     merged.mutable_title()->mutable_renditions()->DeleteSubrange(0, merged.title().renditions_size());
   }
-  AppendRecord(merged.SerializeAsString(), unwritten_records_);
+  // A torn write must not leave the markers of only some renditions of a title.
+  if (last_unwritten_marker_) {
+    last_unwritten_marker_->set_is_continued(true);
+    AppendRecord(last_unwritten_marker_->SerializeAsString(), unwritten_records_);
+  }
+  last_unwritten_marker_ = merged;
   if (present_marker != nullptr) digest_ ^= HashMarker(*present_marker);
   digest_ ^= HashMarker(merged);
   markers_[GetReplicaId(marker)] = std::move(merged);
@@ -120,6 +129,9 @@ Task<> MarkerLog::SyncMarkers() {
 
 Task<> MarkerLog::WriteRecords(Completion<> done) {
   const auto lock = co_await write_lock_.Acquire();
+  if (const auto last_marker = std::exchange(last_unwritten_marker_, std::nullopt)) {
+    AppendRecord(last_marker->SerializeAsString(), unwritten_records_);
+  }
   const Buffer records = Buffer::CopyFrom(AsBytes(std::exchange(unwritten_records_, {})));
   Result<> written;
   if (!is_file_intact_ || record_count_ > (2 * markers_.size()) + kMinObsoleteRecordCount) {

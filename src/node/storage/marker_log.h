@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 #include "base/ids.h"
 #include "io/disk.h"
@@ -56,6 +57,7 @@ class MarkerLog {
   uint64_t digest_ = 0;
   proto::CatalogStamp stamp_;
   std::string unwritten_records_;
+  std::optional<proto::ReplicaMarker> last_unwritten_marker_;  // It ends the next write.
   size_t record_count_ = 0;
   uint64_t file_length_ = 0;
   bool is_file_intact_ = false;

@@ -87,6 +87,15 @@ TEST_F(MarkerLogTest, SyncedMarkersSurvivePowerLossAtAnyTime) {
   EXPECT_FALSE(synced_revisions.empty());
 }
 
+TEST_F(MarkerLogTest, TheMarkersOfOneWriteSurviveTogetherOrNotAtAll) {
+  for (uint64_t revision = 1; revision <= 300; ++revision) {
+    for (uint64_t id = 1; id <= 100; ++id) MergeMarker(id, revision);
+    RunTask(log_->SyncMarkers(), world_.random().DrawDuration(0ms, 6ms));
+    CyclePower();
+    for (uint64_t id = 2; id <= 100; ++id) ASSERT_EQ(GetRevision(id), GetRevision(1));
+  }
+}
+
 TEST_F(MarkerLogTest, AnUnreadableFileIsReplaced) {
   ASSERT_TRUE(RunTask(log_->SyncMarkers()));
   file_system_.MakeUnreadable("markers.log");
