@@ -23,6 +23,8 @@ RATE_KEYS = ("link_mbit", "downlink_mbit", "disk_mib_s")
 COLUMNS = {
     "stalled": "stalled_viewers",
     "last_stall": "last_underrun_s",
+    "stall_end": "last_stall_end_s",
+    "admitted_in_stall": "admissions_during_stalls",
     "viewers": "viewers_mean",
     "efficiency": "link_efficiency",
     "min_slack": "min_slack_s",

@@ -8,23 +8,36 @@ namespace {
 
 constexpr Duration kMinSampleInterval = 400ms;
 constexpr double kAveragingSeconds = 2;
+// A calibration blocks the loop for about 10 ms.
+constexpr Duration kMinCalibrationInterval = 5s;
+constexpr Duration kMaxCalibrationInterval = 10min;
 
 }  // namespace
 
 CpuMonitor::CpuMonitor(const CpuMeter& meter, TimePoint now) : meter_(meter), sample_time_(now) {
-  const CpuCalibration calibration = meter.Calibrate();
+  status_.set_seconds_per_byte(HUGE_VAL);
+  status_.set_seconds_per_message(HUGE_VAL);
+  status_.set_seconds_per_connection(HUGE_VAL);
+  Calibrate(now);
   sample_ = meter.TakeSample();
-  status_.set_seconds_per_byte(calibration.seconds_per_byte);
-  status_.set_seconds_per_message(calibration.seconds_per_message);
-  status_.set_seconds_per_connection(calibration.seconds_per_connection);
   status_.set_pool_id(sample_.pool_id);
   status_.set_pool_core_count(sample_.pool_core_count);
+}
+
+void CpuMonitor::Calibrate(TimePoint now) {
+  const CpuCalibration costs = meter_.Calibrate();
+  status_.set_seconds_per_byte(std::min<double>(status_.seconds_per_byte(), costs.seconds_per_byte));
+  status_.set_seconds_per_message(std::min<double>(status_.seconds_per_message(), costs.seconds_per_message));
+  status_.set_seconds_per_connection(std::min<double>(status_.seconds_per_connection(), costs.seconds_per_connection));
+  calibration_interval_ = std::clamp(2 * calibration_interval_, kMinCalibrationInterval, kMaxCalibrationInterval);
+  calibration_time_ = now + calibration_interval_;
 }
 
 const proto::CpuStatus& CpuMonitor::UpdateStatus(const proto::NodeStatus& node_status, TimePoint now) {
   if (now - sample_time_ < kMinSampleInterval) return status_;
   CpuSample sample = meter_.TakeSample();
   if (sample.threads.empty()) return status_;  // The process has no file descriptor left.
+  if (now >= calibration_time_) Calibrate(now);
   CpuSample previous = std::exchange(sample_, std::move(sample));
   const double elapsed_s = ToSeconds(now - std::exchange(sample_time_, now));
   const auto compute_average = [weight = 1 - std::exp(-elapsed_s / kAveragingSeconds)](double average, double value) {

@@ -151,6 +151,7 @@ void Channel::FlushOutput() {
 }
 
 void Channel::Close(const Error& error) {
+  if (!connection_) return;
   connection_.reset();
   output_queue_.clear();
   queued_byte_count_ = 0;

@@ -71,6 +71,9 @@ class Channel {
   // Runs `on_unblocked` once, when the queue is next empty. It replaces an earlier callback.
   void WaitUnblocked(Callback<> on_unblocked) { on_unblocked_ = std::move(on_unblocked); }
 
+  // Ends the connection, and tells the handler, which must be set. It does nothing if the channel is closed.
+  void Close(const Error& error);
+
   // When bytes last arrived, also of an incomplete frame.
   [[nodiscard]] TimePoint last_receive_time() const { return last_receive_time_; }
   // The payload bytes of the incomplete frame that have arrived.
@@ -84,7 +87,6 @@ class Channel {
   bool DispatchFrames(ByteSpan new_input);
   void QueueFrame(const google::protobuf::MessageLite& message, Buffer payload);
   void FlushOutput();
-  void Close(const Error& error);
 
   EventLoop& loop_;
   std::unique_ptr<Connection> connection_;

@@ -144,6 +144,11 @@ Result<std::string> KeyRing::Verify(std::string_view purpose, std::string_view s
   return std::move(parsed->payload);
 }
 
+uint32_t KeyRing::ReadKeyId(std::string_view signed_text) {
+  const auto parsed = ParseSignedText(signed_text);
+  return parsed ? parsed->key_id : 0;
+}
+
 Result<std::string> KeyRing::ReadUnverifiedPayload(std::string_view signed_text) {
   auto parsed = ParseSignedText(signed_text);
   if (!parsed) return ForwardError(parsed);

@@ -44,6 +44,8 @@ struct KeyRing {
                                            KeyScope credential_scope = KeyScope::kCluster) const;
   // Returns the payload without verification, for a holder that has no keys.
   static Result<std::string> ReadUnverifiedPayload(std::string_view signed_text);
+  // Returns the id of the key that `signed_text` names, without verification, or 0 if the text is malformed.
+  static uint32_t ReadKeyId(std::string_view signed_text);
 
   std::string cluster_id;
   uint32_t active_key_id = 0;

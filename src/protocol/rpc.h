@@ -24,7 +24,7 @@ struct RpcReply {
 // to one server arrive in order. Nothing is retried. Destruction drops the pending completions.
 class RpcClient {
  public:
-  // `get_token` is called for each new connection.
+  // `get_token` is called for each new connection, and about once a second while one is in use.
   static std::unique_ptr<RpcClient> Create(Runtime runtime, std::function<std::string()> get_token);
   virtual ~RpcClient() = default;
 
@@ -80,7 +80,7 @@ class RpcResponder {
   Sender send_;
 };
 
-// Serves methods to clients that present a valid token.
+// Serves methods to clients that present a valid token. A connection ends once its token's key is removed.
 class RpcServer {
  public:
   // `keys` must outlive the server.

@@ -21,11 +21,12 @@ class ServerLink final : public Channel::Handler {
  public:
   // `on_failed` must destroy the link.
   ServerLink(EventLoop& loop, std::string address, std::unique_ptr<Channel> channel, const Lifetime& client_lifetime,
-             Callback<> on_failed)
+             const std::function<std::string()>& get_token, Callback<> on_failed)
       : loop_(loop),
         address_(std::move(address)),
         channel_(std::move(channel)),
         client_lifetime_(client_lifetime),
+        get_token_(get_token),
         on_failed_(std::move(on_failed)),
         ping_timer_(loop.CreateTimer([this] { CheckLiveness(); })) {
     channel_->SetHandler(*this, kRpcLimits);
@@ -53,8 +54,16 @@ class ServerLink final : public Channel::Handler {
     Buffer payload;  // Of the reply; it may arrive in several responses.
   };
 
-  void SendRequest(uint64_t id, const google::protobuf::MessageLite& body, Buffer payload) {
+  proto::RpcRequest MakeRequest() {
     proto::RpcRequest request;
+    if (loop_.Now() < token_check_time_) return request;
+    token_check_time_ = loop_.Now() + kTokenCheckInterval;
+    if (std::string token = get_token_(); std::exchange(token_, token) != token) request.set_token(std::move(token));
+    return request;
+  }
+
+  void SendRequest(uint64_t id, const google::protobuf::MessageLite& body, Buffer payload) {
+    proto::RpcRequest request = MakeRequest();
     request.set_id(id);
     request.set_method(body.GetTypeName());
     body.SerializeToString(request.mutable_body());
@@ -72,7 +81,7 @@ class ServerLink final : public Channel::Handler {
     silent_time_ = has_received || has_written ? Duration::zero() : silent_time_ + kPingInterval;
     if (silent_time_ >= kSilenceTimeout) return OnClosed({ErrorCode::kUnavailable, "no response"});
     if (calls_.empty() && last_receive_time_ > last_send_time_) return;
-    channel_->Send(proto::RpcRequest());
+    channel_->Send(MakeRequest());
     ping_timer_->StartAfter(kPingInterval);
   }
 
@@ -120,6 +129,9 @@ class ServerLink final : public Channel::Handler {
   std::string address_;
   std::unique_ptr<Channel> channel_;
   const Lifetime& client_lifetime_;
+  const std::function<std::string()>& get_token_;
+  std::string token_ = get_token_();
+  TimePoint token_check_time_;
   Callback<> on_failed_;
   std::map<uint64_t, PendingCall> calls_;
   uint64_t last_call_id_ = 0;
@@ -159,7 +171,7 @@ class RpcClientImpl final : public RpcClient {
   ServerLink& GetLink(const std::string& address) {
     auto& link = links_[address];
     if (!link) {
-      link = std::make_unique<ServerLink>(runtime_.loop, address, OpenChannel(address, ""), lifetime_,
+      link = std::make_unique<ServerLink>(runtime_.loop, address, OpenChannel(address, ""), lifetime_, get_token_,
                                           [this, address] { links_.erase(address); });
     }
     return *link;

@@ -52,6 +52,10 @@ class RpcServerImpl final : public RpcServer {
       if (!role_) return HandleHello(message);
       proto::RpcRequest request;
       if (!ParseMessage(message, request)) return Reject({ErrorCode::kInvalidArgument, "malformed request"});
+      if (!request.token().empty() || channel_->last_receive_time() >= token_check_time_) {
+        if (const auto valid = Authenticate(request.token().empty() ? token_ : request.token()); !valid)
+          return Reject(valid.error());
+      }
       if (request.method().empty()) {  // Any queued output answers a ping as well.
         if (!channel_->IsBlocked()) channel_->Send(proto::RpcResponse());
         return;
@@ -78,20 +82,30 @@ class RpcServerImpl final : public RpcServer {
 
     void OnClosed(const Error& /*error*/) override { Destroy(); }
 
+    Result<> Authenticate(const std::string& token) {
+      const auto role = VerifyToken(server_.keys_, token);
+      if (!role) return ForwardError(role);
+      role_ = *role;
+      token_ = token;
+      token_check_time_ = channel_->last_receive_time() + kTokenCheckInterval;
+      return {};
+    }
+
     void HandleHello(ByteSpan message) {
       proto::RpcHello hello;
       if (!ParseMessage(message, hello)) return Reject({ErrorCode::kInvalidArgument, "malformed handshake"});
       if (const auto valid = CheckProtocolVersion(hello.protocol_version()); !valid) return Reject(valid.error());
-      const auto role = VerifyToken(server_.keys_, hello.token());
-      if (!role) return Reject(role.error());
-      role_ = *role;
+      if (const auto valid = Authenticate(hello.token()); !valid) return Reject(valid.error());
       channel_->MarkAuthenticated();
       handshake_timer_->Cancel();
       if (hello.service().empty()) return channel_->SetHandler(*this, kServerLimits);
 
-      if (const auto allowed = CheckRole(*role, Role::kServer); !allowed) return Reject(allowed.error());
+      if (const auto allowed = CheckRole(*role_, Role::kServer); !allowed) return Reject(allowed.error());
       const auto service = server_.services_.find(hello.service());
-      if (service != server_.services_.end()) service->second(std::move(channel_));
+      if (service != server_.services_.end()) {
+        server_.WatchChannel(*channel_, token_);
+        service->second(std::move(channel_));
+      }
       Destroy();
     }
 
@@ -120,6 +134,8 @@ class RpcServerImpl final : public RpcServer {
     std::unique_ptr<Channel> channel_;
     std::unique_ptr<Timer> handshake_timer_;
     std::optional<Role> role_;
+    std::string token_;
+    TimePoint token_check_time_;
     std::shared_ptr<bool> request_token_ = std::make_shared<bool>();  // Each pending request holds a copy.
     Lifetime lifetime_;
   };
@@ -128,6 +144,28 @@ class RpcServerImpl final : public RpcServer {
     Role required_role{};
     SerializedHandler handler;
   };
+
+  // A channel that a service owns.
+  struct ServiceChannel {
+    Channel* channel;
+    std::weak_ptr<void> lifetime_token;
+    std::string token;
+  };
+
+  void WatchChannel(Channel& channel, const std::string& token) {
+    service_channels_.push_back({&channel, channel.lifetime().GetToken(), token});
+    if (!channel_timer_->IsRunning()) channel_timer_->StartAfter(kTokenCheckInterval);
+  }
+
+  void CloseUnauthenticatedChannels() {
+    std::map<std::string, Result<Role>> roles;
+    for (const auto& [channel, lifetime_token, token] : std::exchange(service_channels_, {})) {
+      if (lifetime_token.expired()) continue;
+      if (!roles.contains(token)) roles.emplace(token, VerifyToken(keys_, token));
+      const Result<Role>& role = roles.at(token);
+      role ? WatchChannel(*channel, token) : channel->Close(role.error());
+    }
+  }
 
   void AddSerializedMethod(const std::string& method, Role required_role, SerializedHandler handler) override {
     methods_[method] = {required_role, std::move(handler)};
@@ -138,6 +176,8 @@ class RpcServerImpl final : public RpcServer {
   std::map<std::string, Method> methods_;
   std::map<std::string, Callback<std::unique_ptr<Channel>>> services_;
   std::map<uint64_t, ClientLink> clients_;
+  std::vector<ServiceChannel> service_channels_;
+  std::unique_ptr<Timer> channel_timer_ = runtime_.loop.CreateTimer([this] { CloseUnauthenticatedChannels(); });
   uint64_t last_client_id_ = 0;
   std::unique_ptr<Listener> listener_;
 };

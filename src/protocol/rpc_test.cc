@@ -87,6 +87,44 @@ TEST_F(RpcTest, LimitsThePendingRequestsOfAClient) {
   EXPECT_TRUE(Call(proto::Ticket()));
 }
 
+TEST_F(RpcTest, AConnectionOutlivesItsKeyOnlyWithANewToken) {
+  const auto rotate_key = [this](bool updates_token) {
+    const uint32_t old_key_id = std::exchange(keys_.active_key_id, keys_.AddKey());
+    if (updates_token) token_ = IssueToken(keys_, Role::kIngest);
+    keys_.keys.erase(old_key_id);
+    world_.RunFor(2s);
+  };
+  std::optional<Result<proto::Empty>> pending_result;
+  client_->Call<proto::Empty>("server:1", proto::Empty(), 60s, [&](auto result) { pending_result = result; });
+  world_.RunFor(100ms);
+  rotate_key(/*updates_token=*/true);
+  EXPECT_TRUE(Call(proto::Ticket()));
+  EXPECT_FALSE(pending_result);
+  rotate_key(/*updates_token=*/false);
+  ASSERT_TRUE(pending_result);
+  EXPECT_EQ(Call(proto::Ticket()).error().code, ErrorCode::kUnauthenticated);
+}
+
+TEST_F(RpcTest, ClosesAServicesChannelWhenItsKeyIsRemoved) {
+  struct ClosureRecorder : Channel::Handler {
+    void OnFrame(ByteSpan /*message*/, Buffer /*payload*/) override {}
+    void OnClosed(const Error& /*error*/) override { is_closed = true; }
+    bool is_closed = false;
+  } handler;
+  std::unique_ptr<Channel> accepted;
+  server_->AddChannelService("service", [&](std::unique_ptr<Channel> channel) {
+    accepted = std::move(channel);
+    accepted->SetHandler(handler, {});
+  });
+  token_ = IssueToken(keys_, Role::kServer);
+  const auto channel = client_->OpenChannel("server:1", "service");
+  world_.RunFor(5s);
+  EXPECT_FALSE(handler.is_closed);
+  keys_.keys.clear();
+  world_.RunFor(2s);
+  EXPECT_TRUE(handler.is_closed);
+}
+
 TEST_F(RpcTest, AssemblesInterleavedSlicesOfReplies) {
   std::vector<std::string> payloads;
   for (int index = 0; index < 2; ++index) {

@@ -8,6 +8,8 @@ namespace {
 
 // The least time between the release of a look-ahead unit and the deadline of the unit that it completes.
 constexpr Duration kMinLookAheadSlack = 1900ms;
+// What a unit of 2 s has on the slowest sufficient downlink.
+constexpr Duration kMinTransferSlack = 2s;
 
 }  // namespace
 
@@ -79,8 +81,22 @@ bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
   return ticket_.is_adaptive() && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
 }
 
+Duration UnitPlanner::GetEarlyStart(UnitIndex unit) const {
+  const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
+  const Duration duration = timeline_.GetDuration(unit);
+  if (duration <= kMinTransferSlack || unit == 0 || bytes_per_second == 0 || ticket_.is_adaptive() ||
+      schedule_.state() != proto::Schedule::PLAYING) {
+    return Duration::zero();
+  }
+  const Duration transfer_time = FromSeconds(std::min(ToSeconds(duration), get_length_(unit) / bytes_per_second));
+  // Units are released in order.
+  const Duration start_time =
+      std::max(timeline_.GetStartTime(unit) - kMinTransferSlack - transfer_time, timeline_.GetReleaseTime(unit - 1));
+  return std::max(timeline_.GetReleaseTime(unit) - start_time, Duration::zero());
+}
+
 Duration UnitPlanner::GetReleaseTime(UnitIndex unit) const {
-  const Duration release_time = timeline_.GetReleaseTime(unit);
+  const Duration release_time = timeline_.GetReleaseTime(unit) - GetEarlyStart(unit);
   if (unit < schedule_.postponed_unit() || schedule_.postponed_release_us() <= 0) return release_time;
   return std::max(release_time, std::min(Duration(schedule_.postponed_release_us()), GetDeadline(unit)));
 }

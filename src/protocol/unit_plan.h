@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -34,9 +35,13 @@ inline bool IsLookAheadEnabled(const proto::Schedule& schedule) {
 // schedule, so each unit has one sender without any coordination between nodes. It only refers to its arguments.
 class UnitPlanner {
  public:
-  UnitPlanner(const proto::Ticket& ticket, const StripeMap& map, const Timeline& timeline,
-              const proto::Schedule& schedule)
-      : ticket_(ticket), map_(map), timeline_(timeline), schedule_(schedule) {}
+  // Returns the length of a unit, or 0 if that is not known.
+  using LengthGetter = std::function<uint32_t(UnitIndex)>;
+
+  UnitPlanner(
+      const proto::Ticket& ticket, const StripeMap& map, const Timeline& timeline, const proto::Schedule& schedule,
+      LengthGetter get_length = [](UnitIndex) { return 0U; })
+      : ticket_(ticket), map_(map), timeline_(timeline), schedule_(schedule), get_length_(std::move(get_length)) {}
 
   // Returns the plan that applies while the schedule has no request for `unit`.
   [[nodiscard]] UnitPlan PlanUnit(UnitIndex unit) const;
@@ -54,7 +59,10 @@ class UnitPlanner {
   [[nodiscard]] Duration GetDeadline(UnitIndex unit) const;
   // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
   [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;
-  // Returns the playhead from which `unit` fits in the buffer and is not postponed.
+  // Returns how long before `unit` fits in the buffer its transfer begins. A long unit on a slow downlink needs that in
+  // order to survive a failover. Until it fits, its sender sends only what the downlink carries in this time.
+  [[nodiscard]] Duration GetEarlyStart(UnitIndex unit) const;
+  // Returns the playhead from which the transfer of `unit` may begin.
   [[nodiscard]] Duration GetReleaseTime(UnitIndex unit) const;
   // Returns how far the playhead must advance from `playhead` until `unit` may be sent: zero or less if it may be sent
   // now, and Duration::max() if that needs a new schedule.
@@ -70,6 +78,7 @@ class UnitPlanner {
   const StripeMap& map_;
   const Timeline& timeline_;
   const proto::Schedule& schedule_;
+  LengthGetter get_length_;
 };
 
 }  // namespace stripecast

@@ -67,9 +67,9 @@ def test_blocked_pipe_pauses_playback(cluster: LocalCluster, make_film: MakeFilm
     film = make_film(duration_s=12)
     cluster.run("ingest", film, "--title", "film")
     playback = cluster.play("film", output="-")
-    playback.wait_for_unit(1)
-    time.sleep(5)
-    assert playback.unit_indexes == [0, 1]
+    playback.wait_for_unit(0)
+    time.sleep(7)
+    assert playback.unit_indexes == [0]
     assert cluster.run_json("streams", "lookup", playback.stream_id)["state"] == "paused"
 
     assert playback.process.stdout and playback.process.stdout.read() == film.read_bytes()
@@ -81,7 +81,8 @@ def test_ends_and_releases_its_reservation_when_the_output_fails_or_on_a_signal(
 ) -> None:
     cluster.run("ingest", make_film(), "--title", "film")
     blocked, closed, full = (cluster.play("film", output=output) for output in ("-", "-", "/dev/full"))
-    blocked.wait_for_unit(1)
+    blocked.wait_for_unit(0)
+    time.sleep(2.5)  # Until the stream has paused.
     blocked.process.send_signal(signal.SIGINT)
     assert closed.process.stdout
     closed.process.stdout.close()

@@ -11,6 +11,8 @@ from tools.simulate_scenario import NetworkConditions, choose_scale, simulate_sc
 RUNS = {
     "link_shortfall": NetworkConditions(silent_drops=True),
     "cpu_shortfall": NetworkConditions(),
+    "shortfall_with_arrivals": NetworkConditions(),
+    "faults/seek_loops": NetworkConditions(),
     "faults/congested_viewers": NetworkConditions(),
     "faults/dead_and_throttled_node": NetworkConditions(silent_drops=True),
     "faults/overload_group_size_4": NetworkConditions(max_round_trip_ms=150, loss_percent=0.5),

@@ -98,6 +98,20 @@ def test_late_unit_is_a_stall_although_the_viewer_reports_none() -> None:
 
 
 @pytest.mark.parametrize(
+    "group, admission_s, expected_count", [(0, 4.5, 0), (0, 6, 1), (1, 6, 0), (0, 9.5, 0)], ids=str
+)
+def test_admission_during_a_stall_is_counted(group: int, admission_s: float, expected_count: int) -> None:
+    events = replace_event(make_start(1), format_receive(12), [(8, format_receive(12))])
+    events += [(2.1, "play 11"), (9, "play 12"), (10, "close")]
+    scenario = parse_scenario(SCENARIO)
+    context = CheckContext(Library(LIBRARY), Window.from_scenario(scenario), Observations())
+    check_history(format_history(events), context)
+    other_events = [(admission_s, text) for text in ("request 0 10 0", f"admitted 2 {group} 10", "close")]
+    report = build_report(scenario, check_history(format_history(other_events), context), Observations())
+    assert (report["last_stall_end_s"], report["admissions_during_stalls"]) == (9, expected_count)
+
+
+@pytest.mark.parametrize(
     "events",
     [
         pytest.param(make_start(2), id="silent until the end"),

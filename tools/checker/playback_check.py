@@ -53,6 +53,8 @@ class PlaybackCheck:
         self._clock_samples = [(self._time, self._playhead)]
         self._is_running = False
         self._missed_deadline: float | None = None
+        self._stall_start: float | None = None
+        self.stall_periods: list[tuple[float, float]] = []
         self.is_paused = False
         self.has_first_frame = False
 
@@ -63,7 +65,7 @@ class PlaybackCheck:
             if excess > 0 and self._next_received < self._unit_count:
                 self._is_running = False
                 self._playhead -= excess
-                self._missed_deadline = time - excess
+                self._missed_deadline = self._stall_start = time - excess
                 self._context.tally.record_maximum("last_underrun_s", self._missed_deadline)
                 self.report_stall(time - excess, f"unit {self._next_received} missed its deadline")
             elif self._playhead > self._next_played * self._unit_s + MAX_PLAY_DELAY_S:
@@ -103,6 +105,7 @@ class PlaybackCheck:
             self._context.tally.record_maximum("max_play_delay_s", delay_s)
         else:
             self._is_running = True
+            self.end_stall()
             self._playhead = unit * self._unit_s
         if not self.has_first_frame:
             self.has_first_frame = True
@@ -119,8 +122,15 @@ class PlaybackCheck:
         if self._waits is not None:
             self._report(time, "stalled_viewers", description)
 
+    def end_stall(self) -> None:
+        """Call when the viewer stops waiting for its next unit."""
+        if self._stall_start is not None and self._waits is not None:
+            self.stall_periods.append((self._stall_start, self._time))
+        self._stall_start = None
+
     def finish(self) -> None:
         """Counts an unfinished wait or stall up to now, and deducts the unplayed part of the current unit."""
+        self.end_stall()
         if not self.has_first_frame:
             self._record_wait()
         if self._missed_deadline is not None:

@@ -1,6 +1,7 @@
 """Computes the report from a tally and the runner's observations, and applies the scenario's expectations."""
 
 import math
+from collections import Counter
 from typing import Any
 
 from tools.checker.growth import compute_growth
@@ -24,6 +25,8 @@ MIN_SERVED_SHARE = 0.25
 FULL_CHAIN_EFFICIENCY = 0.45
 # What the CPU of any host that can run a scenario carries.
 MIN_HOST_MBIT, MIN_HOST_VIEWER_COUNT = 2000, 1000
+# The time in which a stall reaches the head-end, by way of a node's status.
+STALL_REPORT_S = 1.0
 
 
 def get_percentile(values: list[float], percent: float) -> float | None:
@@ -33,6 +36,20 @@ def get_percentile(values: list[float], percent: float) -> float | None:
 
 def compute_ratio(numerator: float, denominator: float | None) -> float | None:
     return numerator / denominator if denominator else None
+
+
+def count_admissions_during_stalls(tally: Tally) -> int:
+    """Counts the new streams of a group in which a viewer had been stalled for STALL_REPORT_S or more."""
+    changes = [(time, group, 0) for group, time in tally.admission_times]
+    for group, start, end in tally.stall_periods:
+        if start + STALL_REPORT_S < end:
+            changes += [(start + STALL_REPORT_S, group, 1), (end, group, -1)]
+    stalled_counts: Counter[int] = Counter()
+    admission_count = 0
+    for _, group, change in sorted(changes):
+        stalled_counts[group] += change
+        admission_count += change == 0 and stalled_counts[group] > 0
+    return admission_count
 
 
 def compute_figures(scenario: Scenario, tally: Tally, observations: Observations) -> Figures:
@@ -52,6 +69,8 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "unexcused_stalled_viewers": len(set(list_viewers("unexcused_stalled_viewers"))),
         "stalled_viewers_at_end": len(list_viewers("stalled_viewers_at_end")),
         "last_underrun_s": tally.maximums.get("last_underrun_s", 0),
+        "last_stall_end_s": max((end for _, _, end in tally.stall_periods), default=0),
+        "admissions_during_stalls": count_admissions_during_stalls(tally),
         "played_units": tally.played_unit_count,
         "viewers_mean": compute_ratio(tally.sums["watched_us"] / 1e6, window.end - window.start),
         "refusal_count": tally.sums["refusals"],

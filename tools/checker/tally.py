@@ -28,6 +28,9 @@ class Tally:
     series: Counter[tuple[int, str]] = field(default_factory=Counter)
     slack_histogram: Counter[tuple[int, int]] = field(default_factory=Counter)
     played_unit_count: int = 0
+    # (group, start, end) of each underrun of a viewer that is not slow, and (group, time) of each new stream.
+    stall_periods: list[tuple[int, float, float]] = field(default_factory=list)
+    admission_times: list[tuple[int, float]] = field(default_factory=list)
 
     # The rest covers the measurement window.
     sums: Counter[str] = field(default_factory=Counter)
@@ -47,6 +50,8 @@ class Tally:
         self.series.update(other.series)
         self.slack_histogram.update(other.slack_histogram)
         self.played_unit_count += other.played_unit_count
+        self.stall_periods += other.stall_periods
+        self.admission_times += other.admission_times
         self.sums.update(other.sums)
         for key, value in other.maximums.items():
             self.record_maximum(key, value)

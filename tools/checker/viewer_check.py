@@ -65,6 +65,7 @@ class ViewerCheck:
             self._report(self._time, report_key, f"starts at unit {unit}, expected {sorted(self._allowed_first_units)}")
         if not self._is_resuming:
             self._context.add_count(self._time, "new_streams")
+            self._context.tally.admission_times.append((int(group), self._time))
         self._group = int(group)
         self._is_resuming = False
         self._positions = []
@@ -87,11 +88,12 @@ class ViewerCheck:
             self._context.add_count(self._time, "viewer_change")
 
     def handle_seek(self, unit: str) -> None:
-        self._get_playback().finish()
+        self._finish_playback()
         self._start_playback(int(unit), self._time, self._context.tally.seek_waits)
 
     def handle_pause(self) -> None:
         self._get_playback().is_paused = True
+        self._get_playback().end_stall()
 
     def handle_unpause(self) -> None:
         self._get_playback().is_paused = False
@@ -133,7 +135,7 @@ class ViewerCheck:
     def handle_close(self) -> None:
         self._end_headend_wait()
         if self._playback:
-            self._playback.finish()
+            self._finish_playback()
             self._playback = None
         if self._watching_since is not None:
             window = self._context.window
@@ -146,6 +148,11 @@ class ViewerCheck:
         if not self._playback:
             raise ValueError(f"viewer {self._viewer} has a playback event without an admission")
         return self._playback
+
+    def _finish_playback(self) -> None:
+        playback = self._get_playback()
+        playback.finish()
+        self._context.tally.stall_periods += [(self._group, *period) for period in playback.stall_periods]
 
     def _start_playback(self, unit: int, wait_start: float, waits: list[float]) -> None:
         self._positions.append((self._time, unit))

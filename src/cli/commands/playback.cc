@@ -12,11 +12,15 @@ Playback::Playback(Runtime runtime, const StreamGrant& grant, GrantRenewer renew
       done_(std::move(done)),
       viewer_(Viewer::Start(runtime, grant, std::move(renew_grant), {}, *this)) {
   next_batch_.emplace_back();  // An empty write opens the output.
-  QueueBatch();
+  WriteBatch();
 }
 
 Playback::~Playback() {
   if (viewer_) viewer_->Close();
+}
+
+void Playback::OnUnitDue() {
+  if (is_writing_) viewer_->Pause();
 }
 
 void Playback::OnUnitPlaying(const ReceivedUnit& unit) {
@@ -25,21 +29,16 @@ void Playback::OnUnitPlaying(const ReceivedUnit& unit) {
   }
   next_batch_.push_back(unit.data);
   if (unit.is_pre_roll) return;
-  QueueBatch();
+  WriteBatch();
   on_event_({{"event", "unit"}, {"index", unit.index}});
 }
 
 void Playback::OnStall(UnitIndex /*unit*/) { on_event_({{"event", "stall"}}); }
 
-void Playback::QueueBatch() {
-  batches_.push_back(std::exchange(next_batch_, {}));
-  if (batches_.size() == 1) return WriteFirstBatch();
-  if (!std::exchange(is_paused_, true)) viewer_->Pause();
-}
-
-void Playback::WriteFirstBatch() {
+void Playback::WriteBatch() {
+  is_writing_ = true;
   auto result = std::make_shared<Result<>>();
-  auto write_batch = [result, output = output_, batch = std::move(batches_.front())] {
+  auto write_batch = [result, output = output_, batch = std::exchange(next_batch_, {})] {
     *result = CatchError([&] {
       for (const Buffer& buffer : batch) output->Write(buffer.span());
     });
@@ -48,17 +47,15 @@ void Playback::WriteFirstBatch() {
 }
 
 void Playback::HandleWriteResult(Result<> result) {
-  if (!result) return done_(std::move(result));  // The failed batch stays, so nothing is written after it.
-  batches_.pop_front();
-  if (!batches_.empty()) WriteFirstBatch();
-  if (!viewer_ && batches_.empty()) return done_(stream_result_);
-  if (viewer_ && batches_.size() <= 1 && std::exchange(is_paused_, false)) viewer_->Unpause();
+  if (!result) return done_(std::move(result));  // is_writing_ stays set, so nothing is written after the failure.
+  is_writing_ = false;
+  viewer_ ? viewer_->Unpause() : done_(stream_result_);
 }
 
 void Playback::EndStream(Result<> result) {
   stream_result_ = std::move(result);
   viewer_.reset();
-  if (batches_.empty()) done_(stream_result_);
+  if (!is_writing_) done_(stream_result_);
 }
 
 }  // namespace stripecast

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,8 +10,8 @@
 
 namespace stripecast {
 
-// Plays one stream into an OutputStream. Each unit is written, on a worker, as it starts to play. If the previous unit
-// is not written by then, the stream pauses until it is, so a blocked reader costs neither a stall nor memory.
+// Plays one stream into an OutputStream. Each unit is written, on a worker, as it starts to play. The stream pauses
+// until the previous unit is written, so a blocked reader costs neither a stall nor memory, and a resume skips nothing.
 // Destruction closes the stream and keeps its position.
 class Playback final : private ViewerObserver {
  public:
@@ -24,13 +23,13 @@ class Playback final : private ViewerObserver {
   ~Playback() override;
 
  private:
+  void OnUnitDue() override;
   void OnUnitPlaying(const ReceivedUnit& unit) override;
   void OnStall(UnitIndex unit) override;
   void OnEnded() override { EndStream({}); }
   void OnError(const Error& error) override { EndStream(std::unexpected(error)); }
 
-  void QueueBatch();
-  void WriteFirstBatch();
+  void WriteBatch();
   void HandleWriteResult(Result<> result);
   void EndStream(Result<> result);
 
@@ -38,10 +37,9 @@ class Playback final : private ViewerObserver {
   std::shared_ptr<OutputStream> output_;
   EventHandler on_event_;
   Completion<> done_;
-  std::vector<Buffer> next_batch_;           // A unit with its init segment and pre-roll.
-  std::deque<std::vector<Buffer>> batches_;  // The first one is being written.
+  std::vector<Buffer> next_batch_;  // A unit with its init segment and pre-roll.
+  bool is_writing_ = false;
   bool has_started_ = false;
-  bool is_paused_ = false;
   Result<> stream_result_;
   std::unique_ptr<Viewer> viewer_;  // Null after the end of the stream.
   Lifetime lifetime_;

@@ -19,8 +19,9 @@ struct MissingUnit {
   UnitIndex index = 0;
   size_t missing_length = 0;
   bool has_begun = false;
-  bool is_withheld = false;  // It is requested only when the units before it are almost complete.
-  Duration transfer_time{};  // Of missing_length, on the whole downlink.
+  bool is_withheld = false;      // It is requested only when the units before it are almost complete.
+  Duration transfer_time{};      // Of missing_length, on the whole downlink.
+  Duration max_transfer_time{};  // The same, unless the measured bytes may all have been part of a burst.
   Duration time_to_release{};
   Duration time_to_deadline{};
 };

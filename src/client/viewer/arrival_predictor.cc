@@ -11,11 +11,9 @@ constexpr double kInitialTransferTimeRatio = 2;
 
 void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now) {
   transfer_starts_[sender] = {std::min(state_.GetReleaseTime(first_slice.unit()), now), now, CountPayloadBytes()};
-  unit_lengths_.erase(unit_lengths_.begin(), unit_lengths_.lower_bound(assembler_.next_unit()));
-  UnitIndex unit = first_slice.unit();
-  unit_lengths_[unit] = first_slice.unit_length();
-  for (const uint32_t length : first_slice.following_unit_lengths()) unit_lengths_[++unit] = length;
-  for (const auto& [index, length] : unit_lengths_) max_unit_length_ = std::max(max_unit_length_, length);
+  max_unit_length_ = std::max(max_unit_length_, first_slice.unit_length());
+  for (const uint32_t length : first_slice.following_unit_lengths())
+    max_unit_length_ = std::max(max_unit_length_, length);
 }
 
 void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
@@ -47,12 +45,17 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
         .time_to_deadline = state_.planner().GetDeadline(index) - playhead});
     if (unit.time_to_release > Duration::zero()) ++unreleased_count;
 
-    const auto entry = unit_lengths_.find(index);
-    if (entry == unit_lengths_.end() || entry->second <= assembler_.GetReceivedLength(index)) continue;
-    const double initial_rate = entry->second / (kInitialTransferTimeRatio * ToSeconds(timeline.GetDuration(index)));
-    unit.missing_length = entry->second - assembler_.GetReceivedLength(index);
-    unit.transfer_time = FromSeconds(static_cast<double>(unit.missing_length) /
-                                     (GetDownlinkRate() > 0 ? GetDownlinkRate() : initial_rate));
+    const uint32_t length = state_.GetUnitLength(index);
+    if (length <= assembler_.GetReceivedLength(index)) continue;
+    unit.missing_length = length - assembler_.GetReceivedLength(index);
+    const auto missing_length = static_cast<double>(unit.missing_length);
+    const double real_time_s = ToSeconds(timeline.GetDuration(index)) * missing_length / length;
+    const double measured_s =
+        GetDownlinkRate() > 0 ? missing_length / GetDownlinkRate() : kInitialTransferTimeRatio * real_time_s;
+    // The slowest sufficient downlink carries a unit in real time.
+    const double cautious_s = std::max(measured_s, real_time_s);
+    unit.transfer_time = FromSeconds(downlink_.CanPredict(length) ? measured_s : cautious_s);
+    unit.max_transfer_time = downlink_.is_conclusive() ? unit.transfer_time : FromSeconds(cautious_s);
   }
   return units;
 }

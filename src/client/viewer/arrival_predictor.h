@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "client/viewer/arrival_model.h"
@@ -11,8 +10,7 @@
 
 namespace stripecast {
 
-// Collects the inputs of arrival_model.h: the downlink's rate, the lengths of the next units, and what has arrived of
-// them. Not thread-safe.
+// Collects the inputs of arrival_model.h: the downlink's rate, and what has arrived of the next units. Not thread-safe.
 class ArrivalPredictor {
  public:
   // The referents must outlive the predictor. See SessionOptions for `silence_timeout`.
@@ -48,7 +46,6 @@ class ArrivalPredictor {
   Duration silence_timeout_;
   DownlinkEstimator downlink_;
   std::array<TransferStart, kMaxGroupSize> transfer_starts_;
-  std::map<UnitIndex, uint32_t> unit_lengths_;
   uint32_t max_unit_length_ = 0;
 };
 

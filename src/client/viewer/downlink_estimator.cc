@@ -8,28 +8,51 @@ namespace {
 
 // A TLS record or a shaper's burst arrives at once, so the time of a transfer's first bytes is unknown.
 constexpr double kBurstLength = 16384;
+// Samples of this length exceed the bursts of common shapers.
+constexpr double kConclusiveLength = 1e6;
+// A sample predicts transfers up to this multiple of its length.
+constexpr double kMaxExtrapolation = 2;
+
+bool IsSufficient(double measured_length, double length) {
+  return measured_length >= std::min(kConclusiveLength, length / kMaxExtrapolation);
+}
 
 }  // namespace
 
 void DownlinkEstimator::AddSample(size_t byte_count, Duration receive_time, Duration response_time) {
   const auto length = static_cast<double>(byte_count);
+  const bool was_conclusive = is_conclusive_;
+  is_conclusive_ =
+      was_conclusive || ++transfer_count_ >= samples_.size() || kMaxExtrapolation * length >= kConclusiveLength;
   double seconds = ToSeconds(std::max({response_time, receive_time, 1us}));
   if (length < 2 * kBurstLength) {
-    bytes_per_second_ = std::max(bytes_per_second_, length / seconds);  // It gives only a lower bound.
+    if (sample_count_ > 0) return;
+    bytes_per_second_ = std::max(bytes_per_second_, length / seconds);  // Its time is mostly the wait for the sender.
+    measured_byte_count_ = std::max(measured_byte_count_, length);
     return;
   }
   seconds = std::min(seconds, ToSeconds(std::max(receive_time, 1us)) * length / (length - kBurstLength));
+  // The first transfer finds a shaper's bucket full.
+  if (transfer_count_ == 2 && !was_conclusive) sample_count_ = 0;
   samples_[sample_count_++ % samples_.size()] = {length, seconds};
   const auto samples = std::span(samples_).first(std::min(sample_count_, samples_.size()));
   const Sample& slowest =
       *std::ranges::min_element(samples, {}, [](const Sample& sample) { return sample.byte_count / sample.seconds; });
   Sample total;
   for (const Sample& sample : samples) {
-    if (&sample == &slowest && samples.size() > 1) continue;
+    if (&sample == &slowest) continue;
     total.byte_count += sample.byte_count;
     total.seconds += sample.seconds;
   }
+  if (!IsSufficient(total.byte_count, slowest.byte_count)) {
+    total = {total.byte_count + slowest.byte_count, total.seconds + slowest.seconds};
+  }
   bytes_per_second_ = total.byte_count / total.seconds;
+  measured_byte_count_ = total.byte_count;
+}
+
+bool DownlinkEstimator::CanPredict(size_t length) const {
+  return IsSufficient(measured_byte_count_, static_cast<double>(length));
 }
 
 }  // namespace stripecast

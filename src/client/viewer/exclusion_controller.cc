@@ -39,7 +39,7 @@ void ExclusionController::Update() {
   if (slot) {
     requester_.ExcludeSlot(*slot);
     // A node that does not receive its exclusion would keep sending, so it must answer or lose its connection.
-    if (!HasSlot(links.failed_slots(), *slot)) links.Probe(*slot, session_.reporter.MakeReport());
+    if (!HasSlot(links.failed_slots(), *slot)) links.Fence(*slot, session_.reporter.MakeReport());
   } else {
     session_.state.EndExclusion(now);
     session_.reporter.QueueForAll();

@@ -1,21 +1,60 @@
 #include "client/viewer/grant_renewal.h"
 
+#include "protocol/key_ring.h"
+
 namespace stripecast {
 namespace {
 
 constexpr Duration kUrgentInterval = 1s;
 constexpr Duration kNormalInterval = 15s;
+// Half of a ticket's lifetime. The viewer's wall clock may be wrong, so the ticket's expiry is of no use.
+constexpr Duration kRefreshDelay = 6h;
+// Spreads the renewals of all viewers after the activation of a key.
+constexpr Duration kMaxRotationDelay = 8s;
 
 }  // namespace
 
+GrantRenewal::GrantRenewal(EventLoop& loop, std::string ticket, GrantRenewer renew_grant,
+                           Callback<Result<StreamGrant>> on_result, std::function<bool()> is_active)
+    : loop_(loop),
+      renew_grant_(std::move(renew_grant)),
+      on_result_(std::move(on_result)),
+      is_active_(std::move(is_active)),
+      timer_(loop.CreateTimer([this] { RenewIfOutdated(); })) {
+  SetTicket(std::move(ticket));
+  timer_->StartAt(refresh_time_);
+}
+
+void GrantRenewal::SetTicket(std::string ticket) {
+  ticket_ = std::move(ticket);
+  refresh_time_ = loop_.Now() + kRefreshDelay;
+}
+
+void GrantRenewal::SetActiveKey(std::optional<uint32_t> key_id) {
+  if (!key_id || std::exchange(active_key_id_, key_id) == key_id || key_id == KeyRing::ReadKeyId(ticket_)) return;
+  timer_->StartAfter(Duration(loop_.GenerateRandom() % kMaxRotationDelay.count()));
+}
+
+void GrantRenewal::RenewIfOutdated() {
+  const bool has_old_key = active_key_id_ && active_key_id_ != KeyRing::ReadKeyId(ticket_);
+  if (!has_old_key && loop_.Now() < refresh_time_) return timer_->StartAt(refresh_time_);
+  timer_->StartAfter(kUrgentInterval);
+  if (is_active_()) StartRenewal(kNormalInterval);
+}
+
 void GrantRenewal::RequestRenewal(bool is_urgent) {
-  const TimePoint earliest_time = completion_time_ + (is_urgent ? kUrgentInterval : kNormalInterval);
-  if (!renew_grant_ || is_running_ || loop_.Now() < earliest_time) return;
+  StartRenewal(is_urgent ? kUrgentInterval : kNormalInterval);
+  is_requested_ = true;
+}
+
+void GrantRenewal::StartRenewal(Duration min_interval) {
+  if (!renew_grant_ || is_running_ || loop_.Now() < completion_time_ + min_interval) return;
   is_running_ = true;
+  is_requested_ = false;
   renew_grant_(ticket_, lifetime_.Bind([this](Result<StreamGrant> grant) {
     is_running_ = false;
     completion_time_ = loop_.Now();
-    if (grant) ticket_ = grant->ticket;
+    if (grant) SetTicket(grant->ticket);
     if (grant || grant.error().code == ErrorCode::kPermissionDenied || grant.error().code == ErrorCode::kNotFound) {
       on_result_(std::move(grant));
     }

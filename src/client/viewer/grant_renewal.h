@@ -1,35 +1,47 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "client/viewer/stream_grant.h"
 #include "io/event_loop.h"
 
 namespace stripecast {
 
-// Holds a stream's signed ticket and renews it on request, one call at a time. Calls are spaced apart,
-// so that one node which rejects every ticket does not overload the head-ends. Not thread-safe.
+// Holds a stream's signed ticket and renews it, one call at a time: on request, and well before nodes would reject it,
+// so that a reconnection never needs a head-end. Calls are spaced apart, so that one node which rejects every ticket
+// does not overload the head-ends. Not thread-safe.
 class GrantRenewal {
  public:
-  // `on_result` receives each new grant, or the error that ends the stream.
-  GrantRenewal(EventLoop& loop, std::string ticket, GrantRenewer renew_grant, Callback<Result<StreamGrant>> on_result)
-      : loop_(loop),
-        ticket_(std::move(ticket)),
-        renew_grant_(std::move(renew_grant)),
-        on_result_(std::move(on_result)) {}
+  // `on_result` receives each new grant, or the error that ends the stream. No renewal starts without a request while
+  // `is_active` returns false.
+  GrantRenewal(EventLoop& loop, std::string ticket, GrantRenewer renew_grant, Callback<Result<StreamGrant>> on_result,
+               std::function<bool()> is_active);
 
+  // States which key the nodes have reported as the one that signs.
+  void SetActiveKey(std::optional<uint32_t> key_id);
   // Starts a renewal unless one is running or was tried recently. `is_urgent` means that playback depends on it.
   void RequestRenewal(bool is_urgent);
 
   [[nodiscard]] const std::string& ticket() const { return ticket_; }
-  [[nodiscard]] bool is_running() const { return is_running_; }
+  // Returns whether a renewal is running that RequestRenewal has asked for.
+  [[nodiscard]] bool is_running() const { return is_running_ && is_requested_; }
 
  private:
+  void SetTicket(std::string ticket);
+  void RenewIfOutdated();
+  void StartRenewal(Duration min_interval);
+
   EventLoop& loop_;
   std::string ticket_;
   GrantRenewer renew_grant_;
   Callback<Result<StreamGrant>> on_result_;
+  std::function<bool()> is_active_;
+  std::optional<uint32_t> active_key_id_;
+  TimePoint refresh_time_;  // When half of the ticket's lifetime has passed.
+  std::unique_ptr<Timer> timer_;
   bool is_running_ = false;
+  bool is_requested_ = false;
   TimePoint completion_time_ = TimePoint::min();
   Lifetime lifetime_;
 };

@@ -115,7 +115,10 @@ void GroupLinks::UpdateConfig(const proto::GroupConfig& config) {
     const std::string& address = config.slots(static_cast<int>(link.slot)).viewer_address();
     // Within one version, nodes may disagree on the address of a peer that restarted or whose disk was copied.
     const bool is_outvoted = 2 * std::popcount(link.dissenting_slots) >= config.slots_size();
-    if (address == link.address || (!is_newer && !is_outvoted && link.state == LinkState::kSubscribed)) continue;
+    const int dissent_count = std::popcount(GetSubscribedSlots() & link.dissenting_slots);
+    const bool is_confirmed =
+        link.state == LinkState::kSubscribed || std::popcount(GetSubscribedSlots()) > 2 * dissent_count;
+    if (address == link.address || (!is_newer && !is_outvoted && is_confirmed)) continue;
     link.dissenting_slots = 0;
     link.address = address;
     link.backoff = {};
@@ -170,8 +173,15 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   }
   if (!link.channel || link.probe_time) return;
   link.probe_time = now;
+  link.is_fenced = false;
   report.set_is_probe(true);
   link.channel->Send(report);
+  StartTimer();
+}
+
+void GroupLinks::Fence(SlotIndex slot, proto::ViewerMessage report) {
+  Probe(slot, std::move(report));
+  links_[slot].is_fenced = true;
   StartTimer();
 }
 
@@ -205,6 +215,7 @@ void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
 
 void GroupLinks::HandleView(Link& link, const proto::GroupView& view) {
   link.suspected_slots = view.suspected_slots();
+  link.active_key_id = view.active_key_id();
   UpdateSuspectedSlots();
   if (view.config().version() < config_version_ || std::cmp_not_equal(view.config().slots_size(), links_.size()))
     return;
@@ -215,6 +226,21 @@ void GroupLinks::HandleView(Link& link, const proto::GroupView& view) {
     }
   }
   UpdateConfig(view.config());
+}
+
+SlotMask GroupLinks::GetSubscribedSlots() const {
+  SlotMask slots = 0;
+  for (const Link& link : links_) slots |= link.state == LinkState::kSubscribed ? GetSlotBit(link.slot) : 0;
+  return slots;
+}
+
+std::optional<uint32_t> GroupLinks::FindActiveKey() const {
+  for (const Link& link : links_) {
+    if (link.active_key_id != 0 &&
+        2 * std::ranges::count(links_, link.active_key_id, &Link::active_key_id) > std::ssize(links_))
+      return link.active_key_id;
+  }
+  return std::nullopt;
 }
 
 void GroupLinks::UpdateSuspectedSlots() {
@@ -232,8 +258,8 @@ void GroupLinks::UpdateSuspectedSlots() {
 TimePoint GroupLinks::GetActionTime(const Link& link) const {
   if (link.state == LinkState::kSubscribed) {
     if (!link.probe_time) return TimePoint::max();
-    // An answer may wait behind data, but that of a suspected node is of no use.
-    if (HasSlot(suspected_slots_, link.slot)) return *link.probe_time + kAnswerTimeout;
+    // An answer may wait behind data, but the data of a suspected or excluded node is of no use.
+    if (link.is_fenced || HasSlot(suspected_slots_, link.slot)) return *link.probe_time + kAnswerTimeout;
     return std::max(*link.probe_time, link.channel->last_receive_time()) + kAnswerTimeout;
   }
   if (HasSlot(deferred_slots_, link.slot)) return deferral_end_time_;

@@ -47,7 +47,7 @@ class GroupLinks {
   void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots);
   // Ends that delay for `slots`.
   void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
-  // Adopts the addresses of `config` unless it is outdated.
+  // Adopts the addresses of `config` unless it is outdated, or more nodes have confirmed the present ones.
   void UpdateConfig(const proto::GroupConfig& config);
   // Replaces a working connection, which drops the data on its way. The slot fails only if the new one does.
   void Reconnect(SlotIndex slot);
@@ -63,9 +63,12 @@ class GroupLinks {
   // Sends `report` as a probe, unless one is unanswered. It connects first if the backoff allows that. A connection
   // that stays silent fails.
   void Probe(SlotIndex slot, proto::ViewerMessage report);
+  // Like Probe, for a `report` that excludes the slot. Data that arrives before the answer does not extend its timeout.
+  void Fence(SlotIndex slot, proto::ViewerMessage report);
 
   [[nodiscard]] uint32_t group_size() const { return static_cast<uint32_t>(links_.size()); }
-  [[nodiscard]] uint64_t config_version() const { return config_version_; }
+  // Returns the id of the key that signs tickets, if a majority of the group has reported the same.
+  [[nodiscard]] std::optional<uint32_t> FindActiveKey() const;
   // The duration of the fastest subscription so far.
   [[nodiscard]] Duration handshake_time() const { return handshake_time_; }
   [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
@@ -95,9 +98,11 @@ class GroupLinks {
     RetryBackoff backoff;
     std::optional<TimePoint> probe_time;  // Of the unanswered probe.
     size_t payload_byte_count = 0;        // Without the incomplete slice.
+    bool is_fenced = false;               // Applies while probe_time is set.
     bool is_group_late = false;
     SlotMask suspected_slots = 0;   // As this node reports them.
     SlotMask dissenting_slots = 0;  // The nodes that name another process as this slot's holder.
+    uint32_t active_key_id = 0;
     std::string failure_reason;
   };
 
@@ -105,6 +110,7 @@ class GroupLinks {
   void Disconnect(SlotIndex slot, std::string reason);
   void OpenLink(Link& link, bool is_reconnection);
   void HandleView(Link& link, const proto::GroupView& view);
+  [[nodiscard]] SlotMask GetSubscribedSlots() const;
   void UpdateSuspectedSlots();
   [[nodiscard]] TimePoint GetActionTime(const Link& link) const;
   void StartTimer();

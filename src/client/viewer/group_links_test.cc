@@ -31,6 +31,16 @@ struct GroupLinksTest : testing::Test, GroupLinks::Observer {
     return accepted_slots;
   }
 
+  // Makes the node of `slot` answer its subscription with `reported_config`.
+  std::unique_ptr<Channel> AnswerSubscription(SlotIndex slot, const proto::GroupConfig& reported_config) {
+    auto channel = std::make_unique<Channel>(nodes.loop(), std::move(connections[slot]));
+    proto::NodeMessage message;
+    *message.mutable_subscribed()->mutable_view()->mutable_config() = reported_config;
+    channel->Send(message);
+    world.RunFor(10ms);
+    return channel;
+  }
+
   SimulatedWorld world{1};
   SimulatedProcess nodes{world, "nodes"};
   SimulatedProcess viewer{world, "viewer"};
@@ -64,6 +74,32 @@ TEST_F(GroupLinksTest, DefersNothingIfANeededSlotIsUnavailable) {
   accepted_slots = 0;
   links.Connect(config, /*unavailable_slots=*/0b0001, /*deferred_slots=*/0b1100);
   EXPECT_EQ(GetAcceptedSlotsAfter(50ms), 0b1110);
+}
+
+TEST_F(GroupLinksTest, AnExcludedNodeCannotKeepItsConnectionBySendingData) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  world.RunFor(50ms);
+  const auto probed_channel = AnswerSubscription(0, config);
+  const auto fenced_channel = AnswerSubscription(1, config);
+  links.Probe(0, {});
+  links.Fence(1, {});
+  for (int step = 0; step < 9; ++step) {
+    for (Channel* channel : {probed_channel.get(), fenced_channel.get()}) channel->Send(proto::NodeMessage());
+    world.RunFor(500ms);
+  }
+  EXPECT_EQ(links.failed_slots() & 0b0011, 0b0010);
+}
+
+TEST_F(GroupLinksTest, AGrantDoesNotReplaceAnAddressThatTheNodesHaveReported) {
+  proto::GroupConfig outdated_config = config;
+  outdated_config.mutable_slots(3)->set_viewer_address("nodes:9");
+  links.Connect(outdated_config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  ASSERT_EQ(GetAcceptedSlotsAfter(50ms), 0b0111);
+  std::vector<std::unique_ptr<Channel>> channels;
+  channels.reserve(3);
+  for (SlotIndex slot = 0; slot < 3; ++slot) channels.push_back(AnswerSubscription(slot, config));
+  links.UpdateConfig(outdated_config);
+  EXPECT_EQ(GetAcceptedSlotsAfter(2s), 0b1111);
 }
 
 }  // namespace

@@ -102,6 +102,13 @@ size_t HedgeController::CountPayloadBytes(const Round& round, SlotIndex slot) co
   return session_.links.GetActivity(slot).payload_byte_count - round.payload_byte_counts[slot];
 }
 
+bool HedgeController::HasSkippedUnit(SlotIndex sender, UnitIndex unit) const {
+  const auto& transfers = session_.assembler.transfers();
+  return !session_.assembler.HasTransfer(unit, sender) &&
+         std::any_of(transfers.upper_bound(unit), transfers.end(),
+                     [sender](const auto& entry) { return entry.second.sender == sender; });
+}
+
 TransferEvidence HedgeController::CollectEvidence(const Round& round, const ExpectedUnit& unit,
                                                   SlotIndex sender) const {
   const TimePoint now = session_.loop.Now();
@@ -110,6 +117,7 @@ TransferEvidence HedgeController::CollectEvidence(const Round& round, const Expe
                             .downlink_time = unit.downlink_time,
                             .has_answered = activity.has_answered,
                             .is_group_late = activity.is_group_late};
+  if (HasSkippedUnit(sender, unit.index)) return evidence;
   // A sender that has an equal share of the downlink could use all of it.
   size_t byte_count = 0;
   for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {

@@ -44,6 +44,8 @@ class HedgeController {
   void BeginRound(std::span<const ExpectedUnit> units);
   void FinishRound(const Round& round, std::span<const ExpectedUnit> units);
   [[nodiscard]] size_t CountPayloadBytes(const Round& round, SlotIndex slot) const;
+  // Returns whether `sender` has begun a later unit but not `unit`, so that its bytes are no progress on `unit`.
+  [[nodiscard]] bool HasSkippedUnit(SlotIndex sender, UnitIndex unit) const;
   [[nodiscard]] TransferEvidence CollectEvidence(const Round& round, const ExpectedUnit& unit, SlotIndex sender) const;
   [[nodiscard]] SlotMask FindUnresponsiveSlots(const Round& round, std::span<const ExpectedUnit> units) const;
   void UpdateRequests(const Round& round, const ExpectedUnit& unit, SlotMask unresponsive_slots);

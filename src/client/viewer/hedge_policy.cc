@@ -23,9 +23,10 @@ SenderState ClassifySender(const TransferEvidence& evidence) {
 bool ShouldHedge(const TransferEvidence& evidence, bool is_path_suspect, bool was_hedged) {
   const SenderState state = ClassifySender(evidence);
   if (state == SenderState::kOnTime || is_path_suspect) return false;
-  // After a false alarm, the remaining sender may still fail outright.
-  if (state == SenderState::kUnresponsive) return !was_hedged || evidence.sender_time == Duration::max();
-  return !was_hedged && !evidence.is_group_late && evidence.time_to_deadline - evidence.downlink_time < kMinSlack;
+  // After a false alarm or a failed reconstruction, the remaining sender may still deliver nothing.
+  if (was_hedged && evidence.sender_time != Duration::max()) return false;
+  if (state == SenderState::kUnresponsive) return true;
+  return !evidence.is_group_late && evidence.time_to_deadline - evidence.downlink_time < kMinSlack;
 }
 
 HedgeOutcome DecideHedgeOutcome(const TransferEvidence& original, const TransferEvidence& hedge) {

@@ -32,6 +32,8 @@ TEST(HedgePolicyTest, DoesNotHedgeWhenTheDownlinkIsTheLimit) {
 TEST(HedgePolicyTest, HedgesAgainOnlyForASilentSender) {
   EXPECT_TRUE(ShouldHedge(kSilent, /*is_path_suspect=*/false, /*was_hedged=*/true));
   EXPECT_FALSE(ShouldHedge(kTrickling, /*is_path_suspect=*/false, /*was_hedged=*/true));
+  EXPECT_TRUE(
+      ShouldHedge({.time_to_deadline = 800ms, .has_answered = true}, /*is_path_suspect=*/false, /*was_hedged=*/true));
 }
 
 TEST(HedgePolicyTest, KeepsBothSendersUntilOneDelivers) {

@@ -81,7 +81,7 @@ std::optional<Duration> StartupController::RequestUnits(UnitIndex end_unit) {
     // The request is early by about the time that its first byte takes.
     Duration delay = -session_.predictor.GetProbeTimeout() / 2;
     for (const MissingUnit& unit : session_.predictor.ListMissingUnits(session_.loop.Now())) {
-      if (unit.index < schedule.startup_end_unit()) delay += unit.transfer_time;
+      if (unit.index < schedule.startup_end_unit()) delay += unit.max_transfer_time;
     }
     if (delay > Duration::zero()) return delay;
     if (!RequestNextUnit()) break;

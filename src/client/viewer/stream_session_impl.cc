@@ -29,7 +29,8 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
       observer_(observer),
       start_time_(grant.start_time),
       assembler_(state_.planner(), std::bind_front(&StreamSessionImpl::HandleDiscard, this)),
-      renewal_(loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this)),
+      renewal_(loop_, grant.ticket, std::move(renew_grant), std::bind_front(&StreamSessionImpl::ApplyGrant, this),
+               [this] { return !links_.is_suspended() && !links_.is_closed(); }),
       links_(runtime, *this),
       reporter_(loop_, state_, assembler_, links_),
       predictor_(state_, assembler_, links_, options.silence_timeout) {
@@ -86,7 +87,6 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
   request.set_ticket(renewal_.ticket());
   if (options_.rendition) request.set_rendition(*options_.rendition);
   request.set_session_index(options_.session_index);
-  request.set_config_version(links_.config_version());
   request.set_needs_timeline(GetTimeline().unit_count() == 0 &&
                              (is_reconnection || ++timeline_request_count_ <= kTimelineRequestCount));
   request.set_needs_media_description(request.needs_timeline() && options_.needs_media_description);
@@ -99,6 +99,7 @@ Buffer StreamSessionImpl::AllocateSlice(SlotIndex slot, const proto::UnitSlice& 
     return {};
   }
   if (slice.is_first()) {
+    state_.RecordUnitLengths(slice, assembler_.next_unit());
     predictor_.BeginTransfer(slot, slice, loop_.Now());
     startup_.HandleFirstSlice(slice);
   }
@@ -126,6 +127,7 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
 
 void StreamSessionImpl::OnHealthChanged() {
   exclusion_.Update();
+  renewal_.SetActiveKey(links_.FindActiveKey());
   hedging_.StartTimer();
 }
 

@@ -28,6 +28,18 @@ void StreamState::SetTimeline(Timeline timeline) {
   map_.unit_count = timeline_.unit_count();
 }
 
+void StreamState::RecordUnitLengths(const proto::UnitSlice& first_slice, UnitIndex next_unit) {
+  unit_lengths_.erase(unit_lengths_.begin(), unit_lengths_.lower_bound(next_unit));
+  UnitIndex unit = first_slice.unit();
+  unit_lengths_[unit] = first_slice.unit_length();
+  for (const uint32_t length : first_slice.following_unit_lengths()) unit_lengths_[++unit] = length;
+}
+
+uint32_t StreamState::GetUnitLength(UnitIndex unit) const {
+  const auto entry = unit_lengths_.find(unit);
+  return entry == unit_lengths_.end() ? 0 : entry->second;
+}
+
 void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   unit = std::min(unit, timeline_.unit_count() - 1);
   seek_target_ = unit;
@@ -165,7 +177,10 @@ TimePoint StreamState::GetDeadline(UnitIndex unit) const {
 }
 
 UnitIndex StreamState::FindUnreleasedUnit(TimePoint now) const {
-  return schedule_.generation() == 0 ? 0 : timeline_.FindUnit(GetPlayhead(now) + kViewerBuffer) + 1;
+  if (schedule_.generation() == 0) return 0;
+  const UnitIndex unit = timeline_.FindUnit(GetPlayhead(now) + kViewerBuffer) + 1;
+  // A long unit may have begun early.
+  return unit < timeline_.unit_count() && planner_.GetEarlyStart(unit) > Duration::zero() ? unit + 1 : unit;
 }
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "client/viewer/stream_session.h"
@@ -11,13 +12,18 @@ namespace stripecast {
 // It does no I/O. Not thread-safe.
 class StreamState {
  public:
-  StreamState() : planner_(ticket_, map_, timeline_, schedule_) {}
+  StreamState()
+      : planner_(ticket_, map_, timeline_, schedule_, [this](UnitIndex unit) { return GetUnitLength(unit); }) {}
   StreamState(const StreamState&) = delete;
   StreamState& operator=(const StreamState&) = delete;
 
   // Switches to the replica of `ticket`, with no slot excluded. A stream that has started continues with `next_unit`.
   void SetReplica(const proto::Ticket& ticket, uint32_t group_size, UnitIndex next_unit);
   void SetTimeline(Timeline timeline);
+  // Stores the lengths that `first_slice` announces, and forgets those before `next_unit`.
+  void RecordUnitLengths(const proto::UnitSlice& first_slice, UnitIndex next_unit);
+  // Returns 0 if no slice has announced the length.
+  [[nodiscard]] uint32_t GetUnitLength(UnitIndex unit) const;
 
   // See StreamSession.
   void Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now);
@@ -75,6 +81,7 @@ class StreamState {
   Timeline timeline_;
   proto::Schedule schedule_;
   UnitPlanner planner_;
+  std::map<UnitIndex, uint32_t> unit_lengths_;
   TimePoint playhead_time_;         // When the playhead was at schedule_.playhead_us().
   TimePoint startup_request_time_;  // When startup_end_unit last changed.
   UnitIndex seek_target_ = 0;

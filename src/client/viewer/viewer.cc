@@ -134,6 +134,9 @@ class ViewerImpl final : public Viewer, private StreamObserver {
       Close();
       return observer_.OnEnded();
     }
+    const Phase phase = phase_;
+    observer_.OnUnitDue();
+    if (is_paused_ || phase_ != phase) return;
     // On a busy loop, a unit can arrive after its deadline but before the timer of that deadline runs.
     if (buffered_units_.empty() ||
         (phase_ == Phase::kInUnit && buffered_units_.front().arrival_time > GetUnitEndTime())) {

@@ -9,6 +9,8 @@ namespace stripecast {
 // Events of playback. A handler may call the viewer, but must not destroy it except in OnEnded and OnError.
 class ViewerObserver : public StreamObserver {
  public:
+  // The next unit is due, and is about to become the position. A Pause from this handler keeps it from starting.
+  virtual void OnUnitDue() {}
   // `unit` starts to play now. The pre-roll of a start or seek comes just before the first unit that is shown. When the
   // first of these is not unit 0, a decoder needs the timeline's init segment before it.
   virtual void OnUnitPlaying(const ReceivedUnit& unit) = 0;

@@ -12,6 +12,9 @@ namespace {
 
 // docs/admission.md derives the formulas.
 constexpr double kUnitSeconds = 2;
+constexpr double kMaxUnitSeconds = 3;
+constexpr double kViewerBufferSeconds = 6;
+constexpr double kFailoverSeconds = 1;
 constexpr double kBitrateDeviationCount = 3;
 constexpr double kPlacementDeviationCount = 4;
 constexpr double kMaxPlacementBacklogSeconds = 1.5;
@@ -145,8 +148,9 @@ double ComputeBudget(const GroupResources& resources) {
   return GetSurvivorCount(resources) * std::ranges::min(kNodeResources | std::views::transform(compute_budget));
 }
 
-bool CanSendUnit(const GroupResources& resources, uint32_t unit_length) {
-  return 8.0 * unit_length <= kUnitSeconds * GetNodeRate(resources, GetSlowestResource(resources));
+bool CanSendUnit(const GroupResources& resources, uint32_t unit_length, bool has_long_units) {
+  const double lead_s = kViewerBufferSeconds - (has_long_units ? kMaxUnitSeconds : kUnitSeconds);
+  return 2 * 8.0 * unit_length <= (lead_s - kFailoverSeconds) * GetNodeRate(resources, GetSlowestResource(resources));
 }
 
 }  // namespace stripecast

@@ -69,7 +69,8 @@ uint32_t ComputeMaxStreamCount(const GroupResources& resources, const StreamLoad
 // Returns the admissible sum of rates on the tightest resource, before margins.
 double ComputeBudget(const GroupResources& resources);
 
-// Returns true if one node can send a unit of `unit_length` bytes in the time that a unit plays.
-bool CanSendUnit(const GroupResources& resources, uint32_t unit_length);
+// Returns true if a unit of `unit_length` bytes survives a failover. Its chain and its transfer to the viewer each take
+// one node's time for that length. `has_long_units` means that units may last over 2 s, and so be released later.
+bool CanSendUnit(const GroupResources& resources, uint32_t unit_length, bool has_long_units);
 
 }  // namespace stripecast

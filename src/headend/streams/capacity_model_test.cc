@@ -44,8 +44,10 @@ TEST(CapacityModelTest, SlowDiskLimitsAFastLink) {
 TEST(CapacityModelTest, FewViewersGetAWiderMargin) {
   EXPECT_LT(ComputeLinkEfficiency(20, kPrefixXor), 0.65 * ComputeLinkEfficiency(1400, kPrefixXor));
   EXPECT_GT(CountStreams(MakeResources(20), kPrefixXor), 10);
-  EXPECT_TRUE(CanSendUnit(MakeResources(20), 4'000'000));
-  EXPECT_FALSE(CanSendUnit(MakeResources(20), 5'000'000));
+  EXPECT_TRUE(CanSendUnit(MakeResources(20), 3'400'000, /*has_long_units=*/false));
+  EXPECT_FALSE(CanSendUnit(MakeResources(20), 3'600'000, /*has_long_units=*/false));
+  EXPECT_TRUE(CanSendUnit(MakeResources(20), 2'300'000, /*has_long_units=*/true));
+  EXPECT_FALSE(CanSendUnit(MakeResources(20), 2'400'000, /*has_long_units=*/true));
 }
 
 }  // namespace

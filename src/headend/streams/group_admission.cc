@@ -48,6 +48,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
 void GroupAdmission::UpdateCpuCapacity() {
   cpu_timer_->StartAfter(kCpuUpdateInterval);
   cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
+  recovery_pacer_.Update(HasStartupBacklog(*context_.cluster.FindGroup(group_)), context_.loop.Now());
 }
 
 GroupResources GroupAdmission::GetResources() const {
@@ -99,7 +100,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                           "group {} has {} faulty slots and admits no stream; start their nodes", group_,
                           faulty_count));
   }
-  if (!CanSendUnit(resources, rendition->max_unit_length())) {
+  if (!CanSendUnit(resources, rendition->max_unit_length(), /*has_long_units=*/!rendition->allows_look_ahead())) {
     return done(MakeRefusalError(
         {GetSlowestResource(resources), RefusalLog::kMaxRetryDelay},
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
@@ -129,15 +130,16 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
 }
 
 std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservation, const GroupResources& resources) {
-  if (HasStartupBacklog(*context_.cluster.FindGroup(group_)))
-    return ComputeLoadShare(resources, table_.load()).resource;
   const TimePoint now = context_.loop.Now();
+  if (HasStartupBacklog(*context_.cluster.FindGroup(group_)) || !recovery_pacer_.CanAdmit(now))
+    return ComputeLoadShare(resources, table_.load()).resource;
   if (start_backlog_end_time_ > now + kMaxStartBacklog) return Resource::kCpu;
   if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime()))
     return resource;
   start_backlog_end_time_ =
       std::max(start_backlog_end_time_, now) + cpu_capacity_.GetStartInterval(reservation.profile.bits_per_second);
   refusals_.RecordAdmission(now);
+  recovery_pacer_.RecordAdmission(reservation.profile.bits_per_second / GetGroupRate(resources), now);
   return std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include "headend/catalog/demand_source.h"
 #include "headend/streams/admission_forecast.h"
 #include "headend/streams/cpu_capacity.h"
+#include "headend/streams/recovery_pacer.h"
 #include "headend/streams/refusal_log.h"
 #include "headend/streams/reservation_tracker.h"
 #include "headend/streams/stream_router.h"
@@ -57,6 +58,7 @@ class GroupAdmission {
   ReservationTracker tracker_;
   AdmissionForecast forecast_;
   CpuCapacity cpu_capacity_;
+  RecoveryPacer recovery_pacer_;
   TimePoint start_backlog_end_time_;  // When the admitted starts will have had their CPU time.
   std::unique_ptr<Timer> cpu_timer_;
   TimePoint copy_reserve_end_time_;

@@ -5,6 +5,7 @@
 #include "node/delivery/health_monitor.h"
 #include "node/delivery/load_monitor.h"
 #include "node/delivery/reconstruction_cache.h"
+#include "node/delivery/session_budgets.h"
 #include "node/delivery/stream_budgets.h"
 #include "node/position/position_service.h"
 #include "node/reconstruction/data_path.h"
@@ -23,6 +24,7 @@ struct DeliveryContext {
   HealthMonitor& health_monitor;
   DeliveryStatistics& statistics;
   StreamBudgets& reservations;
+  SessionBudgets& session_budgets;
   ReconstructionCache& reconstructions;
 };
 

@@ -12,17 +12,19 @@ constexpr size_t kMaxFailureSurplus = 8;
 // An excluded node has no reads that could fail. This exceeds the default spare_delay_s.
 constexpr Duration kDiskFaultDuration = 20s;
 constexpr int kMinStalledFlowCount = 8;
+// A round trip, and the wait for the poll of a flow.
+constexpr Duration kViewerProbeTimeout = 350ms;
 // Only viewers that try the node again can show that a partition has ended.
 constexpr Duration kPartitionDuration = 3s;
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(const NodeContext& context, Membership& membership, const ReplicaStore& store,
-                             DataPath& data_path, Callback<> on_partitioned)
+                             DataPath& data_path, ViewerHandlers handlers)
     : loop_(context.runtime.loop),
       membership_(membership),
       egress_(data_path.egress()),
-      on_partitioned_(std::move(on_partitioned)),
+      handlers_(std::move(handlers)),
       max_bytes_per_second_(data_path.disk_scheduler().max_bytes_per_second()),
       probe_(context, membership, store, data_path) {}
 
@@ -57,12 +59,21 @@ void HealthMonitor::Update(const proto::NodeLoad& load) {
 void HealthMonitor::CheckViewerReachability(TimePoint now) {
   const int stall_count = egress_.stalled_flow_count();
   handled_stall_count_ = std::min(handled_stall_count_, stall_count);
-  if (stall_count - handled_stall_count_ < kMinStalledFlowCount) return;
+  if (stall_count - handled_stall_count_ < kMinStalledFlowCount) return viewer_probe_time_.reset();
   const std::vector<proto::NodeLoad> peer_loads = membership_.ListPeerLoads();
-  if (2 * std::ranges::count(peer_loads, 0U, &proto::NodeLoad::reachable_slot_mask) >= std::ssize(peer_loads)) return;
+  if (2 * std::ranges::count(peer_loads, 0U, &proto::NodeLoad::reachable_slot_mask) >= std::ssize(peer_loads)) {
+    return viewer_probe_time_.reset();
+  }
+  // The stalled viewers may have lost their own network, while no unit happened to be due for the others.
+  if (!viewer_probe_time_ || egress_.last_viewer_delivery_time() > *viewer_probe_time_) {
+    viewer_probe_time_ = now;
+    return handlers_.probe_viewers();
+  }
+  if (now - *viewer_probe_time_ < kViewerProbeTimeout) return;
   handled_stall_count_ = stall_count;
   partition_end_time_ = now + kPartitionDuration;
-  on_partitioned_();
+  viewer_probe_time_.reset();
+  handlers_.on_partitioned();
 }
 
 void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {

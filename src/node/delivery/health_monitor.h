@@ -14,9 +14,14 @@ namespace stripecast {
 // while most peers can. Not thread-safe.
 class HealthMonitor {
  public:
-  // `on_partitioned` runs when the node finds that it reaches no viewer. The referents must outlive the monitor.
+  struct ViewerHandlers {
+    Callback<> probe_viewers;   // Must write to the flow of every viewer.
+    Callback<> on_partitioned;  // Runs when the node finds that it reaches no viewer.
+  };
+
+  // The referents must outlive the monitor.
   HealthMonitor(const NodeContext& context, Membership& membership, const ReplicaStore& store, DataPath& data_path,
-                Callback<> on_partitioned);
+                ViewerHandlers handlers);
 
   // Called for each read of a unit for a viewer.
   void RecordRead(ReplicaId replica, UnitIndex unit, bool has_failed);
@@ -30,7 +35,7 @@ class HealthMonitor {
   EventLoop& loop_;
   Membership& membership_;
   const EgressScheduler& egress_;
-  Callback<> on_partitioned_;
+  ViewerHandlers handlers_;
   double max_bytes_per_second_;
   LagDetector detector_;
   ThroughputProbe probe_;
@@ -39,6 +44,7 @@ class HealthMonitor {
   std::set<std::pair<ReplicaId, UnitIndex>> failed_units_;
   TimePoint disk_fault_end_time_;
   int handled_stall_count_ = 0;
+  std::optional<TimePoint> viewer_probe_time_;  // Until a viewer acknowledges data.
   TimePoint partition_end_time_;
   bool has_disk_fault_ = false;
   bool is_lagging_ = false;

@@ -36,7 +36,11 @@ class HealthMonitorTest : public DataPathFixture {
   }
 
   int partition_count_ = 0;
-  HealthMonitor monitor_{context_, membership_, store_, data_path_, [this] { ++partition_count_; }};
+  HealthMonitor monitor_{context_,
+                         membership_,
+                         store_,
+                         data_path_,
+                         {.probe_viewers = [] {}, .on_partitioned = [this] { ++partition_count_; }}};
   LoadMonitor load_monitor_{node_.loop(), membership_, data_path_,
                             [this](const proto::NodeLoad& load) { monitor_.Update(load); }};
   std::list<FlowReceiver> receivers_;

@@ -13,6 +13,11 @@ constexpr Duration kMinSlack = 1200ms;
 constexpr Duration kMaxDeferredBacklog = 500ms;
 // In a shortfall, the streams that play on may fill this share of the time until their deadlines.
 constexpr double kShortfallRateShare = 0.9;
+// They also keep some slack, or each fluctuation would stall more of them. It starts low, because the buffers can
+// absorb a short shortfall, and grows by kShortfallSlackGrowth seconds with each second of shedding.
+constexpr Duration kMinShortfallSlack = 500ms;
+constexpr Duration kMaxShortfallSlack = 2s;
+constexpr double kShortfallSlackGrowth = 0.15;
 // A shortfall can be measured only while work is waiting, so it is assumed to last this much longer.
 constexpr Duration kShortfallDuration = 3s;
 // A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
@@ -27,6 +32,9 @@ constexpr Duration kMinAdmissionSlack = 2s;
 constexpr Duration kMaxDeliveryGap = 500ms;
 // Covers the viewers' hold-down, and the units that are released during it.
 constexpr Duration kFaultMemory = 20s;
+
+// Refilling the buffers of shed streams takes at most this long once no node has a long queue of their units.
+constexpr Duration kRecoveryDuration = 10s;
 
 }  // namespace
 
@@ -57,6 +65,15 @@ bool LoadMonitor::HasStartupBacklog() const {
          data_path_.disk_scheduler().queue().IsBehindSchedule(kMinAdmissionSlack, loop_.Now());
 }
 
+std::optional<TimePoint> LoadMonitor::FindSheddingTime() const {
+  return shedding_time_ && update_time_ < *shedding_time_ + kRecoveryDuration ? shedding_time_ : std::nullopt;
+}
+
+Duration LoadMonitor::GetShortfallSlack(TimePoint now) const {
+  const double shedding_s = FindSheddingTime() ? ToSeconds(now - shedding_start_time_) : 0;
+  return std::min(kMinShortfallSlack + FromSeconds(kShortfallSlackGrowth * shedding_s), kMaxShortfallSlack);
+}
+
 void LoadMonitor::Update() {
   timer_->StartAfter(kHeartbeatInterval);
   const TimePoint now = loop_.Now();
@@ -69,6 +86,8 @@ void LoadMonitor::Update() {
   if (const auto slot = membership_.GetSlot(); slot && !HasSlot(suspected_slots, *slot)) loads.push_back(load);
   group_load_ = SummarizeGroupLoad(loads, suspected_slots != 0);
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
+  if (!FindSheddingTime()) shedding_start_time_ = now;
+  if (group_load_.admission_cutoff != kNoCutoff || (group_load_.is_late && FindSheddingTime())) shedding_time_ = now;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
     if (!HasSlot(group_load_.serving_slots, slot)) fault_times_[slot] = now;
   }
@@ -96,8 +115,9 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
     load.set_reachable_slot_mask(membership_.GetSlot().transform(GetSlotBit).value_or(0));
   }
   // At full speed, a burst is shed only if slack cannot absorb it.
-  const AdmissionTime cutoff =
-      disk.queue().FindAdmissionCutoff(load.capacity_share() < kMinCapacityShare ? kShortfallRateShare : 1, now);
+  const AdmissionTime cutoff = load.capacity_share() < kMinCapacityShare
+                                   ? disk.queue().FindAdmissionCutoff(kShortfallRateShare, now, GetShortfallSlack(now))
+                                   : disk.queue().FindAdmissionCutoff(1, now);
   if (cutoff != kNoCutoff) load.set_admission_cutoff(cutoff);
   load.set_is_late(cutoff != kNoCutoff || disk.queue().IsBehindSchedule(kMinSlack, now) ||
                    GetBacklog(WorkClass::kDeferred) > kMaxDeferredBacklog);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "node/delivery/group_load.h"
 #include "node/reconstruction/data_path.h"
@@ -22,10 +23,14 @@ class LoadMonitor {
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // See proto::DeliveryStatus::has_startup_backlog. A backlog of playing streams counts too, since starts wait for it.
   [[nodiscard]] bool HasStartupBacklog() const;
+  // Returns when the group last shed load or was late because of that, if that was recently.
+  [[nodiscard]] std::optional<TimePoint> FindSheddingTime() const;
 
  private:
   void Update();
   [[nodiscard]] proto::NodeLoad MeasureLoad(TimePoint now);
+  // Returns the slack that the streams which play on keep in a shortfall.
+  [[nodiscard]] Duration GetShortfallSlack(TimePoint now) const;
   [[nodiscard]] Duration GetBacklog(WorkClass work_class) const;
 
   EventLoop& loop_;
@@ -39,6 +44,8 @@ class LoadMonitor {
   TimePoint empty_queue_time_ = update_time_;  // When no start, seek or stalled stream was last waiting.
   double egress_bytes_per_second_ = 0;
   TimePoint shortfall_end_time_;
+  TimePoint shedding_start_time_;
+  std::optional<TimePoint> shedding_time_;
   std::array<TimePoint, kMaxGroupSize> fault_times_{};
   std::unique_ptr<Timer> timer_;
 };

@@ -13,6 +13,8 @@ constexpr int kDriftDivisor = 100;
 constexpr Duration kStartDelay = 100ms;
 // A downlink that is slower than real time earns no earlier deadline.
 constexpr Duration kMaxTransferMargin = 2250ms;
+// Of a unit that starts early, after it fits in the buffer.
+constexpr Duration kMinTransferTime = 1s;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ PushSchedule::PushSchedule(const proto::Ticket& ticket, const ReplicaLayout& rep
       timeline_(replica.manifest.timeline),
       own_slot_(own_slot),
       admission_time_(ticket.admission_unix_us()),
-      planner_(ticket, replica.map, timeline_, schedule_) {}
+      planner_(ticket, replica.map, timeline_, schedule_,
+               [&replica](UnitIndex unit) { return replica.manifest.unit_lengths[unit]; }) {}
 
 Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
   Duration playhead(schedule.playhead_us());
@@ -51,7 +54,13 @@ std::optional<Push> PushSchedule::FindPush(UnitIndex first_unit, TimePoint now) 
     if (!plan || IsReceived(unit)) continue;
 
     const bool fits_reported_buffer = planner_.GetReleaseDelay(unit, Duration(schedule_.playhead_us())) <= 0s;
-    return Push{unit, *plan, fits_reported_buffer ? now : now + delay + kReleaseMargin, GetPriority(unit, now)};
+    Push push{unit, *plan, fits_reported_buffer ? now : now + delay + kReleaseMargin, GetPriority(unit, now)};
+    if (const Duration early_start = planner_.GetEarlyStart(unit); early_start > Duration::zero()) {
+      push.fit_time = now + timeline_.GetReleaseTime(unit) - playhead + kReleaseMargin;
+      push.early_length =
+          static_cast<size_t>(ToSeconds(early_start) * static_cast<double>(schedule_.downlink_bytes_per_second()));
+    }
+    return push;
   }
   return std::nullopt;
 }
@@ -76,7 +85,8 @@ Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
 Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {
   const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
   if (bytes_per_second == 0) return Duration::zero();
-  return std::min(FromSeconds(replica_.manifest.unit_lengths[unit] / bytes_per_second), kMaxTransferMargin);
+  return std::min(FromSeconds(replica_.manifest.unit_lengths[unit] / bytes_per_second),
+                  std::max(kMaxTransferMargin, planner_.GetEarlyStart(unit) + kMinTransferTime));
 }
 
 Duration PushSchedule::GetPlayhead(TimePoint now) const {

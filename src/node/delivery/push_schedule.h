@@ -14,6 +14,9 @@ struct Push {
   UnitPlan plan;
   TimePoint release_time;
   Priority priority;
+  // Before `fit_time`, only the first `early_length` bytes are sent; see UnitPlanner::GetEarlyStart.
+  TimePoint fit_time;
+  size_t early_length = 0;
 };
 
 // Translates a viewer's schedule into this node's pushes on the local clock. It does no I/O. Not thread-safe.

@@ -21,9 +21,19 @@ class StreamBudgets {
 
   // Charges the unit and returns true, or returns false if it exceeds the reservation.
   bool TryCharge(const Request& request, TimePoint now);
+  // Call once for each charged unit that has a deadline. Returns the earliest deadline that it may have, so that a
+  // stream's units are never due much faster than they play.
+  TimePoint ReserveDeadline(const Request& request, TimePoint now);
 
  private:
-  absl::flat_hash_map<StreamId, TokenBucket> media_seconds_;
+  struct Budget {
+    TokenBucket media_seconds;
+    TimePoint playback_end_time;  // When the units with a deadline would have played, each from its release on.
+  };
+
+  Budget& GetBudget(const Request& request, TimePoint now);
+
+  absl::flat_hash_map<StreamId, Budget> budgets_;
   TimePoint next_cleanup_time_;
 };
 

@@ -29,5 +29,12 @@ TEST(StreamBudgetsTest, AFalsePlayheadGetsTwoUnitsOfEachStripeAndOneBurst) {
   EXPECT_NEAR(CountCharges(table, kPlayback, 100 * 14s), 216, 1);
 }
 
+TEST(StreamBudgetsTest, AFalsePlayheadMakesUnitsDueNoFasterThanTheyPlay) {
+  StreamBudgets table;
+  for (int unit = 0; unit < 16; ++unit) EXPECT_EQ(table.ReserveDeadline(kPlayback, kStart), kStart + (unit * 2s) - 3s);
+  for (TimePoint now = kStart + 32s; now < kStart + 1h; now += 2s)
+    ASSERT_LT(table.ReserveDeadline(kPlayback, now), now);
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -15,8 +15,9 @@ constexpr Duration kExcessCheckInterval = 250ms;
 }  // namespace
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-                           SlotIndex own_slot, Channel& channel)
+                           SlotIndex own_slot, Channel& channel, SessionBudget& budget)
     : loop_(context.node.runtime.loop),
+      budget_(budget),
       schedule_(ticket, *replica, own_slot),
       cache_reader_(context.reconstructions, replica->id,
                     [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
@@ -28,10 +29,16 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
 }
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
-  if (message.schedule().generation() != schedule_.schedule().generation()) deliveries_.clear();
+  if (message.schedule().generation() != schedule_.schedule().generation()) {
+    deliveries_.clear();
+    const bool is_seek = message.schedule().state() == proto::Schedule::STARTING;
+    demotion_end_time_ = is_seek ? loop_.Now() + budget_.ChargeSeek(loop_.Now()) : TimePoint();
+  }
   // The first message may have waited seconds for the manifest, during which the playhead has advanced.
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
+  stall_time_ =
+      message.schedule().state() == proto::Schedule::STALLED ? std::min(stall_time_, loop_.Now()) : TimePoint::max();
   std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
   flow_.SetExpectedRate(static_cast<double>(message.schedule().downlink_bytes_per_second()));
   UpdateDeliveries();
@@ -48,6 +55,7 @@ void StreamPusher::UpdateDeliveries() {
   auto unfinished_count =
       std::ranges::count_if(deliveries_, [](const auto& entry) { return !entry.second.is_finished(); });
   TimePoint update_time = TimePoint::max();
+  const bool is_demoted = now < demotion_end_time_;
   for (auto push = schedule_.FindPush(0, now); push; push = schedule_.FindPush(push->unit + 1, now)) {
     auto entry = deliveries_.find(push->unit);
     if (entry == deliveries_.end()) {
@@ -65,8 +73,13 @@ void StreamPusher::UpdateDeliveries() {
     }
     UnitDelivery& delivery = entry->second;
     if (delivery.is_finished()) continue;
-    delivery.Update(push->priority);
-    if (!delivery.is_reserved()) update_time = now + kExcessCheckInterval;
+    const bool fits_buffer = push->fit_time <= now;
+    delivery.Update(is_demoted && push->priority.work_class == WorkClass::kStartup
+                        ? Priority{WorkClass::kExcess, now, push->priority.admission_time}
+                        : push->priority,
+                    fits_buffer ? SIZE_MAX : push->early_length);
+    if (!fits_buffer) update_time = std::min(update_time, push->fit_time);
+    if (!delivery.is_reserved()) update_time = std::min(update_time, now + kExcessCheckInterval);
   }
   timer_.StartAt(update_time);
 }

@@ -12,11 +12,15 @@ class StreamPusher {
  public:
   // The referents of the arguments must outlive the pusher.
   StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-               SlotIndex own_slot, Channel& channel);
+               SlotIndex own_slot, Channel& channel, SessionBudget& budget);
 
   Result<> ApplyMessage(const proto::ViewerMessage& message);
+  // Measures whether `length` bytes, which the caller sends at once, reach the viewer.
+  void RecordProbe(size_t length) { flow_.RecordProbe(length); }
 
   [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
+  // When the viewer reported its present stall; TimePoint::max() if it has not stalled.
+  [[nodiscard]] TimePoint stall_time() const { return stall_time_; }
   // Returns whether the stream's units wait behind those of all streams that play on.
   [[nodiscard]] bool IsDeferred() const;
 
@@ -25,6 +29,9 @@ class StreamPusher {
   void UpdateDeliveries();
 
   EventLoop& loop_;
+  SessionBudget& budget_;
+  TimePoint demotion_end_time_;  // Until then, the units of the current seek get only spare capacity.
+  TimePoint stall_time_ = TimePoint::max();
   PushSchedule schedule_;
   ReconstructionCache::Reader cache_reader_;
   EgressScheduler::Flow flow_;

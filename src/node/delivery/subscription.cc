@@ -13,8 +13,6 @@ constexpr Duration kActivationRetryInterval = 1s;
 // Keeps the viewer from reconnecting while the manifest loads.
 constexpr Duration kLoadingNoticeInterval = 200ms;
 constexpr Duration kDeferral = 1s;
-constexpr double kMaxMessagesPerSecond = 100;
-constexpr double kMaxMessageBurst = 500;
 // A position report is parsed within it, without an allocation.
 constexpr size_t kArenaBlockLength = 1024;
 constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
@@ -37,15 +35,16 @@ Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_
       owner_(owner),
       id_(id),
       channel_(context.node.runtime.loop, std::move(connection)),
-      message_budget_(kMaxMessagesPerSecond, kMaxMessageBurst, context.node.runtime.loop.Now()),
       idle_timer_(context.node.runtime.loop.CreateTimer([this] { End(); })),
       activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
   channel_.SetHandler(*this, {.max_message_length = 8192});
   idle_timer_->StartAfter(kHandshakeTimeout);
 }
 
-void Subscription::Notify(const proto::NodeMessage& message) {
-  if (pusher_) channel_.Send(message);
+void Subscription::Notify(const proto::NodeMessage& message, bool is_probe) {
+  if (!pusher_) return;
+  if (is_probe) pusher_->RecordProbe(message.ByteSizeLong());
+  channel_.Send(message);
 }
 
 void Subscription::Reject(const Error& error) {
@@ -57,13 +56,10 @@ void Subscription::Reject(const Error& error) {
 
 void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   const TimePoint now = channel_.last_receive_time();
-  message_budget_.Consume(1, now);
   context_.data_path.egress().RecordControlPacket(now);
-  if (message_budget_.GetBalance(now) < 0 || channel_.queued_byte_count() > kMaxOutputBacklog) {
-    return Reject(
-        {ErrorCode::kResourceExhausted,
-         fmt::format("the viewer sends over {} messages a second or reads no replies", kMaxMessagesPerSecond)});
-  }
+  if (const auto charged = budget_ ? budget_->ChargeMessage(now) : Result<>(); !charged) return Reject(charged.error());
+  if (channel_.queued_byte_count() > kMaxOutputBacklog)
+    return Reject({ErrorCode::kResourceExhausted, "the viewer reads no replies"});
   alignas(std::max_align_t) std::array<char, kArenaBlockLength> arena_block;  // NOLINT(*-member-init)
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   auto& message = *google::protobuf::Arena::CreateMessage<proto::ViewerMessage>(&arena);
@@ -90,6 +86,12 @@ Result<> Subscription::Authenticate(const proto::Subscribe& request) {
     return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {} with session_index {}",
                      request.rendition(), request.session_index());
   }
+  const TimePoint now = channel_.last_receive_time();
+  budget_ = context_.session_budgets.GetBudget(
+      {StreamId{ticket->stream_id()}, ticket->resume_epoch(), request.session_index()}, now);
+  if (auto charged = budget_->ChargeSubscription(request.needs_timeline() || request.needs_media_description(), now);
+      !charged)
+    return charged;
   signed_ticket_ = std::move(*ticket);
   ticket_ = std::move(*selected);
   request_ = request;
@@ -149,15 +151,16 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   if (request_.needs_media_description()) {
     subscribed.set_media_description(replica->manifest.media_description);
   }
-  if (request_.config_version() < context_.membership.GetGroupConfig().version()) {
-    *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
-  }
+  budget_->ChargeDescription(subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
+  // An address that peers have learned from heartbeats does not raise the version, so the viewer's may be outdated.
+  *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
+  subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
 
-  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_);
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_);
   ApplyMessage(std::exchange(deferred_message_, {}));
 }
 

@@ -25,11 +25,13 @@ class Subscription final : private Channel::Handler {
   Subscription(const DeliveryContext& context, Owner& owner, uint64_t id, std::unique_ptr<Connection> connection);
 
   // Sends a message that may be dropped if the viewer is not subscribed.
-  void Notify(const proto::NodeMessage& message);
+  // With `is_probe`, its delivery counts as evidence that this node reaches viewers.
+  void Notify(const proto::NodeMessage& message, bool is_probe);
   // Tells the viewer why, and ends the subscription.
   void Reject(const Error& error);
 
   [[nodiscard]] uint32_t session_index() const { return request_.session_index(); }
+  [[nodiscard]] bool IsStalledSince(TimePoint time) const { return pusher_ && pusher_->stall_time() <= time; }
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
 
@@ -53,7 +55,7 @@ class Subscription final : private Channel::Handler {
   Owner& owner_;
   uint64_t id_;
   Channel channel_;
-  TokenBucket message_budget_;
+  std::shared_ptr<SessionBudget> budget_;  // Set by the authentication.
   std::unique_ptr<Timer> idle_timer_;
 
   uint64_t clock_epoch_ = 0;    // Of the last position report.

@@ -20,7 +20,7 @@ UnitDelivery::UnitDelivery(const Stream& stream, const Push& push, Callback<> on
 
 UnitDelivery::~UnitDelivery() { Stop(); }
 
-void UnitDelivery::Update(Priority priority) {
+void UnitDelivery::Update(Priority priority, size_t released_length) {
   const TimePoint now = stream_.context.node.runtime.loop.Now();
   is_reserved_ =
       is_reserved_ || (priority.work_class != WorkClass::kExcess &&
@@ -28,6 +28,9 @@ void UnitDelivery::Update(Priority priority) {
   if (!is_reserved_) priority = {WorkClass::kExcess, now, priority.admission_time};
   Duration deadline_change = push_.priority.deadline - priority.deadline;
   if (priority.work_class == WorkClass::kScheduled) {
+    if (!min_deadline_)
+      min_deadline_ = stream_.context.reservations.ReserveDeadline(MakeReservationRequest(priority.work_class), now);
+    priority.deadline = std::max(priority.deadline, *min_deadline_);
     // Otherwise the units that congested paths have delayed would overtake all others when those paths recover.
     priority.deadline += stream_.flow.late_duration() - initial_late_duration_;
     deadline_change = std::chrono::abs(push_.priority.deadline - priority.deadline);
@@ -39,6 +42,8 @@ void UnitDelivery::Update(Priority priority) {
       priority.work_class != push_.priority.work_class || deadline_change > kMinDeadlineChange) {
     SetPriority(priority);
   }
+  released_length_ = std::max(released_length_, released_length);
+  if (transfer_) QueueReleasedBytes();
   if (is_running_ == stream_.flow.IsStalled()) is_running_ ? Stop() : Start();
 }
 
@@ -152,7 +157,13 @@ void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
                         .max_slice_length = size_t{stream_.context.node.options.delivery.slice_kib} << 10,
                         .send_slice = [this](size_t offset, size_t length) { SendSlice(offset, length); },
                     });
-  transfer_->AddBytes(data_.size());
+  queued_length_ = offset_;
+  QueueReleasedBytes();
+}
+
+void UnitDelivery::QueueReleasedBytes() {
+  const size_t end = std::min<size_t>(released_length_, stream_.replica->manifest.unit_lengths[push_.unit]);
+  if (end > queued_length_) transfer_->AddBytes(end - std::exchange(queued_length_, end));
 }
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {

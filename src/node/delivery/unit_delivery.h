@@ -28,8 +28,9 @@ class UnitDelivery {
   ~UnitDelivery();
 
   // Starts or continues the delivery with the `priority` that the schedule now gives it, or as excess work if that
-  // exceeds the stream's reservation. While the flow is stalled, it holds no data.
-  void Update(Priority priority);
+  // exceeds the stream's reservation. While the flow is stalled, it holds no data. The unit's first
+  // `released_length` bytes may be sent.
+  void Update(Priority priority, size_t released_length);
 
   [[nodiscard]] const Push& push() const { return push_; }
   [[nodiscard]] bool is_reserved() const { return is_reserved_; }
@@ -44,6 +45,7 @@ class UnitDelivery {
   void Reconstruct(uint32_t mirror_level);
   void DescribeFirstSlice(UnitRange xor_units);
   void StartTransfer(const Buffer& data, UnitRange xor_units);
+  void QueueReleasedBytes();
   void SendSlice(size_t offset, size_t length);
   void Finish();
 
@@ -53,6 +55,9 @@ class UnitDelivery {
   TimePoint start_time_;
   Duration initial_late_duration_;  // The flow's, at start_time_.
   size_t offset_;                   // Of the first byte that is not sent yet.
+  size_t released_length_ = 0;
+  size_t queued_length_ = 0;               // The end of the bytes that transfer_ has been given.
+  std::optional<TimePoint> min_deadline_;  // See StreamBudgets::ReserveDeadline.
   bool is_reserved_ = false;
   bool is_chain_reserved_ = false;
   bool is_running_ = false;

@@ -17,13 +17,16 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
                     [this](const proto::NodeLoad& load) {
                       health_monitor_.Update(load);
                       statistics_.TakeSample();
+                      if (view_message_.view().active_key_id() != context_.node.keys.active_key_id) AnnounceView();
                     }),
       experience_inbox_(context),
-      health_monitor_(context, membership, store, data_path, [this] { RejectAll("this node reaches no viewer"); }),
+      health_monitor_(context, membership, store, data_path,
+                      {.probe_viewers = [this] { AnnounceView(/*is_probe=*/true); },
+                       .on_partitioned = [this] { RejectAll("this node reaches no viewer"); }}),
       statistics_(context.runtime, data_path),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
-      context_{context,           membership,      store,       positions,     data_path,       load_monitor_,
-               experience_inbox_, health_monitor_, statistics_, reservations_, reconstructions_},
+      context_{context,           membership,      store,       positions,     data_path,        load_monitor_,
+               experience_inbox_, health_monitor_, statistics_, reservations_, session_budgets_, reconstructions_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
@@ -46,9 +49,17 @@ void ViewerService::AddConnection(std::unique_ptr<Connection> connection) {
 proto::DeliveryStatus ViewerService::GetStatus() const {
   proto::DeliveryStatus status;
   statistics_.FillStatus(status);
-  status.set_has_startup_backlog(load_monitor_.HasStartupBacklog());
+  status.set_has_startup_backlog(load_monitor_.HasStartupBacklog() || HasShedViewer());
   status.set_subscription_count(attached_subscriptions_.size());
   return status;
+}
+
+bool ViewerService::HasShedViewer() const {
+  const std::optional<TimePoint> shedding_time = load_monitor_.FindSheddingTime();
+  // A unit that was shed is missed within one buffer.
+  return shedding_time && std::ranges::any_of(subscriptions_, [&](const auto& entry) {
+           return entry.second.IsStalledSince(*shedding_time + kViewerBuffer);
+         });
 }
 
 Result<> ViewerService::ClaimStream(Subscription& subscription) {
@@ -82,8 +93,14 @@ void ViewerService::OnMembershipChanged() {
   if (std::exchange(slot_, membership.GetSlot()) != membership.GetSlot()) {
     RejectAll("this node's slot has changed");
   }
-  if (!slot_) return;
+  AnnounceView();
+}
 
+void ViewerService::AnnounceView(bool is_probe) {
+  if (!slot_) return;
+  const Membership& membership = context_.membership;
+  is_probing_ = is_probing_ || is_probe;
+  view_message_.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
   view_message_.mutable_view()->set_suspected_slots(membership.GetSuspectedSlots());
   const proto::GroupConfig config = MakeViewerConfig(membership.GetGroupConfig());
   if (const std::string bytes = config.SerializeAsString(); std::exchange(announced_config_, bytes) != bytes) {
@@ -102,11 +119,12 @@ Task<> ViewerService::BroadcastView() {
     co_await CallAsync(&EgressScheduler::Acquire, egress, batch_length, highest_priority);
     auto entry = subscriptions_.lower_bound(next_id);
     for (size_t length = 0; length < batch_length && entry != subscriptions_.end(); length += packet_length) {
-      entry++->second.Notify(view_message_);
+      entry++->second.Notify(view_message_, is_probing_);
     }
     next_id = entry == subscriptions_.end() ? end_id : entry->first;
   }
   view_message_.mutable_view()->clear_config();
+  is_probing_ = false;
   co_return {};
 }
 

@@ -24,8 +24,12 @@ class ViewerService final : private Subscription::Owner {
  private:
   Result<> ClaimStream(Subscription& subscription) override;
   void OnEnded(Subscription& subscription) override;
+  // Returns whether a viewer that the group has shed is still stalled.
+  [[nodiscard]] bool HasShedViewer() const;
   void RejectAll(const std::string& reason);
   void OnMembershipChanged();
+  // Sends the view to every viewer. See Subscription::Notify for `is_probe`.
+  void AnnounceView(bool is_probe = false);
   // Paced, because a packet on every connection at once overflows the link's queue, and so does each retransmission.
   Task<> BroadcastView();
 
@@ -34,6 +38,7 @@ class ViewerService final : private Subscription::Owner {
   HealthMonitor health_monitor_;
   DeliveryStatistics statistics_;
   StreamBudgets reservations_;
+  SessionBudgets session_budgets_;
   ReconstructionCache reconstructions_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
@@ -42,6 +47,7 @@ class ViewerService final : private Subscription::Owner {
   std::optional<SlotIndex> slot_;
   std::string announced_config_;  // Serialized.
   proto::NodeMessage view_message_;
+  bool is_probing_ = false;  // Applies to the current broadcast.
   std::optional<Task<>> broadcast_;
   prometheus::Gauge& subscription_count_;
   Lifetime lifetime_;

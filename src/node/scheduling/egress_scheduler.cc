@@ -34,6 +34,8 @@ void EgressScheduler::Flow::SetExpectedRate(double bytes_per_second) {
 }
 
 void EgressScheduler::Flow::RecordProbe(size_t length) {
+  // Short messages since the last poll are no evidence that the viewer is still reachable.
+  if (!is_peer_ && is_idle()) window_.SkipDeliveredBytes(channel_.GetSendStatistics());
   scheduler_.overhead_byte_count_ += static_cast<double>(length);
   scheduler_.RecordWrite(this, length, scheduler_.loop_.Now());
 }

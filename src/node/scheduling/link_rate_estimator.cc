@@ -15,6 +15,8 @@ constexpr double kInitialGrowth = 0.01;
 constexpr double kGrowthFactor = 1.6;
 // Of the configured rate. It bounds the overshoot, which takes about three intervals to show.
 constexpr double kMaxStepShare = 0.05;
+// A link that promptly delivers this multiple of its last limit has recovered, and its estimate doubles at each step.
+constexpr double kRecoveryRatio = 1.25;
 constexpr double kMinRateShare = 0.005;
 
 }  // namespace
@@ -42,8 +44,12 @@ bool LinkRateEstimator::Update(TimePoint now) {
     bytes_per_second_ =
         std::clamp(kDecreaseFactor * delivered_bytes_per_second_, decrease_ * bytes_per_second_, bytes_per_second_);
     growth_ = kInitialGrowth;
+    limited_bytes_per_second_ = delivered_bytes_per_second_;
   } else if (was_probing || !are_viewers_late) {
-    bytes_per_second_ += std::min(growth_ * bytes_per_second_, kMaxStepShare * max_bytes_per_second_);
+    const bool has_limit_ended =
+        !are_viewers_late && delivered_bytes_per_second_ > kRecoveryRatio * limited_bytes_per_second_;
+    bytes_per_second_ += has_limit_ended ? bytes_per_second_
+                                         : std::min(growth_ * bytes_per_second_, kMaxStepShare * max_bytes_per_second_);
     if (bytes_per_second_ >= max_bytes_per_second_) decrease_ = 1;
     growth_ = std::min(kGrowthFactor * growth_, 1.0);
   }

@@ -30,6 +30,7 @@ class LinkRateEstimator {
   double max_bytes_per_second_;
   double bytes_per_second_;
   double delivered_bytes_per_second_ = 0;
+  double limited_bytes_per_second_ = 0;  // The delivered rate at the last decrease.
   double decrease_ = 1;  // The least factor of a decrease. Each one squares it, until the estimate has recovered.
   double growth_ = 0;
   bool is_probing_ = false;

@@ -32,6 +32,14 @@ TEST_F(LinkRateEstimatorTest, FallsBelowTheDeliveredRateAndRecoversWithinSeconds
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
 }
 
+TEST_F(LinkRateEstimatorTest, RecoversQuicklyOnceTheLinkDeliversMoreThanItsLimit) {
+  DeliverFor(2s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  for (int step = 0; step < 50; ++step) {
+    DeliverFor(50ms, estimator_.bytes_per_second() / kLinkRate, /*are_viewers_late=*/false, /*are_peers_late=*/false);
+  }
+  EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
 TEST_F(LinkRateEstimatorTest, LateViewersOnlyCauseProbes) {
   EXPECT_GT(DeliverFor(5s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false), 0);
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);

@@ -27,6 +27,10 @@ class SendWindow {
   void RecordWrite(size_t length, TimePoint now);
   // Opens the window by what has been delivered, without a measurement.
   void Refresh(const SendStatistics& statistics);
+  // Excludes what has been delivered so far from the next Update.
+  void SkipDeliveredBytes(const SendStatistics& statistics) {
+    statistics_.delivered_bytes = statistics.delivered_bytes;
+  }
   Progress Update(const SendStatistics& statistics, TimePoint now);
 
   [[nodiscard]] size_t GetLength() const;

@@ -56,7 +56,7 @@ void WorkQueue::SetAdmissionCutoff(AdmissionTime cutoff) {
   for (Job* job : jobs) Insert(*job);
 }
 
-AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now) const {
+AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now, Duration slack) const {
   std::vector<Job*> jobs = ListReservedJobs();
   std::erase_if(jobs, [](const Job* job) { return job->priority.work_class != WorkClass::kScheduled; });
   std::vector<Job*> candidates = jobs;
@@ -68,7 +68,7 @@ AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now) c
       if (job->priority.admission_time > newest->priority.admission_time) return true;
       byte_count += static_cast<double>(job->remaining_bytes);
       return byte_count <=
-             rate_share * bytes_per_second_ * ToSeconds(std::max(job->priority.deadline - now, kShortWait));
+             rate_share * bytes_per_second_ * ToSeconds(std::max(job->priority.deadline - now - slack, kShortWait));
     });
   });
   return first_shed == candidates.end() ? kNoCutoff : (*first_shed)->priority.admission_time - 1;

@@ -41,8 +41,9 @@ class WorkQueue {
   void set_bytes_per_second(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Treats the scheduled and startup jobs of streams that were admitted after `cutoff` as deferred.
   void SetAdmissionCutoff(AdmissionTime cutoff);
-  // Returns the latest cutoff with which the scheduled jobs would meet their deadlines at `rate_share` of the rate.
-  [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now) const;
+  // Returns the latest cutoff with which the scheduled jobs would meet the deadlines at `rate_share` of the rate,
+  // with `slack` to spare.
+  [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now, Duration slack = {}) const;
 
   // Returns the job to serve next, or nullptr if there is none.
   [[nodiscard]] Job* SelectJob(TimePoint now) const;

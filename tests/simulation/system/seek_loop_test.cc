@@ -29,19 +29,16 @@ TEST_F(SeekLoopTest, ViewersThatSeekInALoopDoNotDelayAnotherViewersSeek) {
   viewer->Pause();
   process_.host().link_mbit = 10'000;
   constexpr Duration kReadDuration = 20ms;
-  // All are admitted first, because a group refuses new viewers once seeks have been queued for 2 s.
-  std::vector<StreamGrant> grants;
+  // Each viewer is admitted while the earlier ones loop.
+  std::deque<LoopingViewer> looping_viewers;
   for (size_t index = 0; index < 24 * cluster_.ListSlotHolders(0).size(); ++index) {
+    LoopingViewer& looping = looping_viewers.emplace_back(process_.loop());
     StreamApi(*headends_).AdmitStream({.title = "film"}, [&](const AdmissionResult& grant) {
       ASSERT_TRUE(grant) << grant.error().message;
-      grants.push_back(*grant);
+      looping.viewer =
+          Viewer::Start(process_.runtime(), *grant, StreamApi(*headends_).CreateGrantRenewer(), {}, looping);
     });
-    ASSERT_TRUE(world_.RunUntil([&] { return grants.size() > index; }));
-  }
-  std::deque<LoopingViewer> looping_viewers;
-  for (const StreamGrant& grant : grants) {
-    LoopingViewer& looping = looping_viewers.emplace_back(process_.loop());
-    looping.viewer = Viewer::Start(process_.runtime(), grant, StreamApi(*headends_).CreateGrantRenewer(), {}, looping);
+    ASSERT_TRUE(world_.RunUntil([&] { return looping.viewer != nullptr; }, 10s));
     world_.RunFor(20ms);
   }
   for (const SimulatedServer* node : cluster_.ListServers("node")) {

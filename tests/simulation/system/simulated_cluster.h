@@ -54,6 +54,7 @@ class SimulatedCluster {
   SimulatedCluster(SimulatedWorld& world, const ClusterPlan& plan, CpuCosts node_cpu_costs = {});
 
   [[nodiscard]] SimulatedWorld& world() const { return world_; }
+  [[nodiscard]] KeyRing& keys() { return keys_; }
   [[nodiscard]] uint32_t group_count() const { return group_count_; }
   [[nodiscard]] const std::string& token() const { return token_; }
   [[nodiscard]] std::unique_ptr<HeadendClient> CreateClient(SimulatedProcess& process) const;

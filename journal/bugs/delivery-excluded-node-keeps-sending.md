@@ -1,0 +1,12 @@
+# K32: An excluded node with a slow link still delivers bytes 6.9 s later
+
+**Found by** the simulator, in one of 2,000 seeds of an earlier commit.
+
+**Cause (by reading; that seed no longer gives the same run).** An excluded node must answer a probe within 4 s, but each arriving byte extended that time
+unless the group still suspected the node.
+
+**Fix.** Data does not extend the timeout of the probe that carries an exclusion.
+
+**Cost.** Such a node's connection is replaced, which restarts its hold-down.
+
+**Test.** `GroupLinksTest.AnExcludedNodeCannotKeepItsConnectionBySendingData`, whose plain probe shows the earlier behavior.

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <tuple>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/token_bucket.h"
+
+namespace stripecast {
+
+// Limits what one session of a stream costs a node apart from media, across its connections. Not thread-safe.
+class SessionBudget {
+ public:
+  explicit SessionBudget(TimePoint now);
+
+  // Both fail with kResourceExhausted, without a charge, while the budget is spent.
+  Result<> ChargeMessage(TimePoint now);
+  Result<> ChargeSubscription(bool needs_description, TimePoint now);
+  // Charges the timeline and media description that a subscription has received.
+  void ChargeDescription(size_t length, TimePoint now) { description_bytes_.Consume(static_cast<double>(length), now); }
+  // Returns for how long the units of this start or seek get only spare capacity. That is zero unless the session seeks
+  // in a loop, and then so long that its seeks take no more than its playback would.
+  Duration ChargeSeek(TimePoint now);
+
+  [[nodiscard]] bool IsFull(TimePoint now) const;
+
+ private:
+  Result<> ChargeMessages(double count, TimePoint now);
+
+  TokenBucket messages_;
+  TokenBucket description_bytes_;
+  TokenBucket seeks_;
+};
+
+// Keeps each session's budget until it is unused and full again. Not thread-safe.
+class SessionBudgets {
+ public:
+  // The stream, its resume epoch and the session index.
+  using Key = std::tuple<StreamId, uint64_t, uint32_t>;
+
+  std::shared_ptr<SessionBudget> GetBudget(const Key& key, TimePoint now);
+
+ private:
+  absl::flat_hash_map<Key, std::shared_ptr<SessionBudget>> budgets_;
+  TimePoint next_cleanup_time_;
+};
+
+}  // namespace stripecast

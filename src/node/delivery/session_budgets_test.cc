@@ -1,0 +1,39 @@
+#include "node/delivery/session_budgets.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+constexpr TimePoint kStart(1h);
+constexpr SessionBudgets::Key kSession{StreamId{1}, 1, 0};
+
+TEST(SessionBudgetsTest, AReconnectionDoesNotRefillTheBudget) {
+  SessionBudgets budgets;
+  int message_count = 0;
+  for (TimePoint now = kStart; now < kStart + 30s; now += 4ms) {
+    const auto budget = budgets.GetBudget(kSession, now);
+    if (!budget->ChargeSubscription(/*needs_description=*/false, now)) continue;
+    while (budget->ChargeMessage(now)) ++message_count;
+  }
+  EXPECT_LE(message_count, 500 + (30 * 100));
+  EXPECT_TRUE(budgets.GetBudget({StreamId{1}, 2, 0}, kStart + 30s)->ChargeMessage(kStart + 30s));
+}
+
+TEST(SessionBudgetsTest, LimitsTimelinesButNotOtherSubscriptions) {
+  SessionBudget budget(kStart);
+  budget.ChargeDescription(5'000'000, kStart);
+  EXPECT_FALSE(budget.ChargeSubscription(/*needs_description=*/true, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/false, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/true, kStart + 11s));
+}
+
+TEST(SessionBudgetsTest, DemotesOnlyALoopOfSeeks) {
+  SessionBudget budget(kStart);
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(budget.ChargeSeek(kStart), 0s);
+  for (TimePoint now = kStart; now < kStart + 1min; now += 500ms) ASSERT_EQ(budget.ChargeSeek(now), 2s);
+  EXPECT_EQ(budget.ChargeSeek(kStart + 65s), 0s);
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,150 @@
+#include <deque>
+
+#include "tests/simulation/system/single_viewer_fixture.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kUnitLength = 200'000;
+
+// One healthy group of four nodes, and viewers that each have a host of their own.
+class ContinuityTest : public testing::Test {
+ protected:
+  struct Player {
+    Player(SimulatedWorld& world, const std::string& host_name) : process(world, host_name) {}
+
+    SimulatedProcess process;
+    std::unique_ptr<HeadendClient> headends;
+    EventCounter events;
+    std::unique_ptr<Viewer> viewer;
+  };
+
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::err); }
+
+  static ClusterPlan MakePlan() {
+    ClusterPlan plan;
+    plan.headend.group_size = 4;
+    return plan;
+  }
+
+  void SaveTitle(const std::vector<size_t>& unit_lengths, Duration unit_duration) {
+    world_.RunFor(5s);
+    SyntheticTitle title{"film"};
+    for (const size_t length : unit_lengths) title.units.push_back({Buffer::AllocateZeroed(length), unit_duration});
+    const auto headends = cluster_.CreateClient(ingest_process_);
+    const auto client = TitleClient::Create(ingest_process_.runtime(), *headends, cluster_.token());
+    ASSERT_TRUE(world_.Await<IngestResult>(
+        [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+  }
+
+  // The downlink carries `bytes_per_second` of payload, after a burst of `burst_length` bytes.
+  Player& StartPlayer(double bytes_per_second = 1e8, double burst_length = 3000, Duration start_time = {}) {
+    Player& player = players_.emplace_back(world_, fmt::format("viewer-{}", players_.size()));
+    SimulatedHost& host = player.process.host();
+    host.link_mbit = bytes_per_second * 8e-6 * 1514 / kMaxPacketPayload;
+    host.queue.burst = FromSeconds(burst_length / bytes_per_second);
+    player.headends = cluster_.CreateClient(player.process);
+    StreamApi api(*player.headends);
+    api.AdmitStream({.title = "film", .start_time = start_time}, [&player](const AdmissionResult& grant) {
+      ASSERT_TRUE(grant) << grant.error().message;
+      player.viewer = Viewer::Start(player.process.runtime(), *grant, StreamApi(*player.headends).CreateGrantRenewer(),
+                                    {}, player.events);
+    });
+    return player;
+  }
+
+  void ExpectContinuity(int min_played_count) {
+    for (const Player& player : players_) {
+      EXPECT_EQ(player.events.stall_count, 0);
+      EXPECT_GE(player.events.played_count, min_played_count);
+    }
+  }
+
+  SimulatedServer& GetNode(SlotIndex slot) { return *cluster_.ListSlotHolders(0).at(slot); }
+
+  SimulatedWorld world_;
+  SimulatedCluster cluster_{world_, MakePlan()};
+  SimulatedProcess ingest_process_{world_, "ingest"};
+  std::deque<Player> players_;
+};
+
+class FirstUnitTest : public ContinuityTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(FirstUnitTest, AUnitThatFitsInAShapersBurstDoesNotStartPlaybackTooEarly) {
+  std::vector<size_t> lengths(10, kUnitLength);
+  lengths.front() = GetParam();
+  SaveTitle(lengths, 2s);
+  for (const double ratio : {1.25, 1.4, 2.0})
+    StartPlayer(ratio * kUnitLength / 2, 1.1 * static_cast<double>(GetParam()) + 8000);
+  world_.RunFor(20s);
+  ExpectContinuity(7);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, FirstUnitTest, testing::Values(3000, 12'000, 50'000, kUnitLength));
+
+TEST_F(ContinuityTest, UnitsOfThreeSecondsSurviveAPauseOnTheSlowestSufficientDownlink) {
+  std::vector<size_t> lengths(40, kUnitLength);
+  for (size_t index = 0; index < lengths.size(); index += 3) lengths[index] /= 4;
+  SaveTitle(lengths, 3s);
+  for (int index = 0; index < 16; ++index) {
+    StartPlayer(1.03 * kUnitLength / 3, 3000, 3s * (index + 1));
+    world_.RunFor(190ms);
+  }
+  world_.RunFor(20s);
+  GetNode(1).SetPaused(true);
+  world_.RunFor(4s);
+  GetNode(1).SetPaused(false);
+  world_.RunFor(12s);
+  ExpectContinuity(9);
+}
+
+TEST_F(ContinuityTest, LongFramesPlayOnASufficientDownlinkThroughAPauseOfTheViewer) {
+  SaveTitle(std::vector(10, kUnitLength), 8s);
+  for (const double ratio : {1.25, 2.0, 3.0, 100.0}) StartPlayer(ratio * kUnitLength / 8);
+  world_.RunFor(27s);
+  for (const Player& player : players_) player.viewer->Pause();
+  world_.RunFor(10s);
+  for (const Player& player : players_) player.viewer->Unpause();
+  world_.RunFor(30s);
+  ExpectContinuity(6);
+  for (const Player& player : players_) EXPECT_EQ(player.events.discarded_byte_count, 0);
+}
+
+TEST_F(ContinuityTest, FailoverAfterAKeyRotationNeedsNoHeadend) {
+  SaveTitle(std::vector<size_t>(60, 10'000), 2s);
+  StartPlayer();
+  world_.RunFor(5s);
+  KeyRing& keys = cluster_.keys();
+  keys.active_key_id = keys.AddKey();
+  world_.RunFor(15s);
+  keys.keys.erase(1);
+  for (SimulatedServer* headend : cluster_.ListServers("headend")) headend->Kill();
+  GetNode(1).Kill();
+  GetNode(1).Start();
+  world_.RunFor(15s);
+  GetNode(2).Kill();
+  world_.RunFor(30s);
+  ExpectContinuity(30);
+}
+
+TEST_F(ContinuityTest, AnOutageOfMostViewersDisconnectsNoOtherViewer) {
+  SaveTitle(std::vector<size_t>(150, 2000), 2s);
+  for (int index = 0; index < 110; ++index) {
+    StartPlayer(1e8, 3000, 2s * index);
+    world_.RunFor(37ms);
+  }
+  world_.RunFor(10s);
+  constexpr size_t kConnectedCount = 6;
+  for (SimulatedServer* node : cluster_.ListServers("node")) {
+    for (size_t index = kConnectedCount; index < players_.size(); ++index) {
+      node->host().blocked_destinations.insert(players_[index].process.host().name);
+    }
+  }
+  world_.RunFor(12s);
+  for (size_t index = 0; index < kConnectedCount; ++index) {
+    EXPECT_EQ(players_[index].events.exclusion_reasons, std::vector<std::string>());
+  }
+}
+
+}  // namespace
+}  // namespace stripecast
