@@ -44,13 +44,11 @@ void GrantRenewal::RenewIfOutdated() {
 
 void GrantRenewal::RequestRenewal(bool is_urgent) {
   StartRenewal(is_urgent ? kUrgentInterval : kNormalInterval);
-  is_requested_ = true;
 }
 
 void GrantRenewal::StartRenewal(Duration min_interval) {
   if (!renew_grant_ || is_running_ || loop_.Now() < completion_time_ + min_interval) return;
   is_running_ = true;
-  is_requested_ = false;
   renew_grant_(ticket_, lifetime_.Bind([this](Result<StreamGrant> grant) {
     is_running_ = false;
     completion_time_ = loop_.Now();

@@ -24,8 +24,6 @@ class GrantRenewal {
   void RequestRenewal(bool is_urgent);
 
   [[nodiscard]] const std::string& ticket() const { return ticket_; }
-  // Returns whether a renewal is running that RequestRenewal has asked for.
-  [[nodiscard]] bool is_running() const { return is_running_ && is_requested_; }
 
  private:
   void SetTicket(std::string ticket);
@@ -41,7 +39,6 @@ class GrantRenewal {
   TimePoint refresh_time_;  // When half of the ticket's lifetime has passed.
   std::unique_ptr<Timer> timer_;
   bool is_running_ = false;
-  bool is_requested_ = false;
   TimePoint completion_time_ = TimePoint::min();
   Lifetime lifetime_;
 };

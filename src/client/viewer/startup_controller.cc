@@ -20,7 +20,8 @@ void StartupController::HandleSeek() {
 }
 
 void StartupController::HandlePlaybackChange() {
-  is_waiting_ = session_.state.schedule().state() == proto::Schedule::STALLED;
+  const proto::Schedule::State state = session_.state.schedule().state();
+  is_waiting_ = state == proto::Schedule::STALLED || (is_waiting_ && state == proto::Schedule::PAUSED);
   const std::optional<Duration> delay = RequestUnits(kMaxUnitCount + 1);
   if (is_waiting_ || delay) timer_->StartAfter(is_waiting_ ? Duration::zero() : *delay);
 }

@@ -71,6 +71,10 @@ bool StreamState::ExtendStartup(TimePoint now) {
 }
 
 void StreamState::SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now) {
+  // Nodes store the pause with the position, and ignore a sequence that they have.
+  const bool changes_pause = (state == proto::Schedule::PAUSED) != (schedule_.state() == proto::Schedule::PAUSED);
+  if (changes_pause && position_.sequence() > 0 && !position_.has_is_player_paused())
+    position_.set_sequence(position_.sequence() + 1);
   schedule_.set_state(state);
   schedule_.set_playhead_us(std::clamp(playhead, Duration::zero(), timeline_.duration()).count());
   schedule_.set_clock_epoch(schedule_.clock_epoch() + 1);
