@@ -15,8 +15,8 @@ ingest.
 unchanged.
 
 **Cost.** Such a title has media description version 3, which a 0.2.0 gateway refuses. A table has about 7 bytes for
-each frame, and up to 2 KiB of tail. If a keyframe starts over 2 KiB into its PES packet, its unit starts inside that
-packet, and the output of `play --from` decodes only from the next keyframe.
+each frame, and up to 512 bytes of tail. If a keyframe starts further into its PES packet,
+its unit starts inside that packet, and the init segment opens one for `play --from`.
 
 **Tests.** `tests/reproductions/media/ts_frames_not_aligned_with_pes.py`, which fails on 0.2.0 and now passes with its
 control; `tests/cluster/test_joined_clips.py`, with random PES sizes and B-frames.

@@ -174,11 +174,6 @@ class Mp4Indexer {
 
 }  // namespace
 
-bool HasMp4Signature(ByteSpan file_start) {
-  constexpr std::string_view kFirstBoxTypes[] = {"ftyp", "styp", "moov", "moof", "mdat", "free", "skip", "wide"};
-  return std::ranges::count(kFirstBoxTypes, ParseBoxHeader(file_start, 0).type) > 0;
-}
-
 Result<Mp4Index> IndexMp4File(const InputFile& file) { return Mp4Indexer(file).BuildIndex(); }
 
 }  // namespace stripecast

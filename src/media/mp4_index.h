@@ -21,8 +21,6 @@ struct Mp4Index {
   std::vector<CutPoint> cut_points;  // One for each fragment with video or audio.
 };
 
-bool HasMp4Signature(ByteSpan file_start);
-
 // Reads only the headers of the file and its fragments. Fails if it is truncated or they are corrupt.
 Result<Mp4Index> IndexMp4File(const InputFile& file);
 

@@ -45,7 +45,7 @@ class TsIndexer {
     }
     if (const Result<> checked = CheckTracks(); !checked) return ForwardError(checked);
     for (const auto& [pid, table] : tables_) index.init_segment += table.packets;
-    if (const std::string headers = video_.GetUnrepeatedHeaders(); !headers.empty()) {
+    if (const std::string headers = video_.GetInitPayload(); !headers.empty()) {
       index.init_segment +=
           WriteVideoPes(description_.tracks(0).pid_ranges(0).pid(), AsBytes(headers), description_.ts_stride());
     }

@@ -9,7 +9,7 @@ namespace {
 
 // A unit that starts with a PES packet also decodes by itself, but the description must repeat the bytes of that packet
 // that end the previous unit's frame. If they are more, the unit starts inside the PES packet.
-constexpr uint64_t kMaxCutDistance = 2048;
+constexpr uint64_t kMaxCutDistance = 512;
 
 // Returns the last of `entries` that starts at or before `stream_offset`, or null.
 template <typename Entries>
@@ -55,6 +55,13 @@ Result<> TsVideoScanner::AddPacket(const TsPacket& packet, uint64_t cut_offset, 
   return {};
 }
 
+std::string TsVideoScanner::GetInitPayload() const {
+  if (!needs_init_packet_) return "";
+  // The unit may start with the end of another frame, which an access unit delimiter keeps out of the parameter sets.
+  const std::string_view delimiter = codec_name_ == "h264" ? "\x09\xf0" : "\x46\x01\x50";
+  return HasNalUnits(codec_name_) ? first_headers_ + std::string("\0\0\1", 3) + std::string(delimiter) : first_headers_;
+}
+
 void TsVideoScanner::FinishStream() {
   ByteSpan no_input;
   AddFrame(parser_ ? parser_->ParseFrame(no_input) : AsBytes(buffer_));
@@ -70,15 +77,22 @@ uint64_t TsVideoScanner::FindFrameStart(ByteSpan bytes, uint64_t offset) const {
   if (!parser_) return offset;
   const size_t prefix_size = bytes.size() - SkipStartCode(bytes).size() - 3;
   const size_t junk_size = AsText(bytes).substr(0, prefix_size).find_last_not_of('\0') + 1;
-  const uint64_t code_offset = offset + prefix_size;
+  const uint64_t zeros_offset = junk_size > 0 ? offset + junk_size : offset - trailing_zero_count_;
+  // A frame's first start code has a further zero. But if PES packets are aligned, one before their start is padding.
+  const bool has_zero_byte = HasNalUnits(codec_name_) && has_unaligned_frame_ && zeros_offset < offset + prefix_size;
+  const uint64_t code_offset = offset + prefix_size - (has_zero_byte ? 1 : 0);
   const PesStart* pes = FindContaining(pes_starts_, code_offset);
-  if (pes != nullptr && pes->stream_offset >= (junk_size > 0 ? offset + junk_size : offset - trailing_zero_count_)) {
+  if (pes != nullptr && pes->stream_offset >= zeros_offset) {
     return pes->stream_offset;
   }
   if (pes != nullptr && pes->header.dts) return code_offset;
   const auto next = std::ranges::upper_bound(pes_starts_, code_offset, {}, &PesStart::stream_offset);
   if (next == pes_starts_.end() || !next->header.dts || next->stream_offset >= offset + bytes.size())
     return code_offset;
+  const uint8_t first_byte = SkipStartCode(bytes).front();
+  const bool starts_with_delimiter =
+      codec_name_ == "h264" ? (first_byte & 0x1f) == 9 : codec_name_ == "hevc" && first_byte >> 1 == 35;
+  if (starts_with_delimiter) return code_offset;
   const size_t header_size = next->stream_offset - offset;
   const bool has_only_headers = !DetectKeyframe(codec_name_, bytes.first(header_size), false) &&
                                 ByteReader(bytes.subspan(header_size)).ReadInteger(3) <= 1;  // A start code.
@@ -113,12 +127,14 @@ void TsVideoScanner::AddFrame(ByteSpan bytes) {
 
 void TsVideoScanner::LocateFrame(const PesStart* pes, TsVideoFrame& frame) {
   const bool is_aligned = pes != nullptr && pes->stream_offset == frame.stream_offset;
+  has_unaligned_frame_ |= !is_aligned && !frames_.empty();
   frame.is_whole_pes = is_aligned && frame.has_timestamp;
   if (pes != nullptr && frame.stream_offset - pes->stream_offset <= kMaxCutDistance) {
     frame.cut_offset = pes->cut_offset;
     frame.cut_distance = frame.stream_offset - pes->stream_offset;
   } else {
     const PacketPosition& packet = *FindContaining(packets_, frame.stream_offset);
+    needs_init_packet_ |= frame.is_keyframe;
     frame.cut_offset = packet.cut_offset;
     frame.cut_distance = frame.stream_offset - packet.stream_offset;
   }
@@ -127,17 +143,14 @@ void TsVideoScanner::LocateFrame(const PesStart* pes, TsVideoFrame& frame) {
     previous.end_offset =
         FindContaining(packets_, std::max(frame.stream_offset - 1, previous.stream_offset))->end_offset;
     previous.is_whole_pes &= is_aligned && pes_starts_.size() > 1 && pes == &pes_starts_[1];
-    frame.is_cut_point = previous.cut_offset != frame.cut_offset || frame.is_keyframe;
   }
-  // The frames that precede a keyframe at its offset go to the previous unit.
-  for (auto other = frames_.rbegin();
-       frame.is_cut_point && other != frames_.rend() && other->cut_offset == frame.cut_offset; ++other) {
-    if (other->is_keyframe || frame.cut_offset == 0) {
-      frame.is_cut_point = false;
-    } else {
-      other->is_cut_point = false;
-      --other->cut_offset;
-    }
+  // The frames that precede the first keyframe at an offset go to the previous unit.
+  const auto others = std::ranges::subrange(
+      std::ranges::lower_bound(frames_, frame.cut_offset, {}, &TsVideoFrame::cut_offset), frames_.end());
+  frame.is_cut_point = others.empty() || (frame.is_keyframe && frame.cut_offset > 0 && !others.front().is_keyframe);
+  for (TsVideoFrame& other : frame.is_cut_point ? others : decltype(others)()) {
+    other.is_cut_point = false;
+    --other.cut_offset;
   }
   EraseBefore(frame.stream_offset, packets_);
   EraseBefore(frame.stream_offset, pes_starts_);
@@ -162,7 +175,7 @@ void TsVideoScanner::ClassifyFrame(ByteSpan bytes, bool is_random_access, TsVide
   if (!headers.empty()) have_headers_changed_ = headers != first_headers_;
   // Parameter sets that end the previous PES packet are not in the frame's unit.
   const bool is_bare = headers.empty() || frame.stream_offset > parsed_size_ - bytes.size() + 4;
-  has_bare_keyframe_ |= is_bare && frame.is_keyframe;
+  needs_init_packet_ |= is_bare && frame.is_keyframe;
   if (headers.empty() && have_headers_changed_) frame.is_keyframe = false;
 }
 

@@ -37,8 +37,9 @@ class TsVideoScanner {
   // Decode times have 33 bits.
   [[nodiscard]] std::deque<TsVideoFrame>& frames() { return frames_; }
   [[nodiscard]] uint64_t stream_size() const { return stream_size_; }
-  // Returns the first parameter sets or sequence header if some keyframe does not repeat them; otherwise no bytes.
-  [[nodiscard]] std::string GetUnrepeatedHeaders() const { return has_bare_keyframe_ ? first_headers_ : ""; }
+  // Returns the payload of a PES packet for the init segment, with the first parameter sets or sequence header. It is
+  // empty unless some keyframe lacks those, or its unit starts inside a PES packet, which a demuxer would skip.
+  [[nodiscard]] std::string GetInitPayload() const;
 
  private:
   struct PacketPosition {
@@ -72,12 +73,13 @@ class TsVideoScanner {
   std::deque<TsVideoFrame> frames_;
 
   std::optional<std::pair<int64_t, int32_t>> last_timestamp_;
+  bool has_unaligned_frame_ = false;
   bool is_first_field_ = false;
   int64_t order_base_ = 0;
   std::optional<size_t> last_reference_index_;
   std::string first_headers_;
   bool have_headers_changed_ = false;
-  bool has_bare_keyframe_ = false;
+  bool needs_init_packet_ = false;
 };
 
 }  // namespace stripecast

@@ -165,3 +165,20 @@ def test_segments_do_not_depend_on_earlier_requests(cluster: LocalCluster, tmp_p
     names = [f"0/{track}/{index}.m4s" for track in (0, 1) for index in range(4)]
     segments = [title.client.fetch_body(name) for name in names]
     assert [SavedTitle(cluster, source.name).client.fetch_body(name) for name in names] == segments
+
+
+@pytest.mark.parametrize("max_pes_size", [400, 30_000])
+def test_playback_from_a_unit_with_unaligned_packets_decodes(
+    cluster: LocalCluster, tmp_path: Path, max_pes_size: int
+) -> None:
+    # Several small keyframes then start in one PES packet.
+    run_ffmpeg(f"-f lavfi -i testsrc2=d=5:s=64x36 {H264} -g 5 -bf 0 -crf 45 {tmp_path}/clip.ts")
+    content = (tmp_path / "clip.ts").read_bytes()
+    (tmp_path / "film.ts").write_bytes(repack_stream(content, random.Random(1), max_pes_size))
+    title, _ = ingest_title(cluster, tmp_path / "film.ts")
+    frames = read_frame_times(content, True)
+    [offsets] = compute_offsets(read_frame_times(title.fetch_track("0/0/playlist.m3u8"), True), [frames])
+    assert max(offsets) - min(offsets) < 0.002
+    cluster.run("play", "film.ts", "--from", 4.5, "-o", tmp_path / "played.ts")
+    played = {digest for digest, _ in read_frame_times((tmp_path / "played.ts").read_bytes(), True)}
+    assert played >= {digest for digest, _ in frames[-12:]}

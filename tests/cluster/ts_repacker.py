@@ -52,9 +52,7 @@ def repack_stream(content: bytes, generator: random.Random, max_pes_size: int) -
             output.append(item)
         while isinstance(item, int) and offset < starts[item + 1]:
             end, index = offset + generator.randint(200, max_pes_size), bisect_left(starts, offset)
-            has_frame_start = index < len(frames) and starts[index] + 1 < end
-            if index < len(frames) and starts[index] + 1 == end:
-                end -= 1  # The first byte of a start code is optional, so it would be ambiguous.
+            has_frame_start = index < len(frames) and starts[index] < end
             header = frames[index][: 9 + frames[index][8]] if has_frame_start else HEADER_WITHOUT_TIMESTAMP
             packets = write_video_packets(header + stream[offset:end], packet_count)
             output += packets

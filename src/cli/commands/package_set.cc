@@ -23,6 +23,7 @@ fs::path RemoveSegmentNumber(const fs::path& path) {
 
 // Returns the hashes of the files of which the renditions of `package` use clearly less than all.
 std::set<size_t> ListPartialFiles(const Package& package) {
+  constexpr uint64_t kMaxIndexSize = 4096;  // In addition to 0.5% of the listed bytes.
   std::set<SharedRanges> lists;
   for (const MediaInput& rendition : package.renditions) {
     for (const TrackInput& input : rendition.streams) {
@@ -37,7 +38,8 @@ std::set<size_t> ListPartialFiles(const Package& package) {
   }
   std::set<size_t> hashes;
   for (const auto& [path, size] : listed_sizes) {
-    if (size < MeasureRange({std::string(path)}).value_or(0) / 10 * 9) hashes.insert(HashPath(path));
+    if (size + size / 200 + kMaxIndexSize < MeasureRange({std::string(path)}).value_or(0))
+      hashes.insert(HashPath(path));
   }
   return hashes;
 }
@@ -69,6 +71,7 @@ PackageSet::PackageSet(std::span<const std::string> files, const PackageSet* par
 PackageSet::Summary PackageSet::AddPackage(const fs::path& path, const Package& package) {
   Summary summary{path, package.validity.has_value(), package.files.size()};
   const std::set<size_t> partial_files = ListPartialFiles(package);
+  summary.lists_whole_files = partial_files.empty();
   for (const std::string& file : package.files) {
     const size_t hash = HashPath(file);
     if (hash != HashPath(path)) (partial_files.contains(hash) ? partial_members_ : whole_members_).insert(hash);
@@ -112,8 +115,12 @@ bool PackageSet::IsDuplicate(const Summary& package, const Summary& original) {
   const bool is_in_subdirectory = package.path.parent_path() != original.path.parent_path();
   const auto is_in_original = [&](const VideoFingerprint& video) {
     const auto has_same_files = [&](const VideoFingerprint& other) {
+      // A period lasts as long as its longest track, so it can exceed a playlist that has all of the video.
+      const bool is_mpd = HasExtension(package.path, ".mpd");
+      const Duration surplus = is_mpd ? video.duration - other.duration : other.duration - video.duration;
+      const bool may_be_longer = !is_same_format && (is_mpd ? original : package).lists_whole_files;
       return video.files_hash == other.files_hash && video.is_sequential && other.is_sequential &&
-             std::chrono::abs(video.duration - other.duration) < kMaxDurationDifference;
+             surplus > -kMaxDurationDifference && (surplus < kMaxDurationDifference || may_be_longer);
     };
     if (is_in_subdirectory && std::ranges::any_of(original.video_parts, has_same_files)) return true;
     return is_same_format

@@ -39,6 +39,7 @@ class PackageSet {
     std::filesystem::path path;
     bool is_valid = false;
     size_t file_count = 0;
+    bool lists_whole_files = true;
     std::vector<size_t> media_file_hashes;  // Sorted; without playlists.
     std::vector<VideoFingerprint> videos;
     std::vector<VideoFingerprint> video_parts;

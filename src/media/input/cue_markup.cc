@@ -31,17 +31,20 @@ bool IsOverrideBlock(std::string_view text, CueMarkup markup) {
 
 // `content` is the text between angle brackets. Returns nullopt if it is not a tag.
 std::optional<std::string> ConvertHtmlTag(std::string_view content) {
-  constexpr std::string_view kIgnoredNames[] = {"big",  "c", "center", "div",  "em",     "font", "p",  "rt",
-                                                "ruby", "s", "small",  "span", "strong", "sub",  "sup"};
+  constexpr std::string_view kIgnoredNames =
+      " a big c center del div em font ins lang p rp rt ruby s small span strike strong sub sup tt v ";
   std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(content)));
   const bool is_end_tag = name.starts_with('/');
   const bool has_attributes = name.contains('=');
   std::erase(name, '/');
-  if (has_attributes || name.starts_with("c.") || name.starts_with("font ")) name.resize(name.find_first_of(" .="));
+  const size_t name_size = name.find_first_of(" .=");
+  const bool has_annotation = std::string_view(" c font lang v ").contains(" " + name.substr(0, name_size) + " ");
+  if (name_size != std::string::npos && (has_attributes || has_annotation)) name.resize(name_size);
   absl::StripAsciiWhitespace(&name);
   if (name == "i" || name == "b" || name == "u") return fmt::format("<{}{}>", is_end_tag ? "/" : "", name);
   if (name == "br") return "\n";
-  return std::ranges::count(kIgnoredNames, name) > 0 ? std::optional<std::string>("") : std::nullopt;
+  return !name.contains(' ') && kIgnoredNames.contains(" " + name + " ") ? std::optional<std::string>("")
+                                                                         : std::nullopt;
 }
 
 std::string EscapeText(std::string_view text) {

@@ -109,12 +109,11 @@ Result<> CheckMxf(const InputFile& file) {
 Result<> CheckProgramStream(const InputFile& file) {
   constexpr uint64_t kMinDamageSize = 1024;
   constexpr uint64_t kVideoCdSectorSize = 2324;
-  constexpr uint64_t kMaxVideoCdPaddingSize = 128;
+  uint64_t pack_offset = 0;
   uint64_t packet_end_offset = 0;
   const auto check_gap = [&](uint64_t offset) -> Result<> {
     const uint64_t size = offset - std::min(offset, packet_end_offset);
-    if (packet_end_offset == 0 || size < kMinDamageSize || size % kVideoCdSectorSize <= kMaxVideoCdPaddingSize)
-      return {};
+    if (packet_end_offset == 0 || size < kMinDamageSize || (offset - pack_offset) % kVideoCdSectorSize == 0) return {};
     return MakeCorruptionError("MPEG-PS", packet_end_offset);
   };
   const bool is_disc_image = AsText(file.ReadRange(0, 4).value_or(Buffer()).span()) == "RIFF";
@@ -126,6 +125,7 @@ Result<> CheckProgramStream(const InputFile& file) {
       return offset + std::min(next, kElementHeaderSize - 3);
     }
     if (const Result<> checked = check_gap(offset); !checked && !is_disc_image) return ForwardError(checked);
+    if (code == 0x1ba) pack_offset = offset;
     if (code <= 0x1ba) return packet_end_offset = offset + (code == 0x1ba ? 12 : 4);  // A pack header or an end code.
     packet_end_offset = offset + 6 + reader.ReadInteger(2);
     const uint64_t flags = reader.ReadInteger(1);
@@ -136,21 +136,43 @@ Result<> CheckProgramStream(const InputFile& file) {
   return visited && !is_disc_image ? check_gap(file.size()) : visited;
 }
 
-Result<> CheckAsfEncryption(const InputFile& file) {
-  constexpr size_t kMaxHeaderSize = 1 << 20;
-  // The starts of the ids of the Content Encryption and Extended Content Encryption objects.
-  constexpr std::string_view kObjectIds[] = {"\xfb\xb3\x11\x22\x23\xbd\xd2\x11", "\x14\xe6\x8a\x29\x22\x26\x17\x4c"};
-  const Result<Buffer> header = file.ReadRange(0, kMaxHeaderSize);
+// The data object follows the header object, and has packets of one size, none of which starts with zeros.
+Result<> CheckAsf(const InputFile& file) {
+  constexpr uint64_t kMaxHeaderSize = 16 << 20;
+  constexpr uint64_t kDataHeaderSize = 50;
+  constexpr size_t kPacketSizeOffset = 92;
+  // The starts of the objects' ids: File Properties, Simple Index, Content Encryption and Extended Content Encryption.
+  constexpr std::string_view kPropertiesId = "\xa1\xdc\xab\x8c\x47\xa9\xcf\x11";
+  constexpr std::string_view kIndexId("\x90\x08\x00\x33\xb1\xe5\xcf\x11", 8);
+  constexpr std::string_view kEncryptionIds[] = {"\xfb\xb3\x11\x22\x23\xbd\xd2\x11",
+                                                 "\x14\xe6\x8a\x29\x22\x26\x17\x4c"};
+  const auto read_object_size = [&](uint64_t offset) {
+    return std::byteswap(ByteReader(file.ReadRange(offset + 16, 8).value_or(Buffer()).span()).ReadInteger(8));
+  };
+  const uint64_t data_offset = std::min(read_object_size(0), file.size());
+  const Result<Buffer> header = file.ReadRange(0, std::min(data_offset, kMaxHeaderSize));
   if (!header) return ForwardError(header);
-  const auto is_present = [&](std::string_view id) { return AsText(header->span()).contains(id); };
-  return std::ranges::any_of(kObjectIds, is_present) ? MakeEncryptionError() : Result<>();
+  const std::string_view objects = AsText(header->span());
+  if (std::ranges::any_of(kEncryptionIds, [&](std::string_view id) { return objects.contains(id); }))
+    return MakeEncryptionError();
+  const uint32_t packet_size = std::byteswap(
+      ByteReader(header->span()).SkipBytes(objects.find(kPropertiesId)).SkipBytes(kPacketSizeOffset).ReadUint32());
+  const uint64_t data_size = read_object_size(data_offset);  // A live muxer leaves it unset.
+  const InputFile data =
+      file.Slice(data_offset + kDataHeaderSize, data_size > kDataHeaderSize ? data_offset + data_size : file.size());
+  return VisitElements(data, [&](uint64_t offset, ByteSpan bytes) -> Result<uint64_t> {
+    if (packet_size == 0 || offset + packet_size > data.size() || AsText(bytes).starts_with(kIndexId))
+      return data.size();
+    if (ByteReader(bytes).ReadInteger(8) == 0)
+      return MakeCorruptionError("ASF", data_offset + kDataHeaderSize + offset);
+    return offset + packet_size;
+  });
 }
 
-// Fails at an aligned block of zeros that is larger than any padding of these formats.
-Result<> CheckZeroRanges(const InputFile& file) {
-  constexpr size_t kBlockSize = 16 << 10;
-  for (uint64_t offset = 0; offset + kBlockSize <= file.size(); offset += kBlockSize) {
-    const Result<Buffer> block = file.ReadRange(offset, kBlockSize);
+// Fails at an aligned block of zeros. `block_size` must exceed any padding of the file's format.
+Result<> CheckZeroRanges(const InputFile& file, size_t block_size) {
+  for (uint64_t offset = 0; offset + block_size <= file.size(); offset += block_size) {
+    const Result<Buffer> block = file.ReadRange(offset, block_size);
     if (!block) return ForwardError(block);
     if (AsText(block->span()).find_first_not_of('\0') != std::string_view::npos) continue;
     return MakeError(ErrorCode::kInvalidArgument, "the file is corrupt or incomplete: it has only zeros at byte {}",
@@ -171,6 +193,8 @@ bool MayHaveZeroRanges(const AVStream* stream) {
 }  // namespace
 
 Result<> CheckStructure(const InputFile& file) {
+  // MP4 has an index, which libavformat would read.
+  if (HasMp4Signature(file.ReadRange(0, kMaxBoxHeaderSize).value_or(Buffer()).span())) return {};
   const Result<std::unique_ptr<Demuxer>> opened = Demuxer::OpenHeader(file);
   if (!opened) return ForwardError(opened);
   const Demuxer& demuxer = **opened;
@@ -179,10 +203,10 @@ Result<> CheckStructure(const InputFile& file) {
   if (demuxer.HasFormat("flv")) return CheckFlv(file);
   if (demuxer.HasFormat("mxf")) return CheckMxf(file);
   if (demuxer.HasFormat("mpeg")) return CheckProgramStream(file);
-  if (const Result<> checked = demuxer.HasFormat("asf") ? CheckAsfEncryption(file) : Result<>(); !checked)
-    return checked;
+  if (demuxer.HasFormat("asf")) return CheckAsf(file);
+  if (demuxer.HasFormat("h264,hevc,m4v")) return CheckZeroRanges(file, 64 << 10);  // Zeros may pad their frames.
   if (demuxer.HasFormat("mov,mpegts,dv") || std::ranges::any_of(demuxer.streams(), MayHaveZeroRanges)) return {};
-  return CheckZeroRanges(file);
+  return CheckZeroRanges(file, 4 << 10);
 }
 
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #include "media/input/subtitle_parsers.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -49,6 +50,7 @@ std::optional<Duration> ParseSubRipTime(const std::string& text) {
 bool ParseSubRip(const std::string& text, CueList& list) {
   std::optional<StringPair> timing;
   std::vector<std::string> lines;
+  uint32_t cue_number = 0;
   const auto finish_cue = [&] {
     if (!timing) return;
     const std::optional<Duration> start_time = ParseSubRipTime(timing->first);
@@ -63,16 +65,22 @@ bool ParseSubRip(const std::string& text, CueList& list) {
   for (std::string line : SplitTextLines(absl::StrReplaceAll(text, {{"\xef\xbb\xbf", ""}}))) {
     absl::StripAsciiWhitespace(&line);
     const bool follows_number = !lines.empty() && IsCueNumber(lines.back());
-    if (std::optional<StringPair> next_timing = SplitTimingLine(line, follows_number)) {
+    // Text can also have a number, but the number of a cue starts a block and continues the count.
+    const bool follows_next_number = follows_number && lines.back() == std::to_string(cue_number + 1);
+    const bool follows_block_number = follows_number && (lines.size() > 1 ? lines.rbegin()[1].empty() : !timing);
+    if (std::optional<StringPair> next_timing =
+            SplitTimingLine(line, follows_block_number || (follows_number && line.contains("-->")))) {
+      if (!follows_number || !absl::SimpleAtoi(lines.back(), &cue_number)) ++cue_number;
       const auto last_text = std::ranges::find_if_not(lines.rbegin(), lines.rend(), &std::string::empty);
       const bool is_own_block = last_text != lines.rend() && last_text + 1 != lines.rend() && last_text[1].empty();
       if (follows_number || (is_own_block && IsCueNumber(*last_text))) lines.erase(last_text.base() - 1, lines.end());
       finish_cue();
       timing = std::move(next_timing);
       lines.clear();
-    } else if (follows_number && lines.size() > 1 && lines.rbegin()[1].empty() && !line.empty()) {
+    } else if (follows_block_number && follows_next_number && !line.empty()) {
       // A numbered block whose timing line is missing or unrecognizable.
       lines.pop_back();
+      ++cue_number;
       finish_cue();
       timing = StringPair();
       lines.clear();
@@ -88,6 +96,7 @@ bool ParseAss(const std::string& text, CueList& list) {
   std::vector<std::string> names = {"layer", "start", "end", "style", "name", "left", "right", "top", "effect", "text"};
   bool is_script = false;
   bool is_in_events = false;
+  bool has_dialogue = false;
   for (const std::string& padded_line : SplitTextLines(text)) {
     const std::string line(absl::StripAsciiWhitespace(padded_line));
     StringPair entry = absl::StrSplit(line, absl::MaxSplits(':', 1));
@@ -98,6 +107,7 @@ bool ParseAss(const std::string& text, CueList& list) {
       names = absl::StrSplit(absl::AsciiStrToLower(entry.second), absl::ByAnyChar(", \t"), absl::SkipEmpty());
     }
     if (!is_script || entry.first != "dialogue") continue;
+    has_dialogue = true;
     const std::vector<std::string> fields =
         absl::StrSplit(entry.second, absl::MaxSplits(',', static_cast<int>(names.size()) - 1));
     const auto parse_time = [&](std::string_view name) {
@@ -112,7 +122,8 @@ bool ParseAss(const std::string& text, CueList& list) {
       ++list.malformed_count;
     }
   }
-  return is_script;
+  // A SubRip cue can also have a line such as "[Events]".
+  return is_script && (has_dialogue || !text.contains("-->"));
 }
 
 }  // namespace stripecast

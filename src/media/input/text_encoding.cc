@@ -8,6 +8,7 @@
 #include <unicode/unistr.h>
 
 #include <algorithm>
+#include <array>
 
 namespace stripecast {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 // ICU's statistics mean little for less text, or at a lower confidence.
 constexpr ptrdiff_t kMinNonAsciiByteCount = 20;
 constexpr int32_t kMinConfidence = 20;
+// With more valid texts for each invalid one, a file is UTF-8 with some damage.
+constexpr size_t kMaxChanceRatio = 4;
 
 // Returns the code page that Windows uses for `language`, or an empty string if it has none or several in common use.
 std::string GetCodePage(const std::string& language) {
@@ -84,6 +87,19 @@ std::string GuessLegacyEncoding(std::string_view text, const std::string& langua
   return code_page.empty() ? "windows-1252" : code_page;
 }
 
+// Returns whether the valid UTF-8 `text` has only symbols and characters that the texts in `encoding` around it can
+// have.
+bool IsPlausibleUtf8(const std::string& text, const std::string& encoding) {
+  const char* repertoire = encoding == "GB18030" ? "GB2312" : encoding.c_str();  // The former has all of Unicode.
+  const icu::UnicodeString decoded = icu::UnicodeString::fromUTF8(text);
+  return std::ranges::all_of(std::u16string_view(decoded.getBuffer(), decoded.length()), [&](char16_t character) {
+    if (character < 0x80 || (character >= 0x2000 && character < 0x2800) || U16_IS_SURROGATE(character)) return true;
+    std::array<char, 16> bytes{};
+    const int32_t size = icu::UnicodeString(character).extract(0, 1, bytes.data(), bytes.size(), repertoire);
+    return icu::UnicodeString(bytes.data(), size, repertoire) == icu::UnicodeString(character);
+  });
+}
+
 }  // namespace
 
 LegacyConversion ConvertLegacyTexts(std::span<std::string> texts, const std::string& language) {
@@ -100,13 +116,12 @@ LegacyConversion ConvertLegacyTexts(std::span<std::string> texts, const std::str
   }
   if (legacy_texts.empty()) return {};
   const std::string encoding = GuessLegacyEncoding(sample, language);
-  // A short text in a double-byte encoding can be valid UTF-8 by chance, but then has no character of three bytes.
-  const auto has_long_character = [](const std::string* text) {
-    return std::ranges::any_of(*text, [](unsigned char byte) { return byte >= 0xe0; });
-  };
-  const bool is_double_byte =
-      icu::UnicodeString("\xb0\xa1", 2, encoding.c_str()).length() == 1 || encoding == "Shift_JIS";
-  if (is_double_byte) std::ranges::remove_copy_if(utf8_texts, std::back_inserter(legacy_texts), has_long_character);
+  // Words in a Latin encoding are hardly ever valid UTF-8, but short ones in other scripts can be.
+  const bool is_latin = ConvertToUtf8("\xe4", encoding) == "\u00e4";
+  if (!is_latin && utf8_texts.size() <= kMaxChanceRatio * legacy_texts.size()) {
+    std::ranges::copy_if(utf8_texts, std::back_inserter(legacy_texts),
+                         [&](const std::string* text) { return !IsPlausibleUtf8(*text, encoding); });
+  }
   for (std::string* text : legacy_texts) *text = ConvertToUtf8(*text, encoding);
   return {legacy_texts.size(), encoding};
 }

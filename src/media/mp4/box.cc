@@ -55,6 +55,11 @@ ByteSpan FindBox(ByteSpan bytes, std::initializer_list<std::string_view> path) {
   return bytes;
 }
 
+bool HasMp4Signature(ByteSpan file_start) {
+  constexpr std::string_view kFirstBoxTypes[] = {"ftyp", "styp", "moov", "moof", "mdat", "free", "skip", "wide"};
+  return std::ranges::count(kFirstBoxTypes, ParseBoxHeader(file_start, 0).type) > 0;
+}
+
 void BoxWriter::BeginBox(std::string_view type) {
   open_box_offsets_.push_back(size());
   WriteInteger(0, 4);

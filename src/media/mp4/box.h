@@ -49,6 +49,7 @@ BoxHeader ParseBoxHeader(ByteSpan bytes, uint64_t available_size);
 std::vector<Box> ParseBoxes(ByteSpan bytes);
 // Returns the payload of the first box at `path`, or no bytes.
 ByteSpan FindBox(ByteSpan bytes, std::initializer_list<std::string_view> path);
+bool HasMp4Signature(ByteSpan file_start);
 
 // Serializes nested boxes.
 class BoxWriter {

@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <unicode/locid.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -48,20 +49,23 @@ proto::TrackLabel ParseTrailingLabel(const std::string& stem) {
     while (word > first && IsFlag(word[-1])) --word;
     return word;
   };
-  // The language is the last word that is no flag, or precedes a name such as "Signs". Short words of a title, such as
-  // "No" and "Cat", are capitalized, unlike language codes.
-  const auto is_language = [](const std::string& word) {
-    const bool is_capitalized = word.size() > 1 && absl::ascii_isupper(word[0]) && absl::ascii_islower(word[1]);
-    return !ParseLanguage(word).empty() && (!is_capitalized || word.size() > 3 || word == "Eng");
+  const auto flags = skip_flags(words.end());
+  // Returns 0 for a word that names no language. Short words of a title, such as "No" and "Cat", are capitalized.
+  const auto rank_language = [&](const std::string& word) {
+    const bool is_short_word =
+        !word.empty() && word.size() <= 3 && absl::ascii_isupper(word[0]) && absl::ascii_islower(word.back());
+    if (word.empty() || IsFlag(word) || ParseLanguage(word).empty() || (is_short_word && word.size() == 2)) return 0;
+    if (&word == &flags[-1]) return 3;
+    if (absl::ascii_islower(word[0])) return 2;
+    return is_short_word && &word != &*first ? 0 : 1;
   };
-  auto begin = skip_flags(words.end());
-  if (begin > first && is_language(begin[-1])) {
-    begin = skip_flags(begin - 1);
-  } else if (begin > first) {
-    const auto name = skip_flags(begin - 1);
-    const bool has_language = name > first && is_language(name[-1]) && !absl::ascii_isupper(name[-1][0]);
-    if (has_language) begin = name - 1;
-    if (!has_language && name == first && ParseLanguage(begin[-1]).empty()) begin = name;
+  const auto language =
+      std::ranges::max_element(std::reverse_iterator(flags), std::reverse_iterator(first), {}, rank_language);
+  auto begin = flags;
+  if (flags > first && rank_language(*language) > 0) {
+    begin = skip_flags(language.base() - 1);
+  } else if (flags > first && skip_flags(flags - 1) == first && ParseLanguage(flags[-1]).empty()) {
+    begin = first;  // One word is a name, such as "Signs".
   }
   return ParseSidecarLabel(absl::StrJoin(begin, words.end(), "."));
 }

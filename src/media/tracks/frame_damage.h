@@ -16,6 +16,7 @@ class FrameDamageDetector {
 
  private:
   bool is_compressed_;
+  bool is_inter_coded_;         // Intra-frame codecs and audio codecs may pad with zeros anywhere.
   size_t nal_length_size_ = 0;  // 0 for a codec without NAL units.
 };
 
