@@ -16,10 +16,10 @@ constexpr Duration kCoalescingWindow = 1ms;
 
 }  // namespace
 
-Result<> CheckProtocolVersion(uint32_t peer_version) {
-  if (peer_version == kProtocolVersion) return {};
+Result<> CheckProtocolVersion(uint32_t peer_version, uint32_t own_version) {
+  if (peer_version == own_version) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the client speaks protocol version {}, and the server version {}",
-                   peer_version, kProtocolVersion);
+                   peer_version, own_version);
 }
 
 Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection)

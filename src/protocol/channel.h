@@ -11,11 +11,12 @@
 
 namespace stripecast {
 
-// Raised only by a change that old peers cannot ignore. Each connection's first message carries it.
-constexpr uint32_t kProtocolVersion = 2;
+// Each is raised only by a change that old peers cannot ignore. A connection's first message carries one of them.
+constexpr uint32_t kProtocolVersion = 2;     // Between viewers and nodes.
+constexpr uint32_t kRpcProtocolVersion = 3;  // Of the calls of servers and of the CLI.
 
-// Returns an error that names both versions unless `peer_version` is kProtocolVersion.
-Result<> CheckProtocolVersion(uint32_t peer_version);
+// Returns an error that names both versions unless they are equal.
+Result<> CheckProtocolVersion(uint32_t peer_version, uint32_t own_version = kProtocolVersion);
 
 inline bool ParseMessage(ByteSpan bytes, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
