@@ -6,10 +6,11 @@
 
 **Cause.** Only waiting requests were limited. A response in a connection's output was charged to nobody.
 
-**Fix.** `ResponseBudget` charges every download to its stream (128 MiB) and its link (4 MiB more for each permitted
-playback) until the server has written or dropped it. A download that does not fit gets 503. The script now grows by 218
-MiB. A limit inside `Playback` was rejected: reporting `stopped` or starting another playback would have reset it.
+**Fix.** `ResponseBudget` charges every download to its link until the server has written or dropped it. A link has 128 MiB,
+and each of its playbacks six more responses. A download that does not fit gets 503. A limit inside `Playback` was rejected:
+reporting `stopped` or starting another playback would have reset it. The first version had only byte limits, which
+[refused ordinary players](gateway-response-budget-refuses-players.md).
 
-**Cost.** Two map updates under a mutex for each download. A player with over 128 MiB, or 128 responses, unread gets 503.
+**Cost.** A map update under a mutex for each download.
 
 **Tests.** `tests/reproductions/gateway/unread_responses_exhaust_memory.py`; `src/gateway/response_budget_test.cc`.

@@ -7,27 +7,29 @@
 
 namespace stripecast {
 
-// Limits the memory of the responses that the players of each stream and each link have not yet read. Copies share
-// their state, which the reservations keep alive. Thread-safe.
+// Limits the memory of the responses that players have not yet read. The playbacks of a link share a number of bytes.
+// Beyond that, each may have a few responses of any length, since some players read a segment only as fast as they play
+// it. Copies share their state, which the reservations keep alive. Thread-safe.
 class ResponseBudget {
  public:
-  explicit ResponseBudget(uint32_t max_playbacks_per_url)
-      : link_limit_(kStreamLimit + (kBytesPerPlayback * max_playbacks_per_url)) {}
+  explicit ResponseBudget(uint32_t max_playbacks_per_url) : max_playbacks_per_url_(max_playbacks_per_url) {}
 
   // Returns null if the response does not fit. `stream` is 0 for a request of the link itself.
   [[nodiscard]] std::shared_ptr<void> TryReserve(uint64_t byte_count, uint64_t link_id, StreamId stream) const {
-    const uint64_t charge = std::clamp(byte_count, kMinCharge, kMaxCharge);
     auto reservation = std::make_shared<Reservation>(quotas_);
-    reservation->link = quotas_->links.TryReserve(charge, link_limit_, link_id);
-    if (stream == StreamId{}) return reservation->link ? reservation : nullptr;
-    reservation->stream = quotas_->streams.TryReserve(charge, kStreamLimit, std::to_underlying(stream));
+    reservation->link = quotas_->link_bytes.TryReserve(std::max(byte_count, kMinCharge), kBytesPerLink, link_id);
+    if (reservation->link) return reservation;
+    const uint64_t stream_key = stream == StreamId{} ? link_id : std::to_underlying(stream);
+    reservation->stream = quotas_->stream_responses.TryReserve(1, kResponsesPerPlayback, stream_key);
+    reservation->link = quotas_->link_responses.TryReserve(1, kResponsesPerPlayback * max_playbacks_per_url_, link_id);
     return reservation->link && reservation->stream ? reservation : nullptr;
   }
 
  private:
   struct Quotas {
-    Quota links;
-    Quota streams;
+    Quota link_bytes;
+    Quota link_responses;
+    Quota stream_responses;
   };
   struct Reservation {
     explicit Reservation(std::shared_ptr<Quotas> owner) : quotas(std::move(owner)) {}
@@ -37,14 +39,13 @@ class ResponseBudget {
     Quota::Reservation stream;
   };
 
-  static constexpr uint64_t kStreamLimit = uint64_t{128} << 20;
-  static constexpr uint64_t kBytesPerPlayback = uint64_t{4} << 20;
+  static constexpr uint64_t kBytesPerLink = uint64_t{128} << 20;
   // A short response can refer to part of a unit.
   static constexpr uint64_t kMinCharge = uint64_t{1} << 20;
-  // The longest segment must fit beside those of the other tracks.
-  static constexpr uint64_t kMaxCharge = kStreamLimit / 2;
+  // The current and the next segment of three tracks.
+  static constexpr uint64_t kResponsesPerPlayback = 6;
 
-  uint64_t link_limit_;
+  uint64_t max_playbacks_per_url_;
   std::shared_ptr<Quotas> quotas_ = std::make_shared<Quotas>();
 };
 

@@ -17,10 +17,11 @@ TEST(ResponseBudgetTest, LimitsEachStreamAndEachLinkUntilResponsesAreReleased) {
     }
     return responses.size() - initial_count;
   };
-  EXPECT_EQ(fill_stream(1, 1), 32);
-  EXPECT_EQ(fill_stream(1, 2), 16);
+  EXPECT_EQ(fill_stream(1, 1), 32 + 6);
+  for (uint64_t stream_id = 2; stream_id <= 16; ++stream_id) EXPECT_EQ(fill_stream(1, stream_id), 6);
+  EXPECT_EQ(fill_stream(1, 17), 0);
   EXPECT_EQ(fill_stream(1, 0), 0);
-  EXPECT_EQ(fill_stream(2, 3), 32);
+  EXPECT_EQ(fill_stream(2, 18), 32 + 6);
   responses.clear();
   EXPECT_TRUE(budget.TryReserve(uint64_t{1} << 30, 1, StreamId{1}));
 }
