@@ -195,6 +195,10 @@ paths:
               properties:
                 resume_epoch: {type: integer}
                 is_takeover: {type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
+                needs_new_replicas:
+                  type: boolean
+                  default: false
+                  description: Ends the reservation and admits the stream again, after a grant that lacked a rendition.
                 is_stopping:
                   type: boolean
                   default: false
@@ -544,6 +548,7 @@ components:
       properties:
         title_id: {type: string}
         version: {type: integer}
+        first_version: {type: integer, description: Earlier versions are of a deleted film with the same name. 0 if unknown.}
         name: {type: string}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}}
     TitlePage:
@@ -689,6 +694,7 @@ components:
         max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
         link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. Fails with 403 if its account was revoked since.}
+        age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start."}
         admission_id:
           type: string
           description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one.
@@ -719,6 +725,7 @@ components:
         start_s: {type: number}
         bits_per_second: {type: number}
         rendition_count: {type: integer}
+        is_paused: {type: boolean, description: The viewer had paused when it got this grant.}
         renditions:
           type: array
           description: The renditions that an adaptive ticket covers, from the highest bitrate down.

@@ -62,7 +62,7 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
-  shard.starter.StartPlayback(std::move(link), *stream_id, call.ContinueWith(describe_playback));
+  shard.starter.StartPlayback(std::move(link), *stream_id, {call.GetAbortFlag()}, call.ContinueWith(describe_playback));
 }
 
 void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const PlayerCall& call,
@@ -72,7 +72,8 @@ void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const P
     call.Reply(GetManifestType(file_name),
                started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)));
   };
-  shard.starter.StartPlayback(link, StreamId{}, call.ContinueWith(send_manifest));
+  shard.starter.StartPlayback(link, StreamId{}, {call.GetAbortFlag(), /*is_for_manifest=*/true},
+                              call.ContinueWith(send_manifest));
 }
 
 }  // namespace

@@ -114,6 +114,7 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
         if (call.IsHeadRequest() && !playback.has_reservation()) return call.Reply("application/octet-stream", {});
         // A takeover for a player that has left would evict the gateway that serves it now.
         if (*call.GetAbortFlag() && !playback.has_reservation()) return call.Fail(MakeAbortError().error());
+        playback.set_is_unused(false);
         handler(call, playback);
       });
     };

@@ -36,6 +36,7 @@ class HeadendClientImpl final : public HeadendClient {
     PendingCall& call = calls_[id];
     call.request = std::move(request);
     call.done = std::move(done);
+    call.start_time = loop_.Now();
     call.deadline_timer = loop_.CreateTimer([this, id] { ExpireCall(id); });
     call.retry_timer = loop_.CreateTimer([this, id] { SendAttempt(id); });
     if (servers_.empty()) {
@@ -58,6 +59,7 @@ class HeadendClientImpl final : public HeadendClient {
   struct PendingCall {
     ApiRequest request;
     Callback<ApiResult> done;
+    TimePoint start_time;
     std::unique_ptr<Timer> deadline_timer;
     std::unique_ptr<Timer> retry_timer;
     size_t failure_count = 0;
@@ -98,7 +100,8 @@ class HeadendClientImpl final : public HeadendClient {
   }
 
   void SendAttempt(uint64_t id) {
-    const PendingCall& call = calls_.at(id);
+    PendingCall& call = calls_.at(id);
+    if (call.request.sends_age) call.request.body["age_ms"] = (loop_.Now() - call.start_time) / 1ms;
     const size_t index = call.failure_count == 0 ? SelectServer() : current_index_;
     Server& server = servers_[index];
     server.call_ids.insert(id);

@@ -18,6 +18,8 @@ struct ApiRequest {
   // Takes a command number before the first attempt, so that a delayed attempt cannot undo a later command. `target`
   // must have no query.
   bool is_command = false;
+  // Adds the field "age_ms" to the body of each attempt: the time since the first.
+  bool sends_age = false;
 };
 
 // Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop. A burst of calls is

@@ -29,11 +29,13 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                     .deferrable_slots = grant.deferrable_slots()},
                    grant.bits_per_second(),
                    grant.rendition_count(),
-                   {grant.renditions().begin(), grant.renditions().end()}};
+                   {grant.renditions().begin(), grant.renditions().end()},
+                   grant.is_paused()};
 }
 
 void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done) {
-  client.Call({.method = "POST", .target = std::move(target), .body = std::move(body)},
+  const bool sends_age = body.contains("age_ms");
+  client.Call({.method = "POST", .target = std::move(target), .body = std::move(body), .sends_age = sends_age},
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
@@ -47,7 +49,7 @@ Json DescribeAdaptivity(Adaptivity adaptivity) {
 // the network delays it. Only a caller that is still waiting looks up the current epoch after a conflict, and tries
 // again.
 void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint64_t viewer_epoch, int attempt_count,
-                   Callback<AdmissionResult> done) {
+                   const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
   Json body = ConvertMessageToJson(client.GenerateRequestId());
   body["viewer_epoch"] = viewer_epoch;
   body.update(fields);
@@ -56,7 +58,8 @@ void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint6
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, std::move(done));
+      if (is_aborted()) return done(std::unexpected(ApiError{{ErrorCode::kUnavailable, "the resume was aborted"}}));
+      AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, is_aborted, std::move(done));
     });
   };
   RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result));
@@ -85,16 +88,19 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {
-  AttemptResume(client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+  AttemptResume(
+      client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1, [] { return false; },
+      std::move(done));
 }
 
-void StreamApi::ResumeStreamWithLink(StreamId id, Adaptivity adaptivity, const proto::LinkClaims& link,
+void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity,
+                                     const proto::LinkClaims& link, const std::function<bool()>& is_aborted,
                                      Callback<AdmissionResult> done) {
   Json fields = DescribeAdaptivity(adaptivity);
   fields["link_id"] = FormatId(LinkId{link.link_id()});
   fields["link_signed_unix_ms"] = GetSigningTime(link);
   fields["max_streams"] = link.max_streams();
-  AttemptResume(client_, id, fields, kInitialViewerEpoch, /*attempt_count=*/1, std::move(done));
+  AttemptResume(client_, id, fields, viewer_epoch, /*attempt_count=*/1, is_aborted, std::move(done));
 }
 
 void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
@@ -102,9 +108,13 @@ void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover
                std::move(done));
 }
 
-void StreamApi::RenewStreamToStop(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done) {
-  RequestGrant(client_, GetStreamPath(id) + "/renew",
-               {{"resume_epoch", resume_epoch}, {"is_takeover", true}, {"is_stopping", true}}, std::move(done));
+void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
+                               Callback<AdmissionResult> done) {
+  const Json body = {{"resume_epoch", resume_epoch},
+                     {"is_takeover", true},
+                     {"is_stopping", options.is_stopping},
+                     {"needs_new_replicas", options.needs_new_replicas}};
+  RequestGrant(client_, GetStreamPath(id) + "/renew", body, std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -38,10 +39,17 @@ struct AdmissionRequest {
 // Returns AdmissionRequest::link_signed_unix_ms for `link`. The links of 0.1.0 have no time.
 inline int64_t GetSigningTime(const proto::LinkClaims& link) { return std::max<int64_t>(link.signed_unix_ms(), 1); }
 
+// See docs/openapi.yaml, POST /v1/streams/{stream_id}/renew.
+struct TakeoverOptions {
+  bool is_stopping = false;
+  bool needs_new_replicas = false;
+};
+
 struct Admission : StreamGrant {
   double bits_per_second = 0;  // The rendition's mean bitrate.
   uint32_t rendition_count = 0;
   std::vector<proto::RenditionGrant> renditions;  // See proto::GrantInfo.
+  bool is_paused = false;
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.
@@ -58,14 +66,15 @@ class StreamApi {
   // reservation. Fails with kNotFound for an unknown stream or a deleted title, and kPermissionDenied after revocation.
   void ResumeStream(StreamId id, Callback<AdmissionResult> done) { ResumeStreamAs(id, {}, std::move(done)); }
   void ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done);
-  // Resumes for the holder of `link`, whose limit and revocation then apply to the stream.
-  void ResumeStreamWithLink(StreamId id, Adaptivity adaptivity, const proto::LinkClaims& link,
-                            Callback<AdmissionResult> done);
+  // Resumes for the holder of `link`, whose limit and revocation then apply to the stream. Once `is_aborted` returns
+  // true, it no longer evicts a viewer that has resumed the stream since `viewer_epoch`.
+  void ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity, const proto::LinkClaims& link,
+                            const std::function<bool()>& is_aborted, Callback<AdmissionResult> done);
   // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the
   // stream since. With `is_takeover`, the viewer's earlier tickets are fenced.
   void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
-  // Takes the stream over only to store a final position and close it, which does not count toward max_streams.
-  void RenewStreamToStop(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done);
+  // RenewStream with `is_takeover`.
+  void TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);
   // Evicts the viewer and rejects all later resumes.
   void RevokeStream(StreamId id, Completion<> done);

@@ -58,28 +58,40 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
 }
 
 void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
+  OpenFilesFor(/*is_stopping=*/false, std::move(done));
+}
+
+void Playback::OpenFilesFor(bool is_stopping, Callback<Retryable<PresentationFiles*>> done) {
+  if (is_stopping_ && !is_stopping) return AddWaiter(waiters_after_stop_, std::move(done));
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
   AddWaiter(open_waiters_, std::move(done));
-  if (!reservation_) TakeOverStream();
+  if (!reservation_) TakeOverStream(is_stopping);
 }
 
-void Playback::TakeOverStream() {
+void Playback::TakeOverStream(bool is_stopping) {
   auto reservation = reserve_gateway_(claims_);
   if (!reservation) return Disconnect(reservation.error());
   reservation_ = std::move(*reservation);
-  auto handle_admission = lifetime_.Bind([this](AdmissionResult admission) {
+  is_stopping_ = is_stopping;
+  RequestTakeover({.is_stopping = is_stopping});
+}
+
+void Playback::RequestTakeover(TakeoverOptions options) {
+  auto handle_admission = lifetime_.Bind([this, options](AdmissionResult admission) {
     if (!admission) return Disconnect(admission.error());
     if ((claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0) {
+      // Another replica may have capacity, and otherwise each retry would keep the incomplete reservation.
+      if (!options.needs_new_replicas) return RequestTakeover({options.is_stopping, /*needs_new_replicas=*/true});
       return Disconnect({{ErrorCode::kResourceExhausted, "no capacity for all renditions of the playback; retry later"},
                          kRefusalRetryDelay});
     }
+    was_paused_at_takeover_ = admission->is_paused;
     OpenSessions(std::move(*admission), /*is_takeover=*/true);
   });
   StreamApi(context_.headend)
-      .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/true,
-                   std::move(handle_admission));
+      .TakeOverStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), options, std::move(handle_admission));
 }
 
 void Playback::OpenSessions(Admission admission, bool is_takeover) {
@@ -139,19 +151,23 @@ void Playback::ReportPosition(const PlayerReport& report, Callback<Retryable<>> 
 }
 
 void Playback::StoreLatestReport(Callback<Retryable<>> done) {
-  OpenFiles([this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
-    if (!files) return done(std::unexpected(files.error()));
-    if (*latest_report_->is_aborted && !latest_report_->sequence) return done(MakeAbortError());
-    StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
-      if (NeedsTakeover(stored)) {
-        return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
-      }
-      loop_.Post(lifetime_.Bind([this] {
-        if (HasState(PlayerState::kStopped)) CloseStream();
-      }));
-      done(stored);
-    });
-  });
+  OpenFilesFor(HasState(PlayerState::kStopped),
+               [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+                 if (!files) return done(std::unexpected(files.error()));
+                 if (*latest_report_->is_aborted && !latest_report_->sequence) {
+                   if (is_stopping_) loop_.Post(lifetime_.Bind([this] { CloseStream(); }));
+                   return done(MakeAbortError());
+                 }
+                 StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
+                   if (NeedsTakeover(stored)) {
+                     return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
+                   }
+                   loop_.Post(lifetime_.Bind([this] {
+                     if (HasState(PlayerState::kStopped) || is_stopping_) CloseStream();
+                   }));
+                   done(stored);
+                 });
+               });
 }
 
 void Playback::StorePosition(Callback<Retryable<>> done) {
@@ -198,6 +214,10 @@ void Playback::RenewIfNeeded() {
   Connection& connection = *connection_;
   const bool is_player_waiting =
       !connection.fetcher || connection.fetcher->HasRequests() || !connection.position_waiters.empty();
+  if (connection.needs_renewal && is_stopping_) {
+    return loop_.Post(
+        lifetime_.Bind([this] { Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket is fenced"}}); }));
+  }
   if (!connection.needs_renewal || !is_player_waiting || std::exchange(connection.is_renewing, true)) return;
   StreamApi(context_.headend)
       .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/false,
@@ -230,12 +250,14 @@ void Playback::OnError(const Error& error) {
 }
 
 Duration Playback::GetIdleTimeout() const {
-  if (!latest_report_) return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
-  return HasState(PlayerState::kPaused) ? kPausedPlayerTimeout : kReportingPlayerTimeout;
+  if (HasState(PlayerState::kPaused)) return kPausedPlayerTimeout;
+  if (latest_report_) return kReportingPlayerTimeout;
+  return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
 }
 
 std::optional<TimePoint> Playback::GetAbandonmentTime() const {
-  const bool is_abandoned = reservation_ && !latest_report_ && loop_.Now() >= use_time_ + kReportingPlayerTimeout;
+  const bool is_abandoned =
+      reservation_ && !latest_report_ && !was_paused_at_takeover_ && loop_.Now() >= use_time_ + kReportingPlayerTimeout;
   return is_abandoned ? std::optional(use_time_) : std::nullopt;
 }
 
@@ -261,10 +283,14 @@ void Playback::Disconnect(const ApiError& error) {
   lifetime_.Reset();
   reservation_.reset();
   const std::unique_ptr<Connection> connection = std::move(connection_);
+  is_stopping_ = false;
+  auto later_waiters = std::exchange(waiters_after_stop_, {});
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(std::unexpected(error));
-  if (!connection) return;
-  if (connection->fetcher) connection->fetcher->FailRequests(error);
-  for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
+  if (connection) {
+    if (connection->fetcher) connection->fetcher->FailRequests(error);
+    for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
+  }
+  for (auto& waiter : later_waiters) OpenFiles(std::move(waiter));
 }
 
 }  // namespace stripecast

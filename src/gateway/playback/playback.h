@@ -30,6 +30,9 @@ class Playback final : private SessionPool::Observer {
   [[nodiscard]] bool has_reservation() const { return reservation_.has_value(); }
   // Returns since when a player without reports has made no request, if that is over a minute.
   [[nodiscard]] std::optional<TimePoint> GetAbandonmentTime() const;
+  // True from the start by a link's manifest until the first request for the playback's own URL.
+  [[nodiscard]] bool is_unused() const { return is_unused_; }
+  void set_is_unused(bool is_unused) { is_unused_ = is_unused; }
 
   // Opens a new playback with an admission that the caller has obtained.
   void AdoptAdmission(Admission admission, GatewayReservation reservation);
@@ -48,7 +51,10 @@ class Playback final : private SessionPool::Observer {
   void Disconnect(const ApiError& error);
 
  private:
-  void TakeOverStream();
+  // With `is_stopping`, a takeover serves only a `stopped` report.
+  void OpenFilesFor(bool is_stopping, Callback<Retryable<PresentationFiles*>> done);
+  void TakeOverStream(bool is_stopping);
+  void RequestTakeover(TakeoverOptions options);
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
   void RenewIfNeeded();
@@ -58,7 +64,9 @@ class Playback final : private SessionPool::Observer {
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
   void StorePosition(Callback<Retryable<>> done);
-  [[nodiscard]] bool HasState(PlayerState state) const { return latest_report_ && latest_report_->state == state; }
+  [[nodiscard]] bool HasState(PlayerState state) const {
+    return latest_report_ ? latest_report_->state == state : was_paused_at_takeover_ && state == PlayerState::kPaused;
+  }
   [[nodiscard]] Duration GetIdleTimeout() const;
   [[nodiscard]] TitleVersion GetTitleVersion() const { return {claims_.title_id(), claims_.title_version()}; }
 
@@ -92,6 +100,11 @@ class Playback final : private SessionPool::Observer {
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
   std::optional<PlayerReport> latest_report_;
   bool has_requested_segment_ = false;
+  bool was_paused_at_takeover_ = false;
+  bool is_unused_ = false;
+  // The ticket does not count toward max_streams, so other requests wait in `waiters_after_stop_` for the next one.
+  bool is_stopping_ = false;
+  std::vector<Callback<Retryable<PresentationFiles*>>> waiters_after_stop_;
   std::optional<PlayerExperience> experience_;  // From the first admission on.
   TimePoint use_time_;
   Lifetime lifetime_;  // Ends at Disconnect.

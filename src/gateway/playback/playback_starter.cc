@@ -14,11 +14,13 @@ constexpr Duration kPlaybackGracePeriod = 12h;
 
 }  // namespace
 
-void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done) {
+void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartOptions options,
+                                    StartCallback done) {
   if (link.title().empty()) return done(MakeRetryable(MakeError(ErrorCode::kInvalidArgument, "no title is named")));
   const auto start = std::make_shared<Start>();
   *start->claims.mutable_link() = std::move(link);
   start->claims.set_stream_id(std::to_underlying(resumed_stream));
+  start->options = std::move(options);
   start->done = std::move(done);
   const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
     if (!location) return FinishLookup(start, ForwardError(location));
@@ -41,7 +43,15 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
   if (start->lookup_result) start->lookup_result = result;
   if (--start->pending_lookup_count > 0) return;
   if (!start->lookup_result) return start->done(MakeRetryable(ForwardError(start->lookup_result)));
+  if (*start->options.is_aborted) return start->done(MakeAbortError());
   if (start->claims.stream_id() != 0) return LookUpStream(start);
+  const bool may_reuse = start->options.is_for_manifest && start->claims.link().max_streams() != 0;
+  Playback* unused = may_reuse ? table_.FindUnusedPlayback(start->claims.link()) : nullptr;
+  if (unused != nullptr && unused->claims().title_version() == start->title.version()) {
+    return unused->OpenFiles([start, claims = unused->claims()](const Retryable<PresentationFiles*>& files) {
+      files ? start->done(StartedPlayback{claims, **files}) : start->done(std::unexpected(files.error()));
+    });
+  }
   RequestAdmission(start, /*is_new_playback=*/true);
 }
 
@@ -54,6 +64,8 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
       return start->done(
           MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
     }
+    if (*start->options.is_aborted) return start->done(MakeAbortError());
+    start->viewer_epoch = stream->viewer_epoch();
     table_.DisconnectStream(id);
     RequestAdmission(start, /*is_new_playback=*/stream->state() == "stopped");
   });
@@ -88,8 +100,11 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
   const proto::PlaybackClaims& claims = start->claims;
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
-  if (claims.stream_id() != 0)
-    return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->adaptivity, claims.link(), open_playback);
+  if (claims.stream_id() != 0) {
+    const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
+    return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
+                                    is_aborted, open_playback);
+  }
   api.AdmitStream({.title = claims.link().title(),
                    .rendition = *rendition,
                    .title_version = start->title.version(),
@@ -135,6 +150,7 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   claims.set_expiry_unix_s(std::max<int64_t>(claims.link().expiry_unix_s(), end_time.time_since_epoch() / 1s));
 
   Playback& playback = table_.GetPlayback(claims);
+  playback.set_is_unused(start->options.is_for_manifest);
   playback.AdoptAdmission(*admission, std::move(start->reservation));
   const bool has_all_renditions = std::cmp_equal(std::popcount(claims.renditions()), admission->rendition_count);
   playback.OpenFiles([this, start, has_all_renditions, index = *rendition,

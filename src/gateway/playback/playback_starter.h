@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "gateway/playback/playback_table.h"
@@ -11,6 +12,13 @@ struct StartedPlayback {
   const proto::PlaybackClaims& claims;
   PresentationFiles& files;
   Duration presentation_time{};  // The stored position.
+};
+
+struct StartOptions {
+  // Once it is set, the start evicts and outranks no later one.
+  std::shared_ptr<const std::atomic<bool>> is_aborted;
+  // Players such as mpv request a link's manifest twice, which must not count twice toward max_streams.
+  bool is_for_manifest = false;
 };
 
 // Admits new playbacks and resumes streams. A playback gets the highest rendition for which both the gateway's link and
@@ -25,7 +33,7 @@ class PlaybackStarter {
 
   // Admits a playback of the title of `link`, or resumes `resumed_stream` if that is not zero, which ends the stream's
   // earlier playbacks. That fails with kNotFound unless the stream is of the link's account and title.
-  void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartCallback done);
+  void StartPlayback(proto::LinkClaims link, StreamId resumed_stream, StartOptions options, StartCallback done);
 
  private:
   struct Start {
@@ -33,6 +41,8 @@ class PlaybackStarter {
     proto::TitleInfo title;
     Adaptivity adaptivity;
     GatewayReservation reservation;
+    StartOptions options;
+    uint64_t viewer_epoch = 0;  // Of a resumed stream.
     StartCallback done;
     int pending_lookup_count = 2;  // The title and the revocation of the link, which are looked up concurrently.
     Result<> lookup_result;

@@ -48,6 +48,14 @@ Retryable<GatewayReservation> PlaybackTable::ReserveGateway(const proto::Playbac
   return GatewayReservation{std::move(url_reservation), std::move(*link_reservation)};
 }
 
+Playback* PlaybackTable::FindUnusedPlayback(const proto::LinkClaims& link) {
+  for (auto& [key, playback] : playbacks_) {
+    const bool is_of_link = playback.claims().link().link_id() == link.link_id();
+    if (is_of_link && playback.is_unused() && playback.has_reservation()) return &playback;
+  }
+  return nullptr;
+}
+
 void PlaybackTable::DisconnectStream(StreamId id) {
   for (auto entry = playbacks_.lower_bound({id, 0}); entry != playbacks_.end() && entry->first.first == id; ++entry) {
     entry->second.Disconnect({{ErrorCode::kUnavailable, fmt::format("stream {} is being resumed", FormatId(id))}});

@@ -20,6 +20,8 @@ class PlaybackTable {
   // Only a failure of the last attempt counts as a refusal.
   Retryable<GatewayReservation> ReserveGateway(const proto::PlaybackClaims& claims, bool is_new_playback,
                                                bool is_last_attempt);
+  // Returns an open playback of `link` that no player has used yet, or null.
+  Playback* FindUnusedPlayback(const proto::LinkClaims& link);
   // Frees what the playbacks of a stream hold in this table, and leaves the stream's reservation in the cluster.
   void DisconnectStream(StreamId id);
 

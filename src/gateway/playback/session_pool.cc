@@ -19,7 +19,8 @@ SessionPool::SessionPool(PlaybackContext context, TitleVersion title, RenditionM
       admission_(std::move(admission)),
       is_takeover_(is_takeover),
       observer_(observer),
-      unloaded_(renditions) {
+      unloaded_(renditions),
+      is_player_paused_(admission_.is_paused) {
   presentation_.renditions.resize(std::bit_width(renditions));
   LoadRenditions();
   for (const proto::RenditionGrant& grant : admission_.renditions) {
@@ -105,6 +106,10 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
                                .suspends_when_fenced = false};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
   if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
+  // The session's first report must not end a pause from before the takeover.
+  if (is_player_paused_ && position_writer_ == nullptr && session.group == admission_.group.group()) {
+    session.stream->SetPlayerPaused(true);
+  }
   return &session;
 }
 

@@ -262,7 +262,9 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
     replica->set_version(title.current_version());
     replica->set_state(proto::REPLICA_STATE_SERVING);
   }
-  return *title.add_versions() = MakeVersionInfo(title, title.current_version(), request);
+  proto::TitleInfo version = MakeVersionInfo(title, title.current_version(), request);
+  version.set_first_version(current == nullptr ? version.version() : current->first_version());
+  return *title.add_versions() = std::move(version);
 }
 
 Result<> RenewIngest(proto::TitleRecord& title, uint64_t ingest_id) {

@@ -27,7 +27,8 @@ class AccountTest : public StreamServiceTest {
     return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); });
   }
   Result<Admission> ResumeWithLink(const Admission& admission, const proto::LinkClaims& link) {
-    return world.Await<Admission>([&](auto done) { api.ResumeStreamWithLink(admission.stream_id, {}, link, done); });
+    return world.Await<Admission>(
+        [&](auto done) { api.ResumeStreamWithLink(admission.stream_id, 1, {}, link, [] { return false; }, done); });
   }
   // Returns a stream that has a viewer.
   Admission StartViewer(uint32_t max_streams) {
@@ -202,13 +203,53 @@ TEST_F(AccountTest, ADelayedAttemptOfAnAdmissionRevokesNoViewer) {
             FormatId(viewer.stream_id));
 }
 
+TEST_F(AccountTest, TheLimitSparesTheLatestViewerWhateverTheClocks) {
+  headends[0]->process.loop().ShiftWallClock(10min);
+  world.RunFor(1s);
+  const auto other_client =
+      HeadendClient::Create(client_process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
+  const AdmissionRequest request{.title = "film", .account = "customer", .max_streams = 1};
+  const auto older = world.Await<Admission>([&](auto done) { StreamApi(*other_client).AdmitStream(request, done); });
+  SetServingGroup(1);
+  const Admission newer = StartViewer(1);
+  EXPECT_EQ(GetState(older.value()), "revoked");
+  EXPECT_EQ(GetState(newer), "playing");
+}
+
+TEST_F(AccountTest, ANewFilmUnderADeletedNameInheritsNoPosition) {
+  const Admission admission = AdmitWithLink(SignLink()).value();
+  ReportPosition(admission, {.media_time = 90s, .is_closed = true});
+  proto::TitleInfo& version = *catalog.title.add_versions() = catalog.title.versions(0);
+  version.set_version(2);
+  catalog.title.set_current_version(2);
+  for (auto& replica : *catalog.title.mutable_replicas()) replica.set_version(2);
+  const auto count_positions = [this] {
+    return SendRequest({.target = "/v1/accounts/customer/positions"}).value().at("streams").size();
+  };
+  EXPECT_EQ(count_positions(), 1);
+  version.set_first_version(2);
+  EXPECT_EQ(count_positions(), 0);
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) {
+  const Admission admission = AdmitWithLink(SignLink()).value();
+  ReportPosition(admission, {.is_paused = true});
+  world.RunFor(5min);
+  EXPECT_EQ(CountReservations(), 1);
+  ReportPosition(admission, {});
+  world.RunFor(35s);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
 TEST_F(AccountTest, ARenewalThatOnlyStopsCountsTowardNoLimit) {
   const Admission oldest = StartViewer(2);
   const Admission finished = AdmitWithLink(SignLink(2)).value();
   ReportPosition(finished, {.is_closed = true});
   StartViewer(2);
   const uint64_t epoch = ReadTicket(finished).resume_epoch();
-  ASSERT_TRUE(world.Await<Admission>([&](auto done) { api.RenewStreamToStop(finished.stream_id, epoch, done); }));
+  ASSERT_TRUE(world.Await<Admission>(
+      [&](auto done) { api.TakeOverStream(finished.stream_id, epoch, {.is_stopping = true}, done); }));
   world.RunFor(2s);
   EXPECT_EQ(GetState(oldest), "playing");
   ASSERT_TRUE(RenewTicket(finished));

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_routes.h"
 #include "headend/streams/url_signing.h"
 #include "protocol/proto_json.h"
@@ -81,7 +82,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   };
   const auto is_newer_than_catalog = [&](const proto::StreamRecord& record) {
     const proto::TitleRecord* title = find_title(record);
-    return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() >= title->last_version());
+    return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() > title->last_version());
   };
   if (std::ranges::any_of(*records, is_newer_than_catalog)) {
     const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
@@ -90,7 +91,10 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   RecordList latest_records;
   std::set<uint64_t> title_ids;
   for (proto::StreamRecord& record : *records) {
-    if (!HasCurrentVersion(find_title(record)) || !title_ids.insert(record.ticket().title_id()).second) continue;
+    const proto::TitleRecord* title = find_title(record);
+    if (!HasCurrentVersion(title) || IsOfDeletedFilm(*title, record.ticket()) ||
+        !title_ids.insert(record.ticket().title_id()).second)
+      continue;
     latest_records.push_back(std::move(record));
   }
   co_return DescribeStreams(latest_records);

@@ -16,7 +16,9 @@ BacklogForecast::BacklogForecast(uint32_t group_size, int64_t start_s)
 void BacklogForecast::AddStreams(const TransferSchedule& schedule, const Streams& streams) {
   const int64_t offset_s = streams.phase_s - start_s_;
   const auto first = std::ranges::lower_bound(schedule, -offset_s, {}, &UnitTransfers::release_s);
-  if (first == schedule.end()) return;
+  // Only a step of the wall clock puts a start so far ahead, and its bins would take unbounded memory.
+  constexpr int64_t kMaxOffsetSeconds = 3600;
+  if (first == schedule.end() || offset_s > kMaxOffsetSeconds) return;
   bins_.resize(std::max(bins_.size(), (offset_s + schedule.back().release_s + 1) * bin_size_));
   for (const UnitTransfers& unit : std::span(first, schedule.end())) {
     Lanes* const bin = &bins_[(offset_s + unit.release_s) * bin_size_];

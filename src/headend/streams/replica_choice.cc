@@ -55,6 +55,11 @@ std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   return indexes;
 }
 
+bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  return version != nullptr && ticket.title_version() < version->first_version();
+}
+
 std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::Ticket& ticket,
                                                 const std::function<double(GroupIndex)>& get_load) {
   const proto::TitleInfo& version = *FindCurrentVersion(title);

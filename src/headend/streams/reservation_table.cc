@@ -85,12 +85,30 @@ const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_pause
   entry->second.connection_time = clock_;
   if (!is_paused) entry->second.playing_time = clock_;
   entry->second.has_playhead &= !is_paused;
-  if (is_paused != entry->second.is_paused) {
-    AccountEntry(entry->second, -1);
-    entry->second.is_paused = is_paused;
-    AccountEntry(entry->second, 1);
-  }
+  SetPaused(entry->second, is_paused);
   return &entry->second.reservation;
+}
+
+void ReservationTable::SetPaused(Entry& entry, bool is_paused) {
+  if (is_paused == entry.is_paused) return;
+  AccountEntry(entry, -1);
+  entry.is_paused = is_paused;
+  AccountEntry(entry, 1);
+}
+
+void ReservationTable::EndPause(StreamId id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) SetPaused(entry->second, false);
+}
+
+std::vector<StreamId> ReservationTable::ListDisconnectedPauses(Duration duration) const {
+  std::vector<StreamId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.is_paused && entry.reservation.pauses_without_connection && clock_ - entry.connection_time > duration) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration reconnect_grace, Duration max_pause) {

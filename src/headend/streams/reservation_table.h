@@ -76,6 +76,10 @@ class ReservationTable {
   // Notes that one node has a connection of the stream. Returns its reservation, or null.
   const Reservation* RecordConnection(StreamId id, bool is_paused);
   [[nodiscard]] bool IsPaused(StreamId id) const { return entries_.at(id).is_paused; }
+  // Ends a pause without counting as a connection.
+  void EndPause(StreamId id);
+  // Returns the streams that only a pause keeps, and that have had no connection for `duration`.
+  [[nodiscard]] std::vector<StreamId> ListDisconnectedPauses(Duration duration) const;
 
   // Advances the table's clock, which the caller stops while it cannot observe connections. Returns, in ascending
   // order, the streams that have had no connection for `reconnect_grace`, or only paused ones for `max_pause`.
@@ -93,6 +97,7 @@ class ReservationTable {
   };
 
   void UpdateProfile(StreamId id, const auto& update);
+  void SetPaused(Entry& entry, bool is_paused);
   void RecordDiscard(Entry& entry, Duration unplayed_duration);
 
   // `sign` is 1 or -1.

@@ -99,7 +99,10 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
       if (!HasReservation(*record, group_)) {
         quorum_.WriteRecord(*record);
       } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
-        table_.PutReservation(id, MakeReservation(*record, ticket, *rendition, group_size_));
+        // The writer's clock may have been ahead.
+        proto::StreamRecord current_record = *record;
+        SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
+        table_.PutReservation(id, MakeReservation(current_record, ticket, *rendition, group_size_));
         table_.RecordConnection(id, record->is_paused());
       }
     }
@@ -175,22 +178,39 @@ void ReservationTracker::FinishPollRound() {
   for (const StreamId id :
        table_.AdvanceClock(kPollRound, options.reconnect_grace + kExpirySlack, options.max_pause + kExpirySlack)) {
     if (table_.FindReservation(id)->pauses_without_connection && !table_.IsPaused(id) && !unpaused_ids.contains(id)) {
-      ReadPauseState(id);
+      pause_reads_.AddTask(ReadPauseState(id));
     } else {
       ReleaseStream(id, std::numeric_limits<uint64_t>::max());
     }
   }
+  for (const StreamId id : table_.ListDisconnectedPauses(options.reconnect_grace))
+    pause_reads_.AddTask(ReadPauseState(id));
 }
 
-void ReservationTracker::ReadPauseState(StreamId id) {
-  quorum_.ReadRecord(id, [this, id](const Result<proto::StreamRecord>& record) {
-    if (!record) return;
-    if (record->is_paused() && HasReservation(*record, group_)) {
-      table_.RecordConnection(id, /*is_paused=*/true);
-    } else {
-      unpaused_ids_.insert(id);
-    }
-  });
+Task<> ReservationTracker::ReadPauseState(StreamId id) {
+  auto record = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
+  if (!record) co_return {};
+  const uint64_t epoch = record->ticket().resume_epoch();
+  const GroupIndex holder = record->ticket().group();
+  bool is_paused = record->is_paused() && HasReservation(*record, group_);
+  // A player reports only to the group that keeps its position.
+  if (holder != group_ && HasReservation(*record, group_) && !context_.cluster.IsGroupRemoved(holder)) {
+    const GroupView* view = context_.cluster.FindGroup(holder);
+    if (view == nullptr) co_return {};
+    proto::FindStreams request;
+    request.add_stream_ids(std::to_underlying(id));
+    auto read = co_await SearchGroup(context_, view->config, request);
+    if (!read) co_return {};
+    const proto::StreamRecord& primary = read->records[id];
+    is_paused = primary.is_paused() && HasReservation(primary, holder) && primary.ticket().resume_epoch() == epoch;
+  }
+  if (is_paused) {
+    table_.RecordConnection(id, /*is_paused=*/true);
+  } else {
+    table_.EndPause(id);
+    unpaused_ids_.insert(id);
+  }
+  co_return {};
 }
 
 }  // namespace stripecast

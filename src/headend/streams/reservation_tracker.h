@@ -39,8 +39,8 @@ class ReservationTracker {
   void HandleViewers(const proto::ViewerList& viewers);
   void RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level);
   void FinishPollRound();
-  // The polls may have missed a pause just before its gateway died.
-  void ReadPauseState(StreamId id);
+  // The polls may have missed a pause, its end or a close just before the gateway's connections ended.
+  Task<> ReadPauseState(StreamId id);
 
   StreamContext context_;
   PositionQuorum& quorum_;
@@ -59,6 +59,7 @@ class ReservationTracker {
   std::set<StreamId> unknown_ids_;   // Connected in this round, but not in the table.
   std::set<StreamId> unpaused_ids_;  // The next round releases those that have not been renewed by then.
   Lifetime lifetime_;
+  TaskGroup pause_reads_;
 };
 
 }  // namespace stripecast

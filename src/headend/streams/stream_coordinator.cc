@@ -23,6 +23,7 @@ std::unexpected<Error> MakeRevokedLinkError() { return MakeError(ErrorCode::kPer
 
 // Gives `ticket` the credential and the abilities of the viewer that `request` starts.
 void AdoptViewer(const proto::Ticket& request, bool has_max_streams, proto::Ticket& ticket) {
+  ticket.set_start_epoch(request.start_epoch());
   ticket.set_is_adaptive(request.is_adaptive());
   ticket.set_has_separate_audio(request.has_separate_audio());
   ticket.set_needs_any_two_renditions(request.needs_any_two_renditions());
@@ -52,9 +53,7 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
 Result<> CheckCoveredReplicas(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
   for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
     const ReplicaId id{covered.replica_id()};
-    const proto::TitleRecord* title = catalog.FindByReplica(id);
-    const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
-    if (covered.group() == group && (replica == nullptr || !IsServing(*replica))) {
+    if (covered.group() == group && !IsReplicaServing(catalog, id)) {
       return MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(id));
     }
   }
@@ -132,7 +131,9 @@ void StreamCoordinator::DispatchOperation(StreamId id, proto::StreamRecord recor
   if (!is_unknown && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_) {
     return FollowPointer(record, PopOperation(id));
   }
-  if (operation.kind() == Operation::ADMIT_ONCE && is_lost && !record.is_revoked()) {
+  const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record.ticket().title_id()});
+  const bool has_no_film = !is_unknown && title != nullptr && IsOfDeletedFilm(*title, record.ticket());
+  if (operation.kind() == Operation::ADMIT_ONCE && (is_lost || has_no_film) && !record.is_revoked()) {
     record.set_forwarded_epoch(std::max(record.forwarded_epoch(), record.ticket().resume_epoch()));
     record.clear_ticket();
   } else if (operation.kind() != Operation::ADMIT_ONCE &&
@@ -210,6 +211,7 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
     if (operation.kind() == Operation::ADMIT_ONCE) {
       proto::StreamRecord initial_record = operation.record();
       initial_record.mutable_ticket()->set_resume_epoch(std::max(record.forwarded_epoch(), record.released_epoch()));
+      if (record.viewer_epoch() != 0) initial_record.set_viewer_epoch(initial_record.ticket().resume_epoch() + 1);
       return ReserveStream(std::move(initial_record), /*is_new_viewer=*/true, std::move(done));
     }
     if (operation.kind() == Operation::RENEW && !IsGroupKnown(context_.cluster, GetHomeGroup(id))) {
@@ -251,7 +253,8 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   }
 
   // The polls may not have reported the close yet.
-  if (!HasReservation(record, group_)) admission_.ReleaseStream(id, ticket.resume_epoch());
+  if (!HasReservation(record, group_) || operation.needs_new_replicas())
+    admission_.ReleaseStream(id, ticket.resume_epoch());
   const Reservation* reservation = admission_.FindReservation(id);
   if (!is_new_resume && !operation.is_takeover() && !ticket.is_stopping() && reservation != nullptr &&
       reservation->resume_epoch == ticket.resume_epoch()) {
@@ -267,6 +270,9 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   if (is_new_admission && reservation == nullptr) ticket.set_rendition(request.rendition());
   if (is_new_resume || is_new_admission) AdoptViewer(request, is_new_admission || operation.has_max_streams(), ticket);
   ticket.set_is_stopping(request.is_stopping());
+  // A pause outlasts a takeover, which any request for a playlist can cause.
+  if (is_new_resume || is_new_admission || reservation == nullptr || !PausesWithoutConnection(ticket))
+    record.clear_is_paused();
   ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || is_new_admission, std::move(done));
 }
 
@@ -289,7 +295,7 @@ void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, pro
     return admission_.AdoptTicket(std::move(record), RejectIfRevoked(std::move(done)));
   }
   const Result<> checked = CheckCoveredReplicas(context_.catalog, record.ticket(), group_);
-  if (!checked) return done(ForwardError(checked));
+  if (!checked) return done(MakeError(ErrorCode::kFailedPrecondition, "{}", checked.error().message));
   admission_.ReserveStream(std::move(record), /*is_last_replica=*/true, RejectIfRevoked(std::move(done)));
 }
 
@@ -319,10 +325,7 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
   if (is_new_viewer) record.clear_position_version();
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
-  if (is_new_viewer) {
-    record.set_viewer_epoch(ticket.resume_epoch() + 1);
-    ticket.set_start_epoch(GetNextEpoch(ticket.resume_epoch(), context_.loop.GetWallTime()));
-  }
+  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     return admission_.ReissueTicket(std::move(record), std::move(done));
@@ -337,6 +340,10 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
   }
   // The old viewer has the old version's timeline.
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
+  if (title != nullptr && IsOfDeletedFilm(*title, ticket)) {
+    return done(MakeError(ErrorCode::kNotFound, "the film of stream {} was deleted, and \"{}\" is now another one",
+                          FormatId(GetStreamId(record)), title->name()));
+  }
   if (is_new_viewer && title != nullptr) SelectCurrentVersion(*title, ticket);
   ReserveStream(std::move(record), is_new_viewer, std::move(done));
 }

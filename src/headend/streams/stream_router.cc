@@ -5,6 +5,7 @@
 
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "io/loop_tasks.h"
 #include "protocol/ticket_renditions.h"
 
 namespace stripecast {
@@ -15,6 +16,17 @@ constexpr Duration kReplicaTimeout = 1s;
 // Loads of other owners' groups are up to a second old. Jitter keeps that second's admissions from all choosing one of
 // several groups with about equal loads.
 constexpr double kLoadJitter = 0.05;
+// A change of owner, and the first reports after a start, take less time.
+constexpr Duration kMinOutageDuration = 3s;
+constexpr Duration kOutageSampleInterval = 500ms;
+constexpr Duration kSynchronizationTimeout = 6s;
+constexpr Duration kSynchronizationRetryDelay = 100ms;
+
+bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
+  return std::ranges::all_of(ticket.lower_renditions(), [&](const proto::CoveredRendition& covered) {
+    return covered.group() != group || IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
+  });
+}
 
 bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
@@ -23,6 +35,12 @@ bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
 }
 
 }  // namespace
+
+bool IsReplicaServing(const CatalogView& catalog, ReplicaId id) {
+  const proto::TitleRecord* title = catalog.FindByReplica(id);
+  const proto::ReplicaRecord* replica = title == nullptr ? nullptr : FindReplica(*title, id);
+  return replica != nullptr && IsServing(*replica);
+}
 
 uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
   return std::max<uint64_t>(epoch + 1, now.time_since_epoch().count());
@@ -37,8 +55,31 @@ struct StreamRouter::ReplicaSearch {
   RecordCompletion done;
 };
 
-StreamRouter::StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally)
-    : context_(context), topology_(topology), execute_locally_(std::move(execute_locally)) {}
+StreamRouter::StreamRouter(StreamContext context, const PeerMonitor& peers, proto::Topology topology,
+                           Executor execute_locally)
+    : context_(context),
+      peers_(peers),
+      topology_(topology),
+      execute_locally_(std::move(execute_locally)),
+      outage_timer_(context.loop.CreateTimer([this] { CountOutageDurations(); })) {
+  outage_timer_->StartAfter(kOutageSampleInterval);
+}
+
+void StreamRouter::CountOutageDurations() {
+  outage_timer_->StartAfter(kOutageSampleInterval);
+  auto previous_durations = std::exchange(outage_durations_, {});
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    if (std::popcount(group.GetFaultySlots()) > 1)
+      outage_durations_[index] = previous_durations[index] + kOutageSampleInterval;
+  }
+}
+
+bool StreamRouter::IsLastingError(GroupIndex group, const Error& error) const {
+  if (error.code == ErrorCode::kResourceExhausted)
+    return !error.refusal || error.refusal->resource != Resource::kStartRate;
+  const auto outage = outage_durations_.find(group);
+  return outage != outage_durations_.end() && outage->second >= kMinOutageDuration;
+}
 
 void StreamRouter::ConfirmCatalog(Completion<> done) {
   context_.catalog.Refresh(lifetime_.Bind([this, done = std::move(done)](const Result<>& refreshed) mutable {
@@ -74,9 +115,16 @@ void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operatio
   if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
   const bool has_alternative = operation.kind() == proto::StreamOperation::SYNCHRONIZE ||
                                (operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica());
-  context_.rpc_client.Call<proto::StreamRecord>(view->config.owner().rpc_address(), operation,
-                                                has_alternative ? kReplicaTimeout : kOperationTimeout,
-                                                lifetime_.Bind(std::move(done)));
+  std::string address = view->config.owner().rpc_address();
+  if (peers_.IsUnreachable(address)) {
+    const int slot_count = view->config.slots_size();
+    auto slot = static_cast<int>(context_.loop.GenerateRandom() % slot_count);
+    for (int step = 1; step < slot_count && HasSlot(view->suspected_slots, slot); ++step)
+      slot = (slot + 1) % slot_count;
+    address = view->config.slots(slot).internal_address();
+  }
+  context_.rpc_client.Call<proto::StreamRecord>(
+      address, operation, has_alternative ? kReplicaTimeout : kOperationTimeout, lifetime_.Bind(std::move(done)));
 }
 
 double StreamRouter::GetLoadScore(GroupIndex group) const {
@@ -123,7 +171,6 @@ void StreamRouter::TryCandidates(std::unique_ptr<ReplicaSearch> search) {
   ticket = std::move(search->candidates.front());
   search->candidates.erase(search->candidates.begin());
   ticket.set_resume_epoch(epoch);
-  if (ticket.start_epoch() == 0) ticket.set_start_epoch(epoch);
   if (!search->guard) return SendReservation(std::move(search));
   const EpochGuard guard = search->guard;
   guard(proto::Ticket(ticket), [this, search = std::move(search)](const Result<>& guarded) mutable {
@@ -153,34 +200,56 @@ void StreamRouter::HandleReservationError(std::unique_ptr<ReplicaSearch> search,
   } else {
     std::erase_if(search->candidates, [group](const proto::Ticket& candidate) { return candidate.group() == group; });
   }
+  // A playback keeps its renditions for the whole film, so only a lasting cause may cost it one.
+  if (!IsLastingError(group, error)) {
+    const uint32_t rendition = search->record.ticket().rendition();
+    std::erase_if(search->candidates,
+                  [rendition](const auto& candidate) { return candidate.rendition() != rendition; });
+  }
   if (search->candidates.empty()) return search->done(std::unexpected(search->refusal.value_or(error)));
   TryCandidates(std::move(search));
 }
 
 void StreamRouter::SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done) {
-  struct Progress {
-    Result<proto::StreamRecord> result;
-    size_t pending_count = 0;
-    RecordCompletion done;
-  };
-  const std::set<GroupIndex> groups = ListSecondaryGroups(record.ticket());
-  if (groups.empty()) return done(record);
-  const auto progress = std::make_shared<Progress>(record, groups.size(), std::move(done));
+  if (ListSecondaryGroups(record.ticket()).empty()) return done(record);
+  synchronizations_.AddTask(RunSynchronization(record, std::move(done)));
+}
+
+Task<> StreamRouter::RunSynchronization(proto::StreamRecord record, RecordCompletion done) {
+  std::map<GroupIndex, Task<bool>> tasks;
+  for (const GroupIndex group : ListSecondaryGroups(record.ticket()))
+    tasks.emplace(group, SynchronizeGroup(group, record));
+  Result<> result;
+  for (const auto& [group, task] : tasks) {
+    const Result<bool> has_reservation = co_await task;
+    if (!has_reservation) result = ForwardError(has_reservation);
+    if (has_reservation.value_or(true)) continue;
+    auto& renditions = *record.mutable_ticket()->mutable_lower_renditions();
+    const auto is_in_group = [index = group](const auto& covered) { return covered.group() == index; };
+    renditions.erase(std::remove_if(renditions.begin(), renditions.end(), is_in_group), renditions.end());
+  }
+  done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
+  co_return {};
+}
+
+Task<bool> StreamRouter::SynchronizeGroup(GroupIndex group, proto::StreamRecord record) {
   proto::StreamOperation operation;
   operation.set_kind(proto::StreamOperation::SYNCHRONIZE);
   *operation.mutable_record() = record;
-  for (const GroupIndex group : groups) {
-    SendOperation(group, operation, [progress, group](const Result<proto::StreamRecord>& stored) {
-      Result<proto::StreamRecord>& result = progress->result;
-      if (result && !stored && result->is_revoked()) result = stored;
-      if (result && !(stored && HasReservation(*stored, group))) {
-        auto& renditions = *result->mutable_ticket()->mutable_lower_renditions();
-        renditions.erase(std::remove_if(renditions.begin(), renditions.end(),
-                                        [group](const auto& covered) { return covered.group() == group; }),
-                         renditions.end());
-      }
-      if (--progress->pending_count == 0) progress->done(std::move(result));
-    });
+  const TimePoint deadline = context_.loop.Now() + kSynchronizationTimeout;
+  while (true) {
+    const auto stored = co_await CallAsync<proto::StreamRecord>(&StreamRouter::SendOperation, this, group, operation);
+    if (stored) co_return HasReservation(*stored, group);
+    if (record.is_revoked() || stored.error().code == ErrorCode::kPermissionDenied) co_return ForwardError(stored);
+    // An earlier viewer's reservation may cover renditions that this one does not use.
+    if (!record.ticket().is_adaptive() || IsLastingError(group, stored.error())) co_return false;
+    const bool is_late = context_.loop.Now() >= deadline;
+    // A group that has the reservation keeps a retiring replica for it, so only its own answer settles that.
+    const bool has_answered = stored.error().code == ErrorCode::kFailedPrecondition;
+    if ((has_answered || is_late) && !AreReplicasServing(context_.catalog, record.ticket(), group)) co_return false;
+    if (is_late && has_answered) co_return MakeError(ErrorCode::kUnavailable, "{}", stored.error().message);
+    if (is_late) co_return ForwardError(stored);
+    co_await SleepFor(context_.loop, kSynchronizationRetryDelay);
   }
 }
 

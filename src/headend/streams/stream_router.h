@@ -3,8 +3,9 @@
 #include <functional>
 #include <optional>
 
-#include "headend/streams/stream_context.h"
-#include "headend/streams/stream_operation.pb.h"
+#include "base/task.h"
+#include "headend/streams/peer_monitor.h"
+#include "protocol/stream_operation.pb.h"
 
 namespace stripecast {
 
@@ -16,20 +17,22 @@ class StreamRouter {
   // Runs before a ticket with a new resume epoch is sent to its group, which waits for its success.
   using EpochGuard = std::function<void(const proto::Ticket&, Completion<>)>;
 
-  // `execute_locally` gets the operations for groups that this head-end owns.
-  StreamRouter(StreamContext context, proto::Topology topology, Executor execute_locally);
+  // `execute_locally` gets the operations for groups that this head-end owns. `peers` must outlive the router.
+  StreamRouter(StreamContext context, const PeerMonitor& peers, proto::Topology topology, Executor execute_locally);
 
   // Sends `operation` to `group`, or to its successor if it was removed.
   void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
 
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
-  // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down.
+  // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down; a short outage
+  // of a higher one is an error.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
   // `guard` may be empty only for a stream that has no id yet.
   void ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard, RecordCompletion done);
 
-  // Sends `record` to its secondary groups. Returns it without the renditions of those that have no reservation for it.
-  // Fails only if `record` is revoked and a group has not stored that.
+  // Sends `record` to its secondary groups. Returns it without the renditions of those that have no capacity or replica
+  // for it, or are down. It waits for any other group, such as one whose owner is changing, and fails if that takes too
+  // long. For a revoked `record`, it fails unless every group has stored that.
   void SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done);
 
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
@@ -44,16 +47,28 @@ class StreamRouter {
 
   void SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
+  void CountOutageDurations();
+  // Returns true if `error` of `group` will probably last, so that a viewer is better off without its renditions.
+  [[nodiscard]] bool IsLastingError(GroupIndex group, const Error& error) const;
+  // Returns whether `group` has a reservation for `record` afterwards.
+  Task<bool> SynchronizeGroup(GroupIndex group, proto::StreamRecord record);
+  Task<> RunSynchronization(proto::StreamRecord record, RecordCompletion done);
   // Tries the first of the remaining candidates, and then the others.
   void TryCandidates(std::unique_ptr<ReplicaSearch> search);
   void SendReservation(std::unique_ptr<ReplicaSearch> search);
   void HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error);
 
   StreamContext context_;
+  const PeerMonitor& peers_;
   proto::Topology topology_;
   Executor execute_locally_;
+  std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
+  std::unique_ptr<Timer> outage_timer_;
   Lifetime lifetime_;
+  TaskGroup synchronizations_;
 };
+
+bool IsReplicaServing(const CatalogView& catalog, ReplicaId id);
 
 // Returns the resume epoch that follows `epoch`. It follows the wall clock where it can, so that it also exceeds the
 // epoch of an earlier write that reached too few nodes to be read.

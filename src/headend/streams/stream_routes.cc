@@ -132,10 +132,11 @@ const char* GetStateName(const proto::StreamRecord& record) {
 
 }  // namespace
 
-StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router)
+StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, PeerMonitor& peers)
     : context_(context),
       keys_(headend.keys),
       router_(router),
+      peers_(peers),
       admission_count_(GetCounter(headend.runtime.metrics, "admissions_total", "Admission requests granted.")),
       resume_count_(GetCounter(headend.runtime.metrics, "resumes_total", "Resume requests granted.")),
       renewal_count_(GetCounter(headend.runtime.metrics, "ticket_renewals_total", "Tickets renewed.")),
@@ -147,12 +148,14 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   api.AddRoute(
       "POST", {"/v1/streams/{stream_id}/resume", ListFieldNames(proto::ResumeRequest())}, Role::kBackend,
       [this](const ApiCall& call) { SendForPath(call, Operation::RESUME, ReplyWithGrant(call, resume_count_)); });
-  api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend,
-               [this](const ApiCall& call) { SendForPath(call, Operation::LOOK_UP, ReplyWithInfo(call)); });
-  api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
-    SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call)));
+  api.AddRoute("GET", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
+    SendForPath(call, Operation::LOOK_UP, ReplyWithInfo(call, /*needs_title=*/true));
   });
-  api.AddRoute("POST", {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover", "is_stopping"}},
+  api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
+    SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call, /*needs_title=*/false)));
+  });
+  api.AddRoute("POST",
+               {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas"}},
                Role::kBackend, [this](const ApiCall& call) {
                  SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_, /*is_renewal=*/true));
                });
@@ -173,6 +176,7 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
 
 void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
   RecordCompletion done = ReplyWithGrant(call, admission_count_);
+  record.mutable_ticket()->set_start_epoch(peers_.ReadStartClock() - (request.age_ms() * 1ms / 1us));
   if (request.idempotency_key().empty()) {
     // A replica that answers too late leaves a second stream, as does a repetition by the client.
     const uint64_t admission_id = request.admission_id() != 0 ? request.admission_id() : context_.loop.GenerateRandom();
@@ -207,6 +211,9 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto is_stopping = call.GetField<bool>("is_stopping", false);
     if (!is_stopping) return call.Fail(ForwardError(is_stopping));
     record.mutable_ticket()->set_is_stopping(*is_stopping);
+    const auto needs_new_replicas = call.GetField<bool>("needs_new_replicas", false);
+    if (!needs_new_replicas) return call.Fail(ForwardError(needs_new_replicas));
+    operation.set_needs_new_replicas(*needs_new_replicas);
   } else if (kind == Operation::RESUME) {
     proto::ResumeRequest request;
     if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
@@ -219,6 +226,7 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     record.mutable_ticket()->set_issue_unix_ms(request.link_signed_unix_ms());
     record.mutable_ticket()->set_max_streams(request.max_streams());
     operation.set_has_max_streams(call.body().contains("max_streams"));
+    record.mutable_ticket()->set_start_epoch(peers_.ReadStartClock());
     record.set_viewer_epoch(request.viewer_epoch());
   }
   router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));
@@ -261,6 +269,7 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_deferrable_slots(EstimateDeferrableSlots(map, record->position_us(), rendition->duration_us()));
     grant.set_start_s(ToSeconds(Duration(std::min(record->position_us(), rendition->duration_us()))));
     grant.set_bits_per_second(GetMeanBitrate(*rendition));
+    grant.set_is_paused(record->is_paused());
     grant.set_rendition_count(version.renditions_size());
     Json response = ConvertMessageToJson(grant);
     response["group"] = DescribeGroup(view->config);
@@ -270,10 +279,10 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
   });
 }
 
-RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call) {
-  return [this, call](const Result<proto::StreamRecord>& record) {
+RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call, bool needs_title) {
+  return [this, call, needs_title](const Result<proto::StreamRecord>& record) {
     if (!record) return call.Fail(ForwardError(record));
-    if (!record->is_revoked() && context_.catalog.FindById(TitleId{record->ticket().title_id()}) == nullptr) {
+    if (needs_title && context_.catalog.FindById(TitleId{record->ticket().title_id()}) == nullptr) {
       if (const auto complete = context_.catalog.CheckComplete(); !complete) return call.Fail(ForwardError(complete));
     }
     call.Reply(DescribeStream(context_.catalog, *record));

@@ -10,8 +10,8 @@ namespace stripecast {
 // and signs the ticket of the resulting record.
 class StreamRoutes {
  public:
-  // `router` must outlive this object.
-  StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router);
+  // `router` and `peers` must outlive this object.
+  StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, PeerMonitor& peers);
 
  private:
   void HandleAdmission(const ApiCall& call);
@@ -22,11 +22,13 @@ class StreamRoutes {
   // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
   RecordCompletion SynchronizeGroups(RecordCompletion done);
   RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count, bool is_renewal = false);
-  RecordCompletion ReplyWithInfo(const ApiCall& call);
+  // With `needs_title`, it fails while the title's name may be missing from the catalog.
+  RecordCompletion ReplyWithInfo(const ApiCall& call, bool needs_title);
 
   StreamContext context_;
   const KeyRing& keys_;
   StreamRouter& router_;
+  PeerMonitor& peers_;
   prometheus::Counter& admission_count_;
   prometheus::Counter& resume_count_;
   prometheus::Counter& renewal_count_;

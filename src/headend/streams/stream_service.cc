@@ -50,8 +50,9 @@ class StreamServiceImpl final : public StreamService {
                     proto::Topology topology)
       : options_(std::move(options)),
         context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
-        router_(context_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
-        routes_(headend, context_, router_),
+        peers_(context_, headend.rpc_server),
+        router_(context_, peers_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
+        routes_(headend, context_, router_, peers_),
         accounts_(context_, router_),
         account_routes_(headend, context_, router_, accounts_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
@@ -119,6 +120,7 @@ class StreamServiceImpl final : public StreamService {
 
   AdmissionOptions options_;
   StreamContext context_;
+  PeerMonitor peers_;
   StreamRouter router_;
   StreamRoutes routes_;
   AccountDirectory accounts_;

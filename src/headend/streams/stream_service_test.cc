@@ -488,6 +488,15 @@ TEST_F(StreamServiceTest, APointerToAnAbandonedGroupIsNoPosition) {
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(StreamServiceTest, AnArchivedRevocationFencesATicketBeforeAnyMediaIsSent) {
+  const Admission admission = AdmitStream().value();
+  ASSERT_TRUE(world.Await([&](auto done) { api.RevokeStream(admission.stream_id, done); }));
+  world.RunFor(62min);
+  PositionService& positions = *nodes[0][7]->positions;
+  EXPECT_EQ(world.Await([&](auto done) { positions.CheckArchivedFence(ReadTicket(admission), done); }).error().code,
+            ErrorCode::kPermissionDenied);
+}
+
 TEST_F(StreamServiceTest, RepricesOnlyToAMirrorLevelThatExists) {
   const Admission admission = AdmitStream().value();
   AttachAndReport(admission, {.mirror_level = 3});

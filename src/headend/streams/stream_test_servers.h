@@ -97,7 +97,12 @@ struct TestHeadend : TestServer, ClusterView {
   [[nodiscard]] bool IsLoaded() const override { return true; }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups; }
   [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override { return removed_groups.contains(group); }
-  [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override { return {}; }
+  [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override {
+    std::vector<proto::HeadendRecord> records(2);
+    for (size_t index = 0; index < records.size(); ++index)
+      records[index].set_rpc_address(fmt::format("headend-{}:1", index));
+    return records;
+  }
   void AddOwnershipObserver(Callback<GroupIndex, bool> observer) override { on_ownership = std::move(observer); }
   void SetAdmissionSource(std::function<proto::AdmissionStatus(GroupIndex)> source) override { get_status = source; }
   void AddRemovalCheck(std::function<Result<>(GroupIndex)> check) override { check_removal = check; }

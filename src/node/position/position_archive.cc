@@ -92,6 +92,11 @@ bool PositionArchive::MayHaveMatch(FileId file, const proto::FindStreams& reques
           std::ranges::binary_search(hashes->second, static_cast<uint32_t>(request.link_id())));
 }
 
+bool PositionArchive::MayHaveUpdateSince(FileId file, WallTime time) const {
+  const auto last_time = last_update_times_.find(std::to_underlying(file));
+  return HasFile(file) && (last_time == last_update_times_.end() || last_time->second >= time);
+}
+
 void PositionArchive::ReadFile(FileId file, RecordFilter filter, FileCompletion done) {
   QueueOperation({.file_index = std::to_underlying(file), .filter = std::move(filter), .done = std::move(done)});
 }
@@ -134,18 +139,20 @@ Result<StreamRecordMap> PositionArchive::DecodeRecords(const std::vector<Encoded
   const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
   StreamRecordMap decoded;
   for (const EncodedRecord& encoded : records) {
-    if (!filter(encoded)) continue;
+    if (encoded.update_time < oldest_time || !filter(encoded)) continue;
     proto::StreamRecord record;
     if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
       return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
     }
-    if (GetUpdateTime(record) >= oldest_time) decoded[encoded.id].Swap(&record);
+    decoded[encoded.id].Swap(&record);
   }
   return decoded;
 }
 
 void PositionArchive::IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records) {
   account_hashes_[file_index] = HashAccounts(records);
+  last_update_times_[file_index] =
+      records.empty() ? WallTime() : std::ranges::max(records, {}, &EncodedRecord::update_time).update_time;
   if (file_index >= kRecentFileCount) return;
   id_filters_[file_index].assign(kIdFilterSize, false);
   for (const EncodedRecord& record : records) id_filters_[file_index][GetIdFilterIndex(record.id)] = true;

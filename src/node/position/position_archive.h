@@ -51,6 +51,8 @@ class PositionArchive {
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const;
   // Returns false only if `file` has no record that matches `request`.
   [[nodiscard]] bool MayHaveMatch(FileId file, const proto::FindStreams& request) const;
+  // Returns false only if no record of `file` was updated at `time` or later.
+  [[nodiscard]] bool MayHaveUpdateSince(FileId file, WallTime time) const;
 
   // Returns the records of `file` that pass `filter` and have not expired. It decodes no others, and writes nothing.
   void ReadFile(FileId file, RecordFilter filter, FileCompletion done);
@@ -85,6 +87,7 @@ class PositionArchive {
   std::array<std::vector<bool>, kRecentFileCount> id_filters_;
   // The sorted hashes of the accounts and link ids in each file that has been read, by file index.
   std::map<uint32_t, std::vector<uint32_t>> account_hashes_;
+  std::map<uint32_t, WallTime> last_update_times_;  // Of the same files.
   std::list<Operation> operations_;
   Lifetime lifetime_;
 };

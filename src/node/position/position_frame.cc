@@ -73,8 +73,7 @@ Result<> CheckFormatVersion(uint64_t version) {
                    kFormatVersion);
 }
 
-// Calls `visit(field_number, integer, bytes)` for the fields of `message` until that returns false. Returns false if
-// `message` is malformed.
+// Calls `visit(field_number, integer, bytes)` for each field of `message`. Returns false if it is malformed.
 bool VisitFields(std::string_view message, const auto& visit) {
   using WireFormat = google::protobuf::internal::WireFormatLite;
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
@@ -93,25 +92,25 @@ bool VisitFields(std::string_view message, const auto& visit) {
       bytes = message.substr(input.CurrentPosition(), integer);
       if (bytes.size() != integer || !input.Skip(static_cast<int>(integer))) return false;
     }
-    if (!visit(WireFormat::GetTagFieldNumber(tag), integer, bytes)) break;
+    visit(WireFormat::GetTagFieldNumber(tag), integer, bytes);
   }
   return true;
 }
 
 bool DecodeSearchFields(EncodedRecord& record) {
   std::string_view ticket;
-  const auto find_ticket = [&ticket](int number, uint64_t /*integer*/, std::string_view bytes) {
+  const auto copy_record_field = [&](int number, uint64_t integer, std::string_view bytes) {
     if (number == proto::StreamRecord::kTicketFieldNumber) ticket = bytes;
-    return ticket.empty();
+    if (number == proto::StreamRecord::kUpdateUnixMsFieldNumber)
+      record.update_time = WallTime(std::chrono::milliseconds(integer));
   };
-  const auto copy_field = [&record](int number, uint64_t integer, std::string_view bytes) {
+  const auto copy_ticket_field = [&record](int number, uint64_t integer, std::string_view bytes) {
     if (number == proto::Ticket::kStreamIdFieldNumber) record.id = StreamId{integer};
     if (number == proto::Ticket::kAccountFieldNumber) record.account = bytes;
     if (number == proto::Ticket::kLinkIdFieldNumber) record.link_ids[0] = integer;
     if (number == proto::Ticket::kFirstLinkIdFieldNumber) record.link_ids[1] = integer;
-    return true;
   };
-  return VisitFields(record.bytes, find_ticket) && VisitFields(ticket, copy_field);
+  return VisitFields(record.bytes, copy_record_field) && VisitFields(ticket, copy_ticket_field);
 }
 
 }  // namespace
@@ -152,7 +151,6 @@ Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes) {
   const auto add_field = [&](int number, uint64_t integer, std::string_view field_bytes) {
     if (number == proto::PositionFrame::kFormatVersionFieldNumber) version = integer;
     if (number == proto::PositionFrame::kRecordsFieldNumber) records.push_back({.bytes = field_bytes});
-    return true;
   };
   const auto message = VerifyFrame(bytes);
   if (!message || !VisitFields(*message, add_field)) return MakeCorruptionError();

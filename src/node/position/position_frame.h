@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "node/position/position_frame.pb.h"
 
 namespace stripecast {
@@ -30,11 +31,12 @@ struct EncodedRecord {
   StreamId id{};
   std::string_view account;
   std::array<uint64_t, 2> link_ids{};  // Ticket.link_id and Ticket.first_link_id.
-  std::string_view bytes;              // The StreamRecord.
+  WallTime update_time;
+  std::string_view bytes;  // The StreamRecord.
 };
 
-// Returns the records of the frame at the start of `bytes`, about ten times faster than ConsumePositionFrame, and fails
-// as that does.
+// Returns the records of the frame at the start of `bytes` without allocating them, and fails as
+// ConsumePositionFrame does.
 Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes);
 
 }  // namespace stripecast

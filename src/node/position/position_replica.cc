@@ -7,6 +7,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
+constexpr Duration kRelayTimeout = 5s;
 
 // Replies with the merge of the store's page and `additions`.
 Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, proto::StreamPage additions) {
@@ -46,6 +47,7 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
   server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
+  server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
 }
 
 Result<> PositionReplica::CheckOwner(const proto::OwnerFence& fence) const {
@@ -134,6 +136,18 @@ void PositionReplica::HandleImport(const proto::ImportStreams& request, const Rp
     responder.Reply(proto::Empty());
     imports_.erase(entry);
   });
+}
+
+// For a head-end that cannot reach the group's owner.
+void PositionReplica::RelayOperation(const proto::StreamOperation& operation, const RpcResponder& responder) {
+  if (!membership_.GetSlot() || membership_.GetGroupConfig().group() != operation.group()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of group {}", operation.group()));
+  }
+  context_.rpc_client.Call<proto::StreamRecord>(membership_.GetGroupConfig().owner().rpc_address(), operation,
+                                                kRelayTimeout, [responder](const Result<proto::StreamRecord>& record) {
+                                                  record ? responder.Reply(*record)
+                                                         : responder.Fail(ForwardError(record));
+                                                });
 }
 
 void PositionReplica::HandleMembershipChange() {

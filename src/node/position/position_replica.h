@@ -6,6 +6,7 @@
 #include "node/membership/membership.h"
 #include "node/position/position_importer.h"
 #include "protocol/catalog.pb.h"
+#include "protocol/stream_operation.pb.h"
 
 namespace stripecast {
 
@@ -47,6 +48,7 @@ class PositionReplica {
   void HandleScan(const proto::ScanStreams& request, const RpcResponder& responder);
   void HandleFind(const proto::FindStreams& request, const RpcResponder& responder);
   void HandleImport(const proto::ImportStreams& request, const RpcResponder& responder);
+  void RelayOperation(const proto::StreamOperation& operation, const RpcResponder& responder);
 
   void HandleMembershipChange();
   void HandleDataLoss();

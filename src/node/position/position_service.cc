@@ -10,8 +10,12 @@
 namespace stripecast {
 namespace {
 
-// Longer than the owner's polling interval.
+// From the first poll that reports a close. Longer than the owner's polling interval.
 constexpr Duration kCloseRetention = 2s;
+// Without a poll. The reservation expires in about that time anyway.
+constexpr Duration kUnreportedCloseRetention = 30s;
+// A revocation of a younger ticket is still in memory, or else in a recent file.
+constexpr Duration kMaxYoungTicketAge = 30min;
 
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
@@ -70,6 +74,21 @@ class PositionServiceImpl final : public PositionService {
     return id;
   }
 
+  void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) override {
+    const StreamId id{ticket.stream_id()};
+    const Duration age = loop_.GetWallTime().time_since_epoch() - Duration(ticket.resume_epoch());
+    const bool is_young = std::chrono::abs(age) < kMaxYoungTicketAge && !replica_.store().MayHaveRecentRecord(id);
+    if (is_young || log_.FindEntry(id)) return done({});
+    replica_.store().ReadRecords(
+        {id}, [epoch = ticket.resume_epoch(), done = std::move(done)](const Result<proto::StreamPage>& page) mutable {
+          // The owner's polls fence the viewer of a node that cannot read its archive.
+          if (!page) return done({});
+          proto::StreamRecord merged_record;
+          for (const proto::StreamRecord& record : page->records()) MergeStreamRecord(record, merged_record);
+          done(CheckTicketEpoch(merged_record, epoch));
+        });
+  }
+
   void DetachViewer(AttachmentId id) override {
     ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
     free_ids_.push_back(id);
@@ -116,7 +135,7 @@ class PositionServiceImpl final : public PositionService {
   struct Close {
     StreamId id{};
     uint64_t resume_epoch = 0;
-    TimePoint time;
+    TimePoint expiry_time;
   };
 
   struct Attachment {
@@ -153,12 +172,12 @@ class PositionServiceImpl final : public PositionService {
     attachment.entry->record.set_released_epoch(attachment.resume_epoch);
     log_.MarkChanged(attachment.entry);
     ExpireCloses();
-    closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now()});
+    closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now() + kUnreportedCloseRetention});
     EvictFencedViewers(attachment.stream_id);
   }
 
   void ExpireCloses() {
-    while (!closes_.empty() && loop_.Now() - closes_.front().time > kCloseRetention) closes_.pop_front();
+    while (!closes_.empty() && loop_.Now() > closes_.front().expiry_time) closes_.pop_front();
   }
 
   void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
@@ -175,7 +194,8 @@ class PositionServiceImpl final : public PositionService {
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
     ExpireCloses();
-    for (const Close& close : closes_) {
+    for (Close& close : closes_) {
+      close.expiry_time = std::min(close.expiry_time, now + kCloseRetention);
       viewers.add_closed_stream_ids(std::to_underlying(close.id));
       viewers.add_closed_epochs(close.resume_epoch);
     }

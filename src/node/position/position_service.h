@@ -47,6 +47,9 @@ class PositionService {
   // revoked or resumed by another viewer, which is final, and with kFailedPrecondition if its reservation has ended,
   // so that the ticket needs renewal.
   virtual Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) = 0;
+  // Fails as AttachViewer does if only the archive has the record that fences `ticket`. Send no media before it has
+  // succeeded. `done` runs inside the call unless that needs a disk read.
+  virtual void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) = 0;
   // Called once for each successful AttachViewer.
   virtual void DetachViewer(AttachmentId id) = 0;
 

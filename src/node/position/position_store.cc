@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kArchiveInterval = 4s;
 // A residency is the least time for which a record stays in memory after its last update.
 constexpr Duration kEndedResidency = 10s;
-// A fence in memory rejects a ticket before any byte is sent, and an archived one only after a disk read.
+// A fence in memory rejects a ticket without a disk read.
 constexpr Duration kRevokedResidency = 1h;
 // A new owner recovers reservations from memory only, so these outlast a long outage of the head-ends, and any ticket.
 constexpr Duration kReservationResidency = 24h;
@@ -81,8 +81,9 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
 void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done) {
   proto::StreamPage page;
   FileSet files;
+  const WallTime oldest_time = loop_.GetWallTime() - max_age;
   const auto add_file = [&](PositionArchive::FileId file) {
-    return archive_.HasFile(file) && files.insert(file).second;
+    return archive_.MayHaveUpdateSince(file, oldest_time) && files.insert(file).second;
   };
   for (bool has_bucket = false; cursor < PositionArchive::kBucketCount && !has_bucket; ++cursor) {
     if (cursor % PositionArchive::kBucketsPerRecentFile == 0) {
@@ -93,16 +94,8 @@ void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<pr
     has_bucket = max_age >= kMinBucketAge && add_file(PositionArchive::GetBucketFile(cursor));
   }
   page.set_next_cursor(cursor < PositionArchive::kBucketCount ? cursor : 0);
-  auto omit_old_records = [resident_count = page.records_size(), oldest_time = loop_.GetWallTime() - max_age,
-                           done = std::move(done)](Result<proto::StreamPage> result) mutable {
-    if (result) {
-      auto& records = *result->mutable_records();
-      const auto is_old = [oldest_time](const auto& record) { return GetUpdateTime(record) < oldest_time; };
-      records.erase(std::remove_if(records.begin() + resident_count, records.end(), is_old), records.end());
-    }
-    done(std::move(result));
-  };
-  ReadFiles(std::move(files), [](const EncodedRecord&) { return true; }, std::move(page), std::move(omit_old_records));
+  const auto is_new = [oldest_time](const EncodedRecord& record) { return record.update_time >= oldest_time; };
+  ReadFiles(std::move(files), is_new, std::move(page), std::move(done));
 }
 
 // A cursor below kBucketCount is a bucket's range in memory. The following ones are the archive's files.
