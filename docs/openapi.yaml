@@ -210,6 +210,11 @@ paths:
     get:
       summary: Describe the whole cluster
       description: Figures are at most about a second old. It works while etcd is down.
+      parameters:
+        - name: current
+          in: query
+          description: Include every change of the groups that was acknowledged before, or fail with 503.
+          schema: {type: boolean}
       responses:
         "200":
           description: The status.
@@ -837,6 +842,7 @@ components:
         faulty_slots: {type: array, items: {type: integer}}
         is_draining: {type: boolean}
         has_spare: {type: boolean}
+        has_shared_failure_domain: {type: boolean, description: Two of its slots are in one failure domain.}
         has_stale_address: {type: boolean, description: Clients are not yet given the new address of a node.}
         is_admitting: {type: boolean}
         admitted_viewers: {type: integer}

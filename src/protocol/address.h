@@ -9,6 +9,9 @@
 
 namespace stripecast {
 
+// Returns the host of "host:port".
+inline std::string GetAddressHost(const std::string& address) { return address.substr(0, address.rfind(':')); }
+
 // Returns `bound_address` ("host:port") with its host replaced by `advertise_host`, unless that is empty.
 inline std::string AdvertiseAddress(const std::string& bound_address, const std::string& advertise_host) {
   return advertise_host.empty()

@@ -27,8 +27,7 @@ Task<T> CallRpc(RpcClient& client, const std::string& address, const google::pro
 }
 
 template <typename T>
-Task<> RespondWithResult(RpcResponder responder, Task<T> task) {
-  const auto result = co_await task;
+void SendResult(const RpcResponder& responder, const Result<T>& result) {
   if (!result) {
     responder.Fail(ForwardError(result));
   } else if constexpr (std::is_void_v<T>) {
@@ -38,6 +37,12 @@ Task<> RespondWithResult(RpcResponder responder, Task<T> task) {
   } else {
     responder.Reply(*result);
   }
+}
+
+template <typename T>
+Task<> RespondWithResult(RpcResponder responder, Task<T> task) {
+  const auto result = co_await task;
+  SendResult(responder, result);
   co_return {};
 }
 

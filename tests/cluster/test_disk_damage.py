@@ -35,10 +35,6 @@ def test_each_metadata_file_is_damaged_on_another_node(
         assert paths
         for path in paths:
             DAMAGE_FUNCTIONS[damage](path)
-        if pattern == "identity.json" and damage != "missing":  # The disk might belong to another cluster.
-            with pytest.raises(AssertionError, match="identity.json is damaged"):
-                cluster.up()
-            paths[0].unlink()
         cluster.up()
         wait_until(lambda: cluster.run("verify", check=False).returncode == 0, f"{pattern} is repaired")
         wait_for_full_redundancy(cluster)

@@ -24,7 +24,7 @@ struct AddGroupsCommand {
   void Run(CommandContext& context) const {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     // The request names the total, so that a retry forms no extra group.
-    const size_t total_count = session.CallApi({.target = "/v1/status"}).at("groups").size() + count;
+    const size_t total_count = session.CallApi({.target = "/v1/status?current=true"}).at("groups").size() + count;
     context.PrintResult(session.CallApi({.method = "POST", .target = "/v1/groups", .body = {{"count", total_count}}}),
                         fmt::format("The cluster has {} group{}", total_count, total_count == 1 ? "" : "s"));
   }

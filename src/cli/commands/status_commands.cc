@@ -13,13 +13,23 @@ std::string FormatField(const Json& object, const char* key) {
 
 std::string DescribeActivity(const Json& node) {
   if (const Json rebuild = node.value("rebuild", Json()); !rebuild.is_null()) {
+    if (rebuild.at("total_bytes") == 0) return "checking its data";
     const Json& remaining_s = rebuild.at("remaining_s");
     return fmt::format("rebuilt {} of {}, ETA {}", FormatBytes(rebuild.at("done_bytes")),
                        FormatBytes(rebuild.at("total_bytes")),
-                       remaining_s.is_null() ? "-" : FormatDuration(remaining_s));
+                       remaining_s.is_null() ? "-" : FormatDuration(remaining_s)) +
+           (rebuild.at("is_blocked") == true ? ", blocked" : "");
   }
   const Json maintenance_s = node.value("maintenance_remaining_s", Json());
   return maintenance_s.is_null() ? "" : "maintenance for " + FormatDuration(maintenance_s);
+}
+
+std::string DescribeGroup(const Json& group) {
+  std::vector<std::string> notes;
+  if (group.at("is_draining") == true) notes.emplace_back("draining");
+  if (group.at("is_admitting") == false) notes.emplace_back("not admitting");
+  if (group.value("has_shared_failure_domain", false)) notes.emplace_back("slots share a failure domain");
+  return fmt::format("{}", fmt::join(notes, ", "));
 }
 
 std::string FormatGroups(const Json& status) {
@@ -30,9 +40,12 @@ std::string FormatGroups(const Json& status) {
   for (const Json& group : status.at("groups")) {
     table.push_back({FormatField(group, "group"), FormatField(group, "redundancy"), FormatField(group, "owner"),
                      FormatField(group, "admitted_viewers"), FormatField(group, "capacity_viewers"),
-                     group.at("is_draining") == true ? "draining" : ""});
+                     DescribeGroup(group)});
   }
-  return FormatTable(std::move(table));
+  const char* warning = status.at("is_metadata_available") == true
+                            ? ""
+                            : "etcd is unavailable to this head-end: no owner, spare or title can change\n\n";
+  return warning + FormatTable(std::move(table));
 }
 
 std::string FormatNodes(const Json& status) {

@@ -55,6 +55,11 @@ Task<VerifyResult> VerifyReplicas(const TitleContext& context, const proto::Titl
   }
   co_await scrubs.WaitForResult();
   std::ranges::sort(total.problems);
+  const auto get_rendition = [](const proto::ReplicaLocation& location) { return location.replica().rendition(); };
+  for (uint32_t index = 0; std::cmp_less(index, title.title().renditions_size()); ++index) {
+    if (std::ranges::count(title.replicas(), index, get_rendition) > 0) continue;
+    total.problems.push_back(fmt::format("rendition {} has no replica; ingest the source again", index));
+  }
   for (const proto::ReplicaLocation& location : title.replicas()) {
     const Result<> verified = co_await VerifyContent(context, title.title(), location);
     if (verified) continue;

@@ -1,5 +1,6 @@
 #include "headend/catalog/catalog_index.h"
 
+#include "headend/catalog/title_edits.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
@@ -49,6 +50,9 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   entry = {std::move(title), sequence};
   if (DependsOnTombstone(entry.title)) tombstone_names_[GetTombstoneGroup(entry.title)].insert(entry.title.name());
   CountBytes(entry.title, 1);
+  incomplete_titles_.erase(&entry.title);
+  if (IsTitleDamaged(entry.title, [](const proto::ReplicaRecord&) { return true; }))
+    incomplete_titles_.insert(&entry.title);
   prepared_names_.erase(entry.title.name());
   if (entry.title.prepared_viewer_count() != 0 && entry.title.current_version() != 0)
     prepared_names_.insert(entry.title.name());

@@ -55,6 +55,8 @@ class CatalogIndex {
   [[nodiscard]] const std::map<ReplicaId, const proto::TitleRecord*>& pending_replicas() const {
     return pending_replicas_;
   }
+  // The titles whose current version has a rendition without any replica, which no group's contents show.
+  [[nodiscard]] const std::set<const proto::TitleRecord*>& incomplete_titles() const { return incomplete_titles_; }
   [[nodiscard]] const std::set<std::string>& prepared_names() const { return prepared_names_; }
   // The names of the titles for which DependsOnTombstone holds, by their `tombstone_group`. No set is empty.
   using NamesByGroup = std::map<std::optional<GroupIndex>, std::set<std::string>>;
@@ -71,6 +73,7 @@ class CatalogIndex {
   absl::flat_hash_map<ReplicaId, const proto::TitleRecord*> titles_by_replica_;
   std::map<GroupIndex, GroupContents> groups_;
   std::map<ReplicaId, const proto::TitleRecord*> pending_replicas_;
+  std::set<const proto::TitleRecord*> incomplete_titles_;
   std::set<std::string> prepared_names_;
   NamesByGroup tombstone_names_;
   CatalogTotals totals_;

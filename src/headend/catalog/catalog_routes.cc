@@ -76,6 +76,7 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
 
 size_t CountDamagedTitles(const CatalogContext& context, const ReplicaPredicate& is_intact) {
   std::set<uint64_t> title_ids;
+  for (const proto::TitleRecord* title : context.store.index().incomplete_titles()) title_ids.insert(title->title_id());
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = context.store.index().GetGroupContents(index);
     if (group.awaits_reports) continue;

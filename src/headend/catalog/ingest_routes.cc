@@ -7,6 +7,7 @@
 #include "headend/catalog/placement.h"
 #include "headend/catalog/refresh.pb.h"
 #include "metadata/group_fence.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/proto_json.h"
 #include "protocol/quorum.h"
 #include "protocol/rpc_tasks.h"
@@ -26,6 +27,12 @@ Result<uint64_t> GetIngestId(const ApiCall& call) {
   if (!id) return ForwardError(id);
   if (*id == IngestId{}) return MakeError(ErrorCode::kInvalidArgument, "ingest_id must not be zero");
   return std::to_underlying(*id);
+}
+
+// A restored snapshot of etcd can list such a group as active, until its removal is applied again.
+bool IsBeingRemoved(const CatalogContext& context, GroupIndex group) {
+  const proto::GroupEntry* entry = FindGroupEntry(context.store.state().stamp(), group);
+  return entry != nullptr && entry->is_removed();
 }
 
 Result<Json> HandleRenew(const ApiCall& call, Draft& draft) {
@@ -234,7 +241,8 @@ Result<Json> IngestRoutes::HandlePublish(const ApiCall& call, Draft& draft) {
   for (const auto& replica : draft.title.replicas()) {
     const GroupIndex group = replica.info().group();
     if (IsWriting(replica) && replica.ingest_id() == *id &&
-        !RequireAssignments(context_.cluster.FindGroup(group), replica.write().assignment_hash(), draft)) {
+        (IsBeingRemoved(context_, group) ||
+         !RequireAssignments(context_.cluster.FindGroup(group), replica.write().assignment_hash(), draft))) {
       return MakeError(ErrorCode::kFailedPrecondition,
                        "cannot save \"{}\": a slot of group {} changed its node during the ingest; ingest it again",
                        draft.title.name(), group);
@@ -253,6 +261,7 @@ Result<GroupIndex> IngestRoutes::ChooseGroup(const proto::BeginIngestRequest& re
   GroupSpaces spaces = GetGroupSpaces(context_.cluster.GetGroups(), context_.store.index());
   for (auto& [index, space] : spaces) {
     std::string& cause = space.refusal_cause;
+    if (IsBeingRemoved(context_, index)) cause = "is being removed";
     if (cause.empty() && std::ranges::count(request.excluded_groups(), index) != 0) cause = "failed an earlier attempt";
   }
   for (const auto& [name, title] : context_.store.uncommitted_titles()) {

@@ -88,7 +88,6 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
       *page.add_markers() = MakeMarker(*title, replica);
       page.add_popularities(popularities[id]);
     } else if (IsServing(replica) && replica.needs_marker_quorum()) {
-      page.set_is_incomplete(true);
       page.add_withheld_replica_ids(std::to_underlying(id));
     }
     if (page.markers_size() + page.withheld_replica_ids_size() == kMarkerPageSize) {

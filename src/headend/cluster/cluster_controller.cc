@@ -17,7 +17,7 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
     : context_(context),
       loop_(context.runtime.loop),
       spare_delay_(spare_delay),
-      state_{.self = std::move(self), .start_time = loop_.Now()},
+      state_{.self = std::move(self), .keys = &context.keys, .start_time = loop_.Now()},
       store_(context.store, state_.self.name(), state_.records),
       view_(loop_, state_, events_),
       node_poller_(context, state_, [this] { view_.ScheduleRefresh(); }),
@@ -57,7 +57,13 @@ Result<> ClusterController::CheckNameIsUnique() const {
 void ClusterController::WriteHeartbeat() {
   const std::vector<GroupIndex> unreachable_groups = node_poller_.GetUnreachableGroups();
   state_.self.mutable_unreachable_groups()->Assign(unreachable_groups.begin(), unreachable_groups.end());
-  store_.CommitUpdate({.headends = {state_.self}}, [this](const Result<>& written) { FinishRound(written); });
+  store_.CommitUpdate({.headends = {state_.self}}, [this](const Result<>& written) {
+    // An etcd that serves only reads has refused the other heartbeats too.
+    for (auto& [name, record] : state_.records.headends) {
+      if (!written && record.read_index < state_.records.read_count) ++record.read_index;
+    }
+    FinishRound(written);
+  });
 }
 
 void ClusterController::FinishRound(const Result<>& result) {
@@ -99,7 +105,7 @@ void ClusterController::RegisterNode(const proto::RegisterNode& request, const R
     result.set_rejection(mounted.error().message);
     return responder.Reply(result);
   }
-  const auto update = PlanRegistration(state_, request, loop_.Now());
+  const auto update = PlanRegistration(state_, request, spare_delay_, loop_.Now(), loop_.GetWallTime());
   if (!update) return responder.Fail(ForwardError(update));
   if (update->nodes.empty()) return responder.Reply(proto::RegistrationResult());
   store_.CommitUpdate(*update, [this, node = request.properties(), responder](const Result<>& committed) {

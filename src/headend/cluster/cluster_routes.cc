@@ -28,14 +28,21 @@ Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message
 
 ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size)
     : context_(context), loop_(context.runtime.loop), controller_(controller), group_size_(group_size) {
-  AddRoute("GET", "/v1/status", std::bind_front(&ClusterRoutes::ReplyWithStatus, this));
+  AddRoute("GET", {"/v1/status", {}, {"current"}}, [this](const ApiCall& call) {
+    if (call.GetParameter("current") != "true") return ReplyWithStatus(call);
+    RunWithCurrentState(call, [this, call] {
+      const Result<> is_current = controller_.state().CheckGroupsAreCurrent(loop_.Now());
+      is_current ? ReplyWithStatus(call) : call.Fail(ForwardError(is_current));
+    });
+  });
   AddRoute("POST", {"/v1/groups", {"count"}}, std::bind_front(&ClusterRoutes::FormGroups, this));
   AddRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
   AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
 
   AddDrainRoute("PUT", /*is_draining=*/true);
   AddDrainRoute("DELETE", /*is_draining=*/false);
-  AddRoute("DELETE", "/v1/groups/{group}", std::bind_front(&ClusterRoutes::RemoveGroup, this));
+  AddRoute("DELETE", "/v1/groups/{group}",
+           [this](const ApiCall& call) { RunWithCurrentState(call, [this, call] { RemoveGroup(call); }); });
 
   AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}},
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
@@ -70,6 +77,22 @@ void ClusterRoutes::AddRoute(const std::string& method, const ApiEndpoint& endpo
   });
 }
 
+void ClusterRoutes::RunWithCurrentState(const ApiCall& call, Callback<> handler) {
+  controller_.AwaitCurrentState([this, call, handler = std::move(handler)](const Result<>& read) mutable {
+    if (!read) return call.Fail(ForwardError(read));
+    controller_.view().RefreshView();
+    handler();
+  });
+}
+
+void ClusterRoutes::FailLookup(const ApiCall& call, std::function<bool()> is_found, std::string message) {
+  RunWithCurrentState(call, [this, call, is_found = std::move(is_found), message = std::move(message)] {
+    if (is_found()) return call.Fail(MakeError(ErrorCode::kUnavailable, "the cluster has just changed; retry"));
+    const Result<> is_current = controller_.state().CheckGroupsAreCurrent(loop_.Now());
+    call.Fail(is_current ? MakeError(ErrorCode::kNotFound, "{}", message) : ForwardError(is_current));
+  });
+}
+
 void ClusterRoutes::AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler) {
   endpoint.query_parameters.emplace_back(kCommandParameter);
   AddRoute(method, endpoint, [this, handler = std::move(handler)](const ApiCall& call) {
@@ -95,9 +118,10 @@ void ClusterRoutes::AddDrainRoute(const std::string& method, bool is_draining) {
 void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan) {
   const std::string text = call.GetParameter("group");
   GroupIndex index = 0;
-  const GroupView* group = absl::SimpleAtoi(text, &index) ? controller_.view().FindGroup(index) : nullptr;
-  if (group == nullptr) return call.Fail(MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", text));
-  ChangeGroup(call, *group, plan);
+  const std::string message = fmt::format("there is no group \"{}\"", text);
+  if (!absl::SimpleAtoi(text, &index)) return call.Fail(MakeError(ErrorCode::kNotFound, "{}", message));
+  if (const GroupView* group = controller_.view().FindGroup(index)) return ChangeGroup(call, *group, plan);
+  FailLookup(call, [this, index] { return controller_.view().FindGroup(index) != nullptr; }, message);
 }
 
 // A removal takes several requests, and the last one finds it complete.
@@ -130,7 +154,12 @@ void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& e
         });
       }
     }
-    call.Fail(MakeError(ErrorCode::kNotFound, "no node named \"{}\" holds a slot", name));
+    const auto holds_slot = [this, name] {
+      return std::ranges::any_of(controller_.state().GetGroupConfigs(), [&](const proto::GroupConfig* config) {
+        return std::ranges::count(config->slots(), name, &proto::SlotAssignment::node_name) > 0;
+      });
+    };
+    FailLookup(call, holds_slot, fmt::format("no node named \"{}\" holds a slot", name));
   });
 }
 
@@ -154,7 +183,7 @@ void ClusterRoutes::FormGroups(const ApiCall& call) {
   if (!target_count) return call.Fail(ForwardError(target_count));
   controller_.group_guards().guard_formation([this, call, target_count](const Result<>& allowed) {
     if (!allowed) return call.Fail(ForwardError(allowed));
-    FormMissingGroups(call, *target_count);
+    RunWithCurrentState(call, [this, call, target_count] { FormMissingGroups(call, *target_count); });
   });
 }
 
@@ -175,10 +204,9 @@ void ClusterRoutes::FormMissingGroups(const ApiCall& call, uint32_t target_count
 }
 
 void ClusterRoutes::RetireNode(const ApiCall& call) {
-  controller_.AwaitCurrentState([this, call](const Result<>& read) {
-    if (!read) return call.Fail(ForwardError(read));
+  RunWithCurrentState(call, [this, call] {
     const std::string name = call.GetParameter("name");
-    const auto update = PlanNodeRetirement(controller_.state(), name);
+    const auto update = PlanNodeRetirement(controller_.state(), name, loop_.Now());
     if (!update) return call.Fail(ForwardError(update));
     controller_.CommitUpdate(*update, MakeCommitResponder(call, name + " is retired"));
   });

@@ -18,6 +18,10 @@ class ClusterRoutes {
   void AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler);
   void AddDrainRoute(const std::string& method, bool is_draining);
   void AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan);
+  // Runs `handler` once the view has every change that was committed before this call, or fails `call`.
+  void RunWithCurrentState(const ApiCall& call, Callback<> handler);
+  // Fails `call`, which names something that the view lacks: with kNotFound only if that is certain.
+  void FailLookup(const ApiCall& call, std::function<bool()> is_found, std::string message);
   void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan);
   void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);
 

@@ -59,7 +59,49 @@ bool ClusterState::OwnsGroup(const proto::GroupConfig& config) const {
   };
   const proto::GroupEntry* entry = FindGroupEntry(get_catalog_stamp(), config.group());
   return config.owner().instance_id() == self.instance_id() && (entry == nullptr || !entry->is_removed()) &&
-         std::ranges::none_of(config.slots(), has_later_config);
+         std::ranges::none_of(config.slots(), has_later_config) && !IsConfigOutdated(config);
+}
+
+// A report has a configuration only if that differed from its poller's record, which may since have been rolled back.
+bool ClusterState::IsConfigOutdated(const proto::GroupConfig& config) const {
+  TimePoint latest_time = TimePoint::min();
+  std::optional<TimePoint> evidence_time;
+  for (const auto& slot : config.slots()) {
+    const auto node = nodes.find(NodeId{slot.node_id()});
+    if (node == nodes.end() || node->second.report.group_id() != config.group_id()) continue;
+    const auto& [report, time, direct_time] = node->second;
+    latest_time = std::max(latest_time, time);
+    if (report.config_version() > config.version() || report.owner_term() > config.owner().term()) {
+      evidence_time = std::max(evidence_time.value_or(time), time);
+    }
+  }
+  return evidence_time && latest_time - *evidence_time < kReportTimeout;
+}
+
+Result<> ClusterState::CheckGroupsAreCurrent(TimePoint now) const {
+  const auto make_error = [](GroupIndex group) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "group {} is being restored from its nodes, which needs a majority of them; retry", group);
+  };
+  for (const proto::GroupEntry& entry : get_catalog_stamp().groups()) {
+    if (!entry.is_removed() && records.FindGroup(entry.group()) == nullptr) return make_error(entry.group());
+  }
+  for (const auto& [id, node] : nodes) {
+    if (!node.report.is_spare() && records.FindGroup(node.report.group()) == nullptr &&
+        now - node.receive_time < kMaxRegistrationDelay) {
+      return make_error(node.report.group());
+    }
+  }
+  for (const proto::GroupConfig* config : GetGroupConfigs()) {
+    if (IsConfigOutdated(*config)) return make_error(config->group());
+  }
+  if (now - start_time >= kMaxRegistrationDelay || (!records.groups.empty() && !nodes.empty())) return {};
+  return MakeError(ErrorCode::kUnavailable, "the head-end has just started, and may not have heard every node; retry");
+}
+
+bool ClusterState::HasOtherKeys(const proto::NodeReport& report) const {
+  return !report.key_ids().empty() && (std::ranges::count(report.key_ids(), keys->active_key_id) == 0 ||
+                                       !keys->keys.contains(report.active_key_id()));
 }
 
 std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
@@ -78,7 +120,7 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
     const proto::NodeProperties& node = record.value.properties();
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
-    if (report != nullptr && report->is_spare() && !report->has_failed_disk())
+    if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !HasOtherKeys(*report))
       spares.push_back({node, report->status().storage()});
   }
   std::ranges::stable_sort(spares, {}, [this](const Spare& spare) {
@@ -95,6 +137,11 @@ bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
   return records.read_count - record->second.read_index < (GetHeadendSilence(name, now) < kReportTimeout
                                                                ? kRespondingHeartbeatTimeoutReadCount
                                                                : kHeartbeatTimeoutReadCount);
+}
+
+bool ClusterState::IsHeadendUp(const std::string& name, TimePoint now) const {
+  return IsHeadendLive(name, now) &&
+         (is_metadata_available || name == self.name() || GetHeadendSilence(name, now) < kReportTimeout);
 }
 
 Duration ClusterState::GetHeadendSilence(const std::string& name, TimePoint now) const {

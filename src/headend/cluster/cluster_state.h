@@ -7,6 +7,7 @@
 #include "headend/cluster/cluster_view.h"
 #include "metadata/cluster_records.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/key_ring.h"
 
 namespace stripecast {
 
@@ -14,6 +15,9 @@ namespace stripecast {
 constexpr Duration kControlInterval = 500ms;
 // A node or head-end is unreachable when its last report is older than this.
 constexpr Duration kReportTimeout = 2s;
+
+// A running node that no head-end polls registers within this time.
+constexpr Duration kMaxRegistrationDelay = 4s;
 
 struct NodeObservation {
   proto::NodeReport report;
@@ -42,18 +46,28 @@ struct ClusterState {
   [[nodiscard]] std::vector<const proto::GroupConfig*> GetGroupConfigs() const;
   // Returns whether `config` names this process, is not being removed, and lacks nothing that its nodes have reported.
   [[nodiscard]] bool OwnsGroup(const proto::GroupConfig& config) const;
+  // Returns whether a node of the group has a later version or term than `config`, unless that node has long been
+  // silent.
+  [[nodiscard]] bool IsConfigOutdated(const proto::GroupConfig& config) const;
+  // Fails with kUnavailable while `records` may lack a group or its latest version, as after a loss of etcd.
+  [[nodiscard]] Result<> CheckGroupsAreCurrent(TimePoint now) const;
+  // Returns whether the node would refuse new tokens of this head-end, or this head-end those of the node.
+  [[nodiscard]] bool HasOtherKeys(const proto::NodeReport& report) const;
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first, but those
   // with known damage last.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
 
   // A head-end is dead when two reads of etcd show no new heartbeat and it has answered no poll for 2 s, or when its
-  // heartbeat alone is absent for about 8 s. Heartbeats age with successful reads only, so an outage of etcd, or a
-  // pause of this process, changes nothing.
+  // heartbeat alone is absent for about 8 s. Heartbeats age only with rounds in which this head-end has read and
+  // written etcd, so an outage of etcd, or a pause of this process, changes nothing.
   [[nodiscard]] bool IsHeadendLive(const std::string& name, TimePoint now) const;
+  // Like IsHeadendLive, but while etcd is unavailable it goes by the head-end's responses.
+  [[nodiscard]] bool IsHeadendUp(const std::string& name, TimePoint now) const;
   // Returns the time since the last response of the head-end `name`, or since `start_time`.
   [[nodiscard]] Duration GetHeadendSilence(const std::string& name, TimePoint now) const;
 
   proto::HeadendRecord self;
+  const KeyRing* keys = nullptr;
   TimePoint start_time;
   ClusterRecords records;
   bool is_metadata_available = false;

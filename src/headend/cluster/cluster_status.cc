@@ -6,6 +6,7 @@
 #include <set>
 
 #include "headend/cluster/group_change.h"
+#include "headend/cluster/spare_policy.h"
 #include "protocol/experience.h"
 
 namespace stripecast {
@@ -75,7 +76,8 @@ Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {
       std::max(storage.rebuild_total_bytes(), storage.rebuild_done_bytes()) - storage.rebuild_done_bytes();
   const double rate = report.rebuild_bytes_per_second();
   // Replicas with a copy in another group can still be rebuilt.
-  const bool is_blocked = IsUnavailable(group) && rate < kMinRebuildBytesPerSecond;
+  const bool is_blocked =
+      (IsUnavailable(group) || storage.rebuild_failure_ms() > 0) && rate < kMinRebuildBytesPerSecond;
   return {{"done_bytes", storage.rebuild_done_bytes()},
           {"total_bytes", storage.rebuild_total_bytes()},
           {"mbit", rate * 8e-6},
@@ -125,7 +127,9 @@ bool HasStaleAddress(const GroupView& group) {
 
 Json DescribeGroup(const GroupView& group) {
   Json faulty_slots = Json::array();
+  bool has_shared_domain = false;
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+    has_shared_domain |= IsDomainOfOtherSlot(group.config, slot, group.config.slots(slot).failure_domain());
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
   }
   const bool has_capacity = !IsUnavailable(group) && !group.config.is_draining();
@@ -140,6 +144,7 @@ Json DescribeGroup(const GroupView& group) {
           {"faulty_slots", faulty_slots},
           {"is_draining", group.config.is_draining()},
           {"has_spare", group.has_spare},
+          {"has_shared_failure_domain", has_shared_domain},
           {"has_stale_address", HasStaleAddress(group)},
           {"is_admitting", group.admission.is_admitting() && !IsUnavailable(group)},
           {"admitted_viewers", group.admission.admitted_viewers()},
@@ -164,7 +169,7 @@ Json DescribeHeadends(const ClusterState& state, const ClusterView& view, TimePo
                         {"pid", headend.process_id()},
                         {"url", headend.url()},
                         {"rpc_address", headend.rpc_address()},
-                        {"state", state.IsHeadendLive(name, now) ? "up" : "down"},
+                        {"state", state.IsHeadendUp(name, now) ? "up" : "down"},
                         {"group_count", group_counts[name]}});
   }
   return headends;
@@ -239,7 +244,7 @@ void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, Ti
 
   std::map<std::string_view, int> headend_counts = {{"up", 0}, {"down", 0}};
   for (const auto& [name, record] : state.records.headends) {
-    if (!record.value.is_retired()) ++headend_counts[state.IsHeadendLive(name, now) ? "up" : "down"];
+    if (!record.value.is_retired()) ++headend_counts[state.IsHeadendUp(name, now) ? "up" : "down"];
   }
   SetLabelledGauges(metrics, "cluster_headends", "Head-ends of the whole cluster", "state", headend_counts);
 }

@@ -20,7 +20,7 @@ struct GroupView {
   proto::GroupConfig config;  // Includes the owner, its term and addresses, and the draining flag.
   bool is_owned = false;      // By this head-end. It stays set while etcd is down, until a newer term is seen.
   std::vector<SlotView> slots;
-  SlotMask suspected_slots = 0;    // By a majority of the group.
+  SlotMask suspected_slots = 0;    // By a majority of the group, or the holder's own report shows that it cannot serve.
   SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
   SlotMask unrebuilt_slots = 0;    // The holder is rebuilding or catching up.
   // The holder serves, but its data may not cover the loss of another slot: it has yet to verify or repair files, or

@@ -35,8 +35,11 @@ proto::HeadendReport HeadendPoller::MakeReport(int64_t last_event_unix_us) const
   proto::HeadendReport report;
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     if (!state_.OwnsGroup(*config)) continue;
-    for (const proto::NodeReport* node : state_.GetGroupReports(*config, expiry_check_time))
-      *report.add_nodes() = *node;
+    for (const proto::NodeReport* node : state_.GetGroupReports(*config, expiry_check_time)) {
+      // A report that was relayed twice could circulate as a new one for good.
+      const NodeObservation& observation = state_.nodes.at(NodeId{node->node_id()});
+      if (observation.receive_time == observation.direct_receive_time) *report.add_nodes() = *node;
+    }
     const auto admission = state_.admission.find(config->group());
     if (admission == state_.admission.end()) continue;
     auto& group = *report.add_groups();
@@ -52,7 +55,14 @@ void HeadendPoller::ApplyReport(const std::string& name, proto::HeadendReport re
   const TimePoint now = context_.runtime.loop.Now();
   state_.headend_response_times[name] = now;
   for (proto::NodeReport& node : *report.mutable_nodes()) {
+    // A deposed owner that cannot read etcd may not know yet.
+    const proto::GroupConfig* config = state_.FindReportedGroup(node);
+    if (config != nullptr && state_.OwnsGroup(*config) && node.owner_term() <= config->owner().term()) continue;
     NodeObservation& observation = state_.nodes[NodeId{node.node_id()}];
+    if (observation.receive_time == observation.direct_receive_time &&
+        now - observation.receive_time < kReportTimeout / 2) {
+      continue;  // Only a direct report has the configuration that this head-end lacks.
+    }
     observation.report = std::move(node);
     observation.receive_time = now;
   }

@@ -1,5 +1,6 @@
 #include "headend/cluster/node_poller.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -29,9 +30,8 @@ void UpdateObservation(proto::NodeReport report, TimePoint now, NodeObservation&
 }
 
 bool MayRebuild(NodeId id, const proto::GroupConfig* assigned_config) {
-  return assigned_config == nullptr || std::ranges::any_of(assigned_config->slots(), [id](const auto& slot) {
-           return NodeId{slot.node_id()} == id && slot.needs_rebuild();
-         });
+  const auto slot = assigned_config == nullptr ? std::nullopt : FindSlot(*assigned_config, id);
+  return !slot || assigned_config->slots(static_cast<int>(*slot)).needs_rebuild();
 }
 
 }  // namespace
@@ -72,11 +72,13 @@ void NodePoller::RunInterval() {
 
 void NodePoller::PollChangedNodes() {
   absl::flat_hash_set<NodeId> holders;
+  absl::flat_hash_map<NodeId, const proto::GroupConfig*> former_configs;
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     const bool should_poll = ShouldPollGroup(*config);
     for (const auto& slot : config->slots()) {
       const NodeId id{slot.node_id()};
       holders.insert(id);
+      for (const auto& former : slot.former_holders()) former_configs[NodeId{former.node_id()}] = config;
       if (!should_poll) continue;
       const proto::NodeProperties* node = state_.records.FindNode(id);
       PollNode(id, node != nullptr ? node->internal_address() : slot.internal_address(), config);
@@ -85,7 +87,7 @@ void NodePoller::PollChangedNodes() {
   for (const auto& [name, record] : state_.records.nodes) {
     const proto::NodeProperties& node = record.value.properties();
     if (record.value.is_retired() || holders.contains(NodeId{node.node_id()})) continue;
-    PollNode(NodeId{node.node_id()}, node.internal_address(), nullptr);
+    PollNode(NodeId{node.node_id()}, node.internal_address(), former_configs[NodeId{node.node_id()}]);
   }
 }
 

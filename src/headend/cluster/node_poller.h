@@ -24,7 +24,7 @@ class NodePoller {
  private:
   void RunInterval();
   [[nodiscard]] bool ShouldPollGroup(const proto::GroupConfig& config) const;
-  // `assigned_config` is nullptr for a node without a slot.
+  // `assigned_config` is nullptr for a node that is neither a holder nor a former holder.
   void PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config);
   void HandleResponse(NodeId id, Result<proto::NodeReport> response);
 

@@ -5,8 +5,9 @@
 namespace stripecast {
 
 // Returns the records to write for a node that announces itself; none if they are current. Refuses a retired disk, and
-// a name or disk that another live node has.
-Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::RegisterNode& request, TimePoint now);
+// a name or disk that another live node has, or that a slot's holder had within `spare_delay`.
+Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::RegisterNode& request,
+                                       Duration spare_delay, TimePoint now, WallTime wall_time);
 
 // Returns whether the data directory of `node` is at or below `mount_point`, but on the file system of an ancestor.
 bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point);
@@ -15,6 +16,6 @@ bool LacksMount(const proto::NodeProperties& node, const std::string& mount_poin
 Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& request);
 
 // Returns the update that removes a node, which no group may need, from the cluster.
-Result<ClusterUpdate> PlanNodeRetirement(const ClusterState& state, const std::string& name);
+Result<ClusterUpdate> PlanNodeRetirement(const ClusterState& state, const std::string& name, TimePoint now);
 
 }  // namespace stripecast

@@ -2,12 +2,23 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "headend/cluster/node_registry.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
+
+// A fault of a peer can look like one of each holder in turn, and must not use up every spare.
+constexpr int kMaxFailedRebuildCount = 2;
+constexpr Duration kMinRebuildFailureDuration = 10s;
+
+// A slot that already shares its domain with another may stay in it.
+bool MayHoldSlot(const proto::GroupConfig& config, int slot, const proto::NodeProperties& node) {
+  return node.failure_domain() == config.slots(slot).failure_domain() ||
+         !IsDomainOfOtherSlot(config, slot, node.failure_domain());
+}
 
 bool HasOtherSlot(SlotMask mask, int slot) { return (mask & ~GetSlotBit(slot)) != 0; }
 
@@ -38,16 +49,36 @@ GroupChange StartSlotChange(const GroupView& group, int slot, const char* event_
 
 }  // namespace
 
+bool IsDomainOfOtherSlot(const proto::GroupConfig& config, int slot, const std::string& failure_domain) {
+  for (int other = 0; other < config.slots_size(); ++other) {
+    if (other != slot && config.slots(other).failure_domain() == failure_domain) return true;
+  }
+  return false;
+}
+
 const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> spares) {
-  const auto spare = std::ranges::find_if(spares, [&](const Spare& candidate) {
-    for (int other = 0; other < group.config.slots_size(); ++other) {
-      if (other == slot) continue;
-      if (group.config.slots(other).failure_domain() == candidate.properties.failure_domain()) return false;
-      if (group.slots[other].status.storage().stored_bytes() > candidate.storage.total_bytes()) return false;
-    }
-    return true;
-  });
-  return spare == spares.end() ? nullptr : &*spare;
+  uint64_t needed_bytes = 0;
+  double link_mbit = std::numeric_limits<double>::infinity();
+  double disk_mib_s = link_mbit;
+  for (int other = 0; other < group.config.slots_size(); ++other) {
+    const SlotView& view = group.slots[other];
+    if (other != slot) needed_bytes = std::max(needed_bytes, view.status.storage().stored_bytes());
+    link_mbit = std::min(link_mbit, view.properties.link_mbit());
+    disk_mib_s = std::min(disk_mib_s, view.properties.disk_mib_s());
+  }
+  const auto get_rank = [&](const Spare& spare) {
+    const proto::NodeProperties& node = spare.properties;
+    const double rate_share = std::min({1.0, node.link_mbit() / link_mbit, node.disk_mib_s() / disk_mib_s});
+    return std::pair(!IsDomainOfOtherSlot(group.config, slot, node.failure_domain()), rate_share);
+  };
+  const Spare* best = nullptr;
+  for (const Spare& spare : spares) {
+    // A spare removes the files that it has of any other slot.
+    if (spare.storage.free_bytes() + spare.storage.stored_bytes() < needed_bytes) continue;
+    if (!MayHoldSlot(group.config, slot, spare.properties)) continue;
+    if (best == nullptr || get_rank(spare) > get_rank(*best)) best = &spare;
+  }
+  return best;
 }
 
 GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& spare, bool is_eviction) {
@@ -60,7 +91,8 @@ GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& s
 std::optional<GroupChange> SparePolicy::PlanChange(const GroupView& group) {
   for (const auto rule :
        {&SparePolicy::CompleteRebuild, &SparePolicy::ReleaseFormerHolders, &SparePolicy::UpdateAddresses,
-        &SparePolicy::ReturnSlot, &SparePolicy::AssignNewDisk, &SparePolicy::AssignSpare}) {
+        &SparePolicy::ReturnSlot, &SparePolicy::AssignNewDisk, &SparePolicy::AssignSpare,
+        &SparePolicy::ReplaceFailingHolder, &SparePolicy::SeparateDomains}) {
     for (int slot = 0; slot < group.config.slots_size(); ++slot) {
       if (auto change = (this->*rule)(group, slot)) return change;
     }
@@ -102,7 +134,8 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
   for (const proto::FormerHolder& former : assignment.former_holders()) {
     const proto::NodeProperties* node = state_.records.FindNode(NodeId{former.node_id()});
     const proto::NodeReport* report = state_.FindReport(NodeId{former.node_id()}, now_);
-    if (node == nullptr || report == nullptr || report->config_version() < assignment.epoch() ||
+    if (node == nullptr || report == nullptr || report->group_id() != group.config.group_id() ||
+        report->config_version() < assignment.epoch() ||
         std::popcount(report->connected_slots()) < GetMajority(group.config.slots_size())) {
       continue;
     }
@@ -128,6 +161,10 @@ std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, in
       IsGroupMember(group.config, NodeId{node.node_id()}) || LacksMount(node, group.config.slots(slot).mount_point())) {
     return std::nullopt;
   }
+  // Another machine may have the name by mistake, so it waits like any spare.
+  const bool is_same_machine = node.internal_address() == group.config.slots(slot).internal_address();
+  if (!MayHoldSlot(group.config, slot, node) || (!is_same_machine && !IsReplacementDue(group, slot)))
+    return std::nullopt;
   GroupChange change = StartSlotChange(group, slot, "disk_replaced", node.name() + " has returned with a new disk");
   change.AssignSlot(slot, node);
   return change;
@@ -135,9 +172,43 @@ std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, in
 
 std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int slot) {
   if (HasOtherSlot(group.unrebuilt_slots, slot) || !IsReplacementDue(group, slot)) return std::nullopt;
+  return TakeSpare(group, slot, FindSpare(group, slot, spares_), /*is_eviction=*/false);
+}
+
+std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& group, int slot) {
+  const proto::SlotAssignment& assignment = group.config.slots(slot);
+  const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
+  if (group.GetFaultySlots() != GetSlotBit(slot) || group.unreachable_slots != 0 ||
+      failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
+      wall_time_ < GetMaintenanceEnd(assignment) ||
+      state_.FindReport(NodeId{assignment.node_id()}, now_)->config_version() < assignment.epoch() ||
+      std::ranges::count_if(assignment.former_holders(), &proto::FormerHolder::was_rebuilding) >=
+          kMaxFailedRebuildCount) {
+    return std::nullopt;
+  }
+  return TakeSpare(group, slot, FindSpare(group, slot, spares_), /*is_eviction=*/true);
+}
+
+// A holder's domain changes when its disk is moved, which must not cost it the slot before a spare can take over.
+std::optional<GroupChange> SparePolicy::SeparateDomains(const GroupView& group, int slot) {
+  const auto is_busy = [this](const proto::SlotAssignment& assignment) {
+    return wall_time_ < GetMaintenanceEnd(assignment) || !assignment.former_holders().empty();
+  };
+  const proto::SlotAssignment& assignment = group.config.slots(slot);
+  if (!IsDomainOfOtherSlot(group.config, slot, assignment.failure_domain()) || group.GetUnreliableSlots() != 0 ||
+      std::ranges::any_of(group.config.slots(), is_busy)) {
+    return std::nullopt;
+  }
   const Spare* spare = FindSpare(group, slot, spares_);
+  if (spare == nullptr || IsDomainOfOtherSlot(group.config, slot, spare->properties.failure_domain()))
+    return std::nullopt;
+  return TakeSpare(group, slot, spare, /*is_eviction=*/true);
+}
+
+std::optional<GroupChange> SparePolicy::TakeSpare(const GroupView& group, int slot, const Spare* spare,
+                                                  bool is_eviction) {
   if (spare == nullptr) return std::nullopt;
-  GroupChange change = PlanSpareAssignment(group, slot, *spare, /*is_eviction=*/false);
+  GroupChange change = PlanSpareAssignment(group, slot, *spare, is_eviction);
   spares_.erase(spares_.begin() + (spare - spares_.data()));
   return change;
 }

@@ -8,7 +8,10 @@
 
 namespace stripecast {
 
-// Returns the first of `spares` that is large enough for `slot` and shares no failure domain with another slot.
+bool IsDomainOfOtherSlot(const proto::GroupConfig& config, int slot, const std::string& failure_domain);
+
+// Of the `spares` that have room for `slot` and do not put it in another slot's failure domain, returns the first that
+// is as fast as the group's slowest node, or else the fastest.
 const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> spares);
 
 GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& spare, bool is_eviction);
@@ -30,6 +33,10 @@ class SparePolicy {
   std::optional<GroupChange> ReturnSlot(const GroupView& group, int slot);
   std::optional<GroupChange> AssignNewDisk(const GroupView& group, int slot);
   std::optional<GroupChange> AssignSpare(const GroupView& group, int slot);
+  std::optional<GroupChange> ReplaceFailingHolder(const GroupView& group, int slot);
+  std::optional<GroupChange> SeparateDomains(const GroupView& group, int slot);
+  // `spare` is null or an element of spares_.
+  std::optional<GroupChange> TakeSpare(const GroupView& group, int slot, const Spare* spare, bool is_eviction);
   [[nodiscard]] bool IsReplacementDue(const GroupView& group, int slot) const;
 
   const ClusterState& state_;

@@ -68,7 +68,9 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
       view.unverified_slots |= GetSlotBit(slot);
     }
     if (report != nullptr && (is_unrebuilt || assignment.needs_rebuild())) rebuilding_slots |= GetSlotBit(slot);
-    if (GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
+    // The group suspects a failed disk only while no other slot is faulty, and cannot see which keys a node has.
+    const bool cannot_serve = report != nullptr && (report->has_unreadable_disk() || state.HasOtherKeys(*report));
+    if (cannot_serve || GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
     view.has_spare = FindSpare(view, slot, spares) != nullptr;
@@ -138,9 +140,14 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
         HasSlot(previous.suspected_slots, slot) && assignment.epoch() <= previous.config.version();
     const bool is_suspected = HasSlot(current.suspected_slots, slot);
     if (is_suspected == was_suspected || (was_suspected && HasSlot(current.unreachable_slots, slot))) continue;
+    const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, loop_.Now());
+    const char* cause = "is suspected by a majority";
+    if (report != nullptr && report->has_unreadable_disk()) cause = "cannot read its disk";
+    if (report != nullptr && state_.HasOtherKeys(*report))
+      cause = "has other keys than this head-end; copy key_file to it";
     RecordEvent(is_suspected ? "node_suspected" : "node_recovered",
                 fmt::format("group {} slot {}: {} {}", group, slot, assignment.node_name(),
-                            is_suspected ? "is suspected by a majority" : "has recovered"));
+                            is_suspected ? cause : "has recovered"));
   }
 }
 

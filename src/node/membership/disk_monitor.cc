@@ -46,7 +46,10 @@ Task<> DiskMonitor::ProbePeriodically() {
 }
 
 Task<> DiskMonitor::ProbeDisk() {
+  // The page cache would hide whether the device still reads.
+  if (has_failed_) co_await CallAsync(&Disk::EvictFile, context_.disk, kIdentityPath);
   auto result = co_await CallAsync(CheckIdentity, context_.disk, context_.keys.cluster_id, node_id_);
+  is_readable_ = result || !IndicatesFailure(result.error());
   const Buffer content = Buffer::CopyFrom(AsBytes(FormatId(node_id_)));
   if (result) result = co_await CallAsync(&Disk::Write, context_.disk, kProbePath, uint64_t{0}, content);
   if (result) result = co_await CallAsync(&Disk::SyncFile, context_.disk, kProbePath);

@@ -15,6 +15,8 @@ class DiskMonitor {
   DiskMonitor(NodeContext context, NodeId node_id, Callback<> on_change);
 
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // Returns whether the last probe could read the disk.
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
 
  private:
   Task<> ProbePeriodically();
@@ -25,6 +27,7 @@ class DiskMonitor {
   NodeId node_id_;
   Callback<> on_change_;
   bool has_failed_ = false;
+  bool is_readable_ = true;
   std::unique_ptr<Timer> timeout_timer_;
   TaskGroup tasks_;
 };

@@ -32,8 +32,9 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
       options.viewer_advertise_host.empty() ? options.advertise_host : options.viewer_advertise_host;
   proto::NodeProperties properties;
   properties.set_name(options.name);
-  properties.set_failure_domain(options.failure_domain.empty() ? options.name : options.failure_domain);
-  properties.set_internal_address(AdvertiseAddress(context.rpc_server.GetAddress(), options.advertise_host));
+  const std::string address = AdvertiseAddress(context.rpc_server.GetAddress(), options.advertise_host);
+  properties.set_failure_domain(options.failure_domain.empty() ? GetAddressHost(address) : options.failure_domain);
+  properties.set_internal_address(address);
   properties.set_viewer_address(AdvertiseAddress(viewer_address, viewer_host));
   properties.set_http_address(AdvertiseAddress(http_address, options.advertise_host));
   properties.set_link_mbit(options.link_mbit);
@@ -73,8 +74,10 @@ class MembershipImpl final : public Membership {
   void Start(std::function<proto::NodeStatus()> get_status) override {
     get_status_ = std::move(get_status);
     disk_monitor_.emplace(context_, GetNodeId(), [this] { PublishChanges(false); });
-    registration_.emplace(context_, std::bind_front(&MembershipImpl::MakeRegistration, this),
-                          [this](Error error) { on_fatal_error_(std::move(error)); });
+    registration_.emplace(context_, std::bind_front(&MembershipImpl::MakeRegistration, this), [this](Error error) {
+      // The group may need the disk of a member, which its peers fence if it is a copy.
+      if (error.code != ErrorCode::kAlreadyExists || IsSpare()) on_fatal_error_(std::move(error));
+    });
     context_.rpc_server.AddMethod<proto::PeerHeartbeat>(
         Role::kServer, lifetime_.Bind([this](const proto::PeerHeartbeat& heartbeat, const RpcResponder&) {
           HandleHeartbeat(heartbeat);
@@ -138,6 +141,7 @@ class MembershipImpl final : public Membership {
     *request.mutable_properties() = properties_;
     request.set_is_elected(slot_ &&
                            std::popcount(detector_.GetConnectedSlots()) + 1 >= GetMajority(config_.slots_size()));
+    request.set_has_slot(slot_.has_value());
     request.set_stored_mount_point(stored_assignment_.mount_point());
     return request;
   }
@@ -301,6 +305,8 @@ class MembershipImpl final : public Membership {
     *report.mutable_status() = get_status_();
     report.set_has_failed_disk(HasFailedDisk());
     for (const auto& [id, key] : context_.keys.keys) report.add_key_ids(id);
+    report.set_active_key_id(context_.keys.active_key_id);
+    report.set_has_unreadable_disk(HasFailedDisk() && !disk_monitor_->is_readable());
     report.set_is_spare(IsSpare());
     if (report.is_spare()) return report;
     report.set_group(config_.group());

@@ -11,7 +11,10 @@
 // The files of docs/formats/membership.md.
 namespace stripecast {
 
-// Returns the disk's node id. A disk without one is given `new_id`, durably. Fails for a disk of another cluster.
+inline const std::string kIdentityPath = "identity.json";
+
+// Returns the disk's node id, from a second copy if its file is damaged. A disk without that file is given `new_id`,
+// durably. Fails for a disk of another cluster.
 void LoadIdentity(Disk& disk, const std::string& cluster_id, NodeId new_id, Completion<NodeId> done);
 
 // Fails unless the disk still has the identity that LoadIdentity returned.

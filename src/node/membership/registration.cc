@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kPollTimeout = 2s;
 constexpr Duration kRequestTimeout = 1s;
+// The head-ends notice sooner that the previous process of a restarted node has ended.
+constexpr Duration kMaxConflictDuration = 4s;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -41,6 +43,7 @@ void Registration::HandleResponse(const Result<proto::RegistrationResult>& respo
     is_registered_ = true;
     retry_delay_ = kMinRetryDelay;
     last_error_code_.reset();
+    conflict_time_.reset();
     return timer_->StartAfter(kPollTimeout);
   }
   if (std::exchange(last_error_code_, response.error().code) != response.error().code) {
@@ -49,6 +52,10 @@ void Registration::HandleResponse(const Result<proto::RegistrationResult>& respo
   ++headend_index_;
   timer_->StartAfter(retry_delay_);
   retry_delay_ = std::min(retry_delay_ * 3 / 2, kMaxRetryDelay);
+  if (response.error().code != ErrorCode::kAlreadyExists) return;
+  const TimePoint now = context_.runtime.loop.Now();
+  conflict_time_ = conflict_time_.value_or(now);
+  if (now - *conflict_time_ >= kMaxConflictDuration) on_rejected_(response.error());
 }
 
 }  // namespace stripecast

@@ -14,7 +14,8 @@ class Registration {
   // Returns nullopt while the node must not register.
   using RequestFactory = std::function<std::optional<proto::RegisterNode>()>;
 
-  // `on_rejected` runs if a head-end finds that the node must not use its data directory.
+  // `on_rejected` runs if a head-end finds that the node must not use its data directory, and with
+  // kAlreadyExists whenever another node has kept its name or its disk for longer than a restart takes.
   Registration(NodeContext context, RequestFactory make_request, Callback<Error> on_rejected);
 
   void RecordPoll(bool needs_registration);
@@ -31,6 +32,7 @@ class Registration {
   bool is_registered_ = false;
   Duration retry_delay_;
   std::optional<ErrorCode> last_error_code_;
+  std::optional<TimePoint> conflict_time_;  // Of the first kAlreadyExists since the last success.
   Lifetime lifetime_;
 };
 

@@ -102,10 +102,7 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
     const auto is_known = [this](uint64_t id) {
       return context_.marker_log.FindMarker(ReplicaId{id}) != nullptr || context_.store.HasReplica(ReplicaId{id});
     };
-    const auto& withheld_ids = page->withheld_replica_ids();
-    if (page->is_incomplete() && (withheld_ids.empty() || !std::ranges::all_of(withheld_ids, is_known))) {
-      listing.is_complete = false;
-    }
+    if (!std::ranges::all_of(page->withheld_replica_ids(), is_known)) listing.is_complete = false;
     for (int index = 0; index < page->markers_size(); ++index) {
       context_.marker_log.MergeMarker(page->markers(index));
       if (index < page->popularities_size()) {

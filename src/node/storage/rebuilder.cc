@@ -81,6 +81,7 @@ Task<> Rebuilder::RunJob(RebuildJob job) {
 void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
   if (!IsJobNeeded(job)) {
     queue_.RemoveJob(job);
+    failure_times_.reset();
     lost_jobs_.erase(job);
     confirmed_lost_jobs_.erase(job);
     if (queue_.job_count() == 0) spdlog::info("the rebuild is complete after {} bytes", done_bytes_);
@@ -88,11 +89,22 @@ void Rebuilder::RecordResult(RebuildJob job, const Result<>& result) {
   }
   const uint32_t failure_count = queue_.RetryJob(job, context_.loop.Now());
   if (result) return;
+  RecordFailure(result.error());
   if (result.error().code == ErrorCode::kDataLoss) lost_jobs_.insert(job);
   if (lost_jobs_.contains(job)) confirmed_lost_jobs_.insert(job);
   if (failure_count == kLoggedFailureCount) {
     spdlog::warn("cannot rebuild replica {} yet: {}", FormatId(job.id), result.error().message);
   }
+}
+
+void Rebuilder::RecordFailure(const Error& error) {
+  if (error.code == ErrorCode::kDataLoss) return;
+  // A node that has kept its slot is worth more than a spare, even if it cannot fetch a few replicas.
+  const bool is_own_fault =
+      IsWriteError(error) || (context_.NeedsRebuild() && context_.membership.GetSuspectedSlots() == 0);
+  if (!is_own_fault) return failure_times_.reset();
+  const TimePoint now = context_.loop.Now();
+  failure_times_ = {failure_times_ ? failure_times_->first : now, now};
 }
 
 // What has made one lost replica recoverable has probably done so for the others, whose retries are not due yet.
@@ -103,6 +115,7 @@ void Rebuilder::RecordRecoverable(ReplicaId id) {
 void Rebuilder::RecordProgress(size_t length) {
   const TimePoint now = context_.loop.Now();
   done_bytes_ += length;
+  failure_times_.reset();
   const Duration elapsed = now - std::exchange(progress_time_, now);
   if (!context_.NeedsRebuild()) return catch_up_bytes_.Increment(static_cast<double>(length));
   rebuild_bytes_.Increment(static_cast<double>(length));
@@ -113,6 +126,7 @@ void Rebuilder::FillStatus(proto::StorageStatus& status) const {
   if (!IsComplete()) {
     status.set_rebuild_total_bytes(std::max(total_bytes_, done_bytes_));
     status.set_rebuild_done_bytes(done_bytes_);
+    if (failure_times_) status.set_rebuild_failure_ms((failure_times_->second - failure_times_->first) / 1ms);
   }
   for (const RebuildJob& job : lost_jobs_) {
     if (!job.is_mirror) status.add_damaged_replica_ids(std::to_underlying(job.id));

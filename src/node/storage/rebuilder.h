@@ -31,6 +31,7 @@ class Rebuilder {
   Task<> RunWorker();
   Task<> RunJob(RebuildJob job);
   void RecordResult(RebuildJob job, const Result<>& result);
+  void RecordFailure(const Error& error);
   void RecordProgress(size_t length);
   void RecordRecoverable(ReplicaId id);
 
@@ -43,7 +44,8 @@ class Rebuilder {
   RebuildQueue queue_;
   std::set<RebuildJob> lost_jobs_;
   std::set<RebuildJob> confirmed_lost_jobs_;  // A subset.
-  std::optional<TimePoint> failure_time_;     // See StorageStatus.rebuild_failure_ms.
+  // The first and the latest of the failures that StorageStatus.rebuild_failure_ms describes.
+  std::optional<std::pair<TimePoint, TimePoint>> failure_times_;
   uint64_t total_bytes_ = 0;
   uint64_t done_bytes_ = 0;
   TimePoint progress_time_;

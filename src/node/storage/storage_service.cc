@@ -18,6 +18,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kStatusRefreshInterval = 1s;
+constexpr Duration kStuckRequestCheckInterval = 1s;
 constexpr Duration kCollectionInterval = 15s;
 constexpr Duration kDamageRecordTimeout = 4s;
 
@@ -37,6 +38,7 @@ class StorageServiceImpl final : public StorageService {
     UpdateAssignment();
     tasks_.AddTask(RefreshStatusPeriodically());
     tasks_.AddTask(CollectPeriodically());
+    tasks_.AddTask(FailStuckRequestsPeriodically());
   }
 
   [[nodiscard]] proto::StorageStatus GetStatus() const override {
@@ -99,8 +101,35 @@ class StorageServiceImpl final : public StorageService {
     context_.node.rpc_server.AddMethodWithPayload<Request>(
         role, lifetime_.Bind([=, this](const Request& request, const Buffer& payload, RpcResponder responder) {
           if (const auto valid = CheckTarget(request.target()); !valid) return responder.Fail(ForwardError(valid));
-          tasks_.AddTask(RespondWithResult(std::move(responder), handler(request, payload)));
+          const uint64_t id = ++last_request_id_;
+          pending_requests_.try_emplace(id, request.target(), std::move(responder));
+          tasks_.AddTask(FinishRequest(id, handler(request, payload)));
         }));
+  }
+
+  template <typename T>
+  Task<> FinishRequest(uint64_t id, Task<T> task) {
+    const auto result = co_await task;
+    if (const auto request = pending_requests_.extract(id)) SendResult(request.mapped().second, result);
+    co_return {};
+  }
+
+  // A hung disk never completes them, and their callers would wait for a timeout that allows for a busy one.
+  Task<> FailStuckRequestsPeriodically() {
+    while (true) {
+      const uint64_t last_old_id = last_request_id_;
+      co_await SleepFor(context_.loop, kStuckRequestCheckInterval);
+      for (auto request = pending_requests_.begin();
+           request != pending_requests_.end() && request->first <= last_old_id;) {
+        const auto& [target, responder] = request->second;
+        Result<> valid = CheckTarget(target);
+        if (valid && !context_.membership.IsHealthy()) {
+          valid = MakeError(ErrorCode::kUnavailable, "the disk of node {} has failed", context_.node.options.name);
+        }
+        if (!valid) responder.Fail(ForwardError(valid));
+        request = valid ? std::next(request) : pending_requests_.erase(request);
+      }
+    }
   }
 
   static ReplicaKey GetTargetKey(const proto::SlotTarget& target, uint64_t replica_id) {
@@ -291,6 +320,9 @@ class StorageServiceImpl final : public StorageService {
   std::optional<SlotState> slot_state_;
   // The latest epoch of any slot, and the suspected slots. A change can make lost data recoverable.
   std::pair<uint64_t, SlotMask> peer_state_;
+  // The unanswered requests to this node's slot.
+  std::map<uint64_t, std::pair<proto::SlotTarget, RpcResponder>> pending_requests_;
+  uint64_t last_request_id_ = 0;
   Lifetime lifetime_;
   TaskGroup tasks_;
 };

@@ -167,6 +167,7 @@ proto::NodeStatus ControlPlane::AdvanceStorageModel(const Membership& membership
   }
   storage.set_total_bytes(2 * kSlotBytes);
   storage.set_stored_bytes(stored.byte_count);
+  storage.set_free_bytes(storage.total_bytes() - stored.byte_count);
   return status;
 }
 

@@ -141,6 +141,34 @@ TEST_F(SlotRecoveryTest, TitlesThatBecomeRecoverableAgainAreRebuiltBeforeTheGrou
   EXPECT_TRUE(cluster->ReadFiles(1, ".layer0") == expected_files);
 }
 
+TEST_F(SlotRecoveryTest, ASpareWhoseDiskFillsOrThatCannotReachAPeerIsReplaced) {
+  for (const bool fills_disk : {true, false}) {
+    SimulatedWorld own_world;
+    DiskCluster disks(own_world, {.spare_count = 2, .headend = {.group_size = 4}});
+    ASSERT_TRUE(disks.ReplaceHolder(0));
+    SimulatedServer& spare = disks.GetHolder(0);
+    disks.servers.ListServers("node-0").front()->Kill();
+    ASSERT_TRUE(own_world.RunUntil([&] { return spare.host().file_system.ReadFile("markers.log").has_value(); }, 5s));
+    if (fills_disk) {
+      spare.host().file_system.SetCapacity(0);
+    } else {
+      spare.host().blocked_destinations.insert(disks.GetHolder(1).host().name);
+    }
+    own_world.RunFor(1s);
+    EXPECT_TRUE(disks.WaitForFullRedundancy(60s)) << "fills_disk=" << fills_disk;
+    EXPECT_NE(&disks.GetHolder(0), &spare) << "fills_disk=" << fills_disk;
+  }
+}
+
+TEST_F(SlotRecoveryTest, AnIngestDoesNotWaitForAHungDisk) {
+  StartCluster({.spare_count = 1});
+  const TimePoint start_time = world.Now();
+  cluster->GetHolder(0).host().max_disk_latency = 100h;
+  cluster->library.StartIngest(std::nullopt);
+  EXPECT_TRUE(world.RunUntil([&] { return cluster->library.saved_titles().size() == 3; }, 70s));
+  EXPECT_GT(world.Now() - start_time, 25s);
+}
+
 TEST_F(SlotRecoveryTest, ANodeCatchesUpWhileEtcdIsDown) {
   StartCluster({});
   const DiskCluster::Files expected_files = cluster->ReadFiles(0, "");
