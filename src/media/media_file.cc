@@ -4,6 +4,7 @@
 #include "media/input/declared_length.h"
 #include "media/input/demuxer.h"
 #include "media/input/last_frame_check.h"
+#include "media/input/part_demuxer.h"
 #include "media/input/structure_check.h"
 #include "media/input/subtitle_file.h"
 #include "media/mp4_container.h"
@@ -20,9 +21,10 @@ constexpr Duration kSlowSeekPreRoll = 15s;
 // Gateways hold the description in memory, and it travels in one message.
 constexpr size_t kMaxSubtitleSize = 16 << 20;
 
-// Checks `file`. Returns a container for its unchanged bytes if they can be stored and `is_whole_input`; otherwise
-// null.
-Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, bool is_whole_input) {
+// Checks `file`, which has the bytes of `part`. Returns a container for its unchanged bytes if they can be stored and
+// `is_whole_input`; otherwise null.
+Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, const InputPart& part,
+                                                          bool is_whole_input) {
   const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
   if (!file_start) return ForwardError(file_start);
   if (HasMp4Signature(file_start->span())) {
@@ -39,7 +41,7 @@ Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file,
   if (const Result<> checked = CheckDeclaredLength(file); !checked) return ForwardError(checked);
   const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file);
   if (!demuxer) return ForwardError(demuxer);
-  if (is_whole_input && (*demuxer)->HasFormat("mpegts")) return OpenTsContainer(file);
+  if (is_whole_input && (*demuxer)->HasFormat("mpegts")) return OpenTsContainer(file, GetMaxTsGap(part));
   if ((*demuxer)->HasFormat("mpeg,mpegts,mpegvideo,h264,hevc,m4v,nut")) {
     if (const Result<> checked = CheckLastFrames(file); !checked) return ForwardError(checked);
   }
@@ -53,7 +55,7 @@ Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const 
     for (const InputPart& part : input.parts) {
       const Result<InputFile> file = is_one_part ? source : InputFile::Concatenate({&part.ranges, 1});
       const Result<> checked = file ? CheckSegmentSizes(part) : ForwardError(file);
-      auto container = checked ? OpenUnchangedContainer(*file, is_one_part) : ForwardError(checked);
+      auto container = checked ? OpenUnchangedContainer(*file, part, is_one_part) : ForwardError(checked);
       if (!container && !is_one_part)
         return MakeError(container.error().code, "{}: {}", input.name, container.error().message);
       if (!container || *container) return container;
@@ -100,7 +102,9 @@ class MediaSource : public UnitSource {
     if (!placement) return ForwardError(placement);
     std::ranges::copy(placement->placed.warnings, std::back_inserter(warnings_));
     if (!container_ || placement->placed.is_clipped) {
-      auto container = container_ ? OpenUnchangedContainer(file_, /*is_whole_input=*/false) : nullptr;
+      auto container =
+          container_ ? OpenUnchangedContainer(file_, input_.streams.front().parts.front(), /*is_whole_input=*/false)
+                     : nullptr;
       if (container) container = OpenRemuxContainer(file_, placement->placed.input.streams);
       if (!container) return ForwardError(container);
       container_ = std::move(*container);

@@ -15,8 +15,11 @@ uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 
 // Indexes the file at the first call for a cut point, so that opening it stays cheap.
 class TsContainer : public Container {
  public:
-  TsContainer(InputFile file, TsTracks tracks, TsFraming framing)
-      : file_(std::move(file)), tracks_(std::move(tracks)), framing_(framing) {
+  TsContainer(InputFile file, TsTracks tracks, TsFraming framing, Duration max_gap)
+      : file_(std::move(file)),
+        tracks_(std::move(tracks)),
+        framing_(framing),
+        max_gap_(ConvertDurationToTicks(max_gap, kTsTimescale)) {
     tracks_.selection.description.set_ts_stride(framing.stride);
     tracks_.selection.description.set_ts_first_offset(framing.first_offset);
   }
@@ -52,7 +55,7 @@ class TsContainer : public Container {
  private:
   Result<> BuildIndex() {
     Result<TsIndex> index = IndexTsFile(file_, tracks_);
-    if (Result<> assigned = index ? AssignTsTimes(GetDescription(), *index) : ForwardError(index); !assigned)
+    if (Result<> assigned = index ? AssignTsTimes(GetDescription(), max_gap_, *index) : ForwardError(index); !assigned)
       return assigned;
     const Result<Movie> movie = Movie::Parse(AsBytes(GetDescription().movie_header()));
     if (!movie) return ForwardError(movie);
@@ -186,6 +189,7 @@ class TsContainer : public Container {
   InputFile file_;
   TsTracks tracks_;
   TsFraming framing_;
+  int64_t max_gap_;
   PidMap pid_map_{tracks_.selection.description};
   std::optional<TsIndex> index_;
   std::deque<CutPoint> cut_points_;
@@ -196,7 +200,7 @@ class TsContainer : public Container {
 
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file) {
+Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file, Duration max_gap) {
   const Result<Buffer> file_start = file.ReadRange(0, kFramingProbeSize);
   if (!file_start) return ForwardError(file_start);
   const std::optional<TsFraming> framing = DetectTsFraming(file_start->span());
@@ -209,7 +213,7 @@ Result<std::unique_ptr<Container>> OpenTsContainer(const InputFile& file) {
   }
   Result<TsTracks> tracks = SelectTsTracks(file, *framing);
   if (!tracks) return ForwardError(tracks);
-  return std::make_unique<TsContainer>(file, std::move(*tracks), *framing);
+  return std::make_unique<TsContainer>(file, std::move(*tracks), *framing, max_gap);
 }
 
 }  // namespace stripecast

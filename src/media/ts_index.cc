@@ -82,7 +82,7 @@ class TsIndexer {
     if (!index) return {};
     Track& track = tracks_[*index];
     const std::optional<PesHeader> header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt;
-    if (packet.is_scrambled || (header && header->is_scrambled)) return MakeEncryptionError();
+    if (IsScrambled(packet, header)) return MakeEncryptionError();
     if (header) {
       track.missing_size = header->packet_size;
       track.pes_cut_offset = cut_offset;

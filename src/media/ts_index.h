@@ -27,7 +27,7 @@ struct TsIndex {
 Result<TsIndex> IndexTsFile(const InputFile& file, const TsTracks& tracks);
 
 // Gives every frame of `index` its times, on one timeline without wraps and discontinuities. Fails if the video has no
-// timestamp.
-Result<> AssignTsTimes(const proto::MediaDescription& description, TsIndex& index);
+// timestamp. See TimelineJoiner for `max_gap`.
+Result<> AssignTsTimes(const proto::MediaDescription& description, int64_t max_gap, TsIndex& index);
 
 }  // namespace stripecast

@@ -72,7 +72,7 @@ class TsSegmentChecker {
 
   Result<> AddPacket(const TsPacket& packet) {
     const std::optional<PesHeader> header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt;
-    if (packet.is_scrambled || (header && header->is_scrambled)) return MakeEncryptionError();
+    if (IsScrambled(packet, header)) return MakeEncryptionError();
     if (header && (header->is_video() || header->is_audio() || header->is_private())) {
       streams_[packet.pid].is_video = header->is_video();
       streams_[packet.pid].is_private = header->is_private();

@@ -99,8 +99,8 @@ void CompleteCompositionOffsets(VideoFrames& frames) {
   }
 }
 
-void JoinSequences(const proto::MediaDescription& description, int64_t step, TsIndex& index) {
-  TimelineJoiner joiner(kTsTimescale, /*has_bounded_steps=*/true);
+void JoinSequences(const proto::MediaDescription& description, int64_t max_gap, int64_t step, TsIndex& index) {
+  TimelineJoiner joiner(kTsTimescale, max_gap);
   std::vector<std::vector<uint32_t>> sequences(index.audio_runs.size() + 1);
   VisitInFileOrder(index, [&](size_t track, size_t position) {
     FrameTimes times;
@@ -140,7 +140,7 @@ void JoinSequences(const proto::MediaDescription& description, int64_t step, TsI
 
 }  // namespace
 
-Result<> AssignTsTimes(const proto::MediaDescription& description, TsIndex& index) {
+Result<> AssignTsTimes(const proto::MediaDescription& description, int64_t max_gap, TsIndex& index) {
   VideoFrames& frames = index.video_frames;
   std::vector<ptrdiff_t> timed_indexes;
   for (ptrdiff_t position = 0; position < std::ssize(frames); ++position) {
@@ -153,7 +153,7 @@ Result<> AssignTsTimes(const proto::MediaDescription& description, TsIndex& inde
     CompleteDecodeTimes(timed_indexes, step, frames);
     CompleteCompositionOffsets(frames);
   }
-  JoinSequences(description, step, index);
+  JoinSequences(description, max_gap, step, index);
   return {};
 }
 

@@ -72,10 +72,15 @@ def test_variants_audio_and_subtitles_of_hls_are_saved(cluster: LocalCluster, tm
     ]
 
 
-def test_packed_audio_starts_at_its_id3_timestamp(cluster: LocalCluster, tmp_path: Path) -> None:
-    master = write_package(tmp_path / "film/video.m3u8", f"{HLS} -an -bf 0").with_name("master.m3u8")
+@pytest.mark.parametrize(
+    "offset_s", [0, 2**33 / 90_000 - 1.6, 2**33 / 90_000 - 3], ids=["0", "wrap-between", "wrap-after"]
+)
+def test_packed_audio_starts_at_its_id3_timestamp(cluster: LocalCluster, tmp_path: Path, offset_s: float) -> None:
+    master = write_package(tmp_path / "film/video.m3u8", f"{HLS} -an -bf 0 -output_ts_offset {offset_s}").with_name(
+        "master.m3u8"
+    )
     audio = encode_media(master.with_name("audio.aac"), f"-vn {AAC}", 3)
-    frame = b"com.apple.streaming.transportStreamTimestamp\0" + round(1.9 * 90_000).to_bytes(8)
+    frame = b"com.apple.streaming.transportStreamTimestamp\0" + (round((1.9 + offset_s) * 90_000) % 2**33).to_bytes(8)
     tag = b"PRIV" + len(frame).to_bytes(4) + b"\0\0" + frame
     audio.write_bytes(b"ID3\4\0\0" + len(tag).to_bytes(4) + tag + audio.read_bytes())
     master.with_name("audio.m3u8").write_text("#EXTM3U\n#EXTINF:3,\naudio.aac\n#EXT-X-ENDLIST\n")
@@ -148,3 +153,23 @@ def test_only_a_manifest_for_the_same_video_is_skipped(cluster: LocalCluster, tm
     assert cluster.list_title_names() == ["full", "preview", "reordered"]
     results = cluster.run_json("ingest", playlist.with_stem("preview"), playlist.with_suffix(".ts"))
     assert [entry["name"] for entry in results] == ["preview", "full"]
+
+
+def test_period_that_starts_inside_a_gop_keeps_its_times(cluster: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "film").mkdir()
+    periods = ""
+    for name, streams in {"video": f"{H264} -an", "audio": f"{AAC} -vn"}.items():
+        encode_media(tmp_path / f"film/{name}.mp4", f"{streams} -movflags dash+delay_moov -frag_duration 2000000", 12)
+    for offset_ms, duration_s in ((0, 3), (6600, 2), (10_000, 2)):
+        sets = "".join(
+            f'<AdaptationSet contentType="{name}"><Representation><BaseURL>{name}.mp4</BaseURL>'
+            f'<SegmentBase timescale="1000" presentationTimeOffset="{offset_ms}"/></Representation></AdaptationSet>'
+            for name in ("video", "audio")
+        )
+        periods += f'<Period duration="PT{duration_s}S">{sets}</Period>'
+    (tmp_path / "film/manifest.mpd").write_text(f"<MPD>{periods}</MPD>")
+    title, warnings = ingest_title(cluster, tmp_path / "film")
+    assert "15 video frames that the source hides" in warnings
+    assert title.count_video_frames() == pytest.approx(175 + 15, abs=2)
+    assert title.count_audio_frames() == [pytest.approx(7 * 48000 / 1024, abs=2)]
+    assert [sum(title.client.fetch_durations(track)) for track in ("0/0", "0/1")] == pytest.approx([7, 7], abs=0.03)

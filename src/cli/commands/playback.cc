@@ -26,8 +26,9 @@ void Playback::OnUnitDue() {
 void Playback::OnUnitPlaying(const ReceivedUnit& unit) {
   if (!std::exchange(has_started_, true) && unit.index != 0) {
     next_batch_.push_back(Buffer::CopyFrom(AsBytes(viewer_->GetTimeline().init_segment())));
+    rebaser_.emplace(viewer_->GetTimeline().init_segment());
   }
-  next_batch_.push_back(unit.data);
+  next_batch_.push_back(rebaser_ ? rebaser_->RebaseUnit(unit.data) : unit.data);
   if (unit.is_pre_roll) return;
   WriteBatch();
   on_event_({{"event", "unit"}, {"index", unit.index}});

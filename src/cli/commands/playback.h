@@ -6,6 +6,7 @@
 
 #include "cli/commands/output_stream.h"
 #include "client/viewer/viewer.h"
+#include "media/mp4/offset_rebaser.h"
 #include "protocol/api_error.h"
 
 namespace stripecast {
@@ -39,6 +40,7 @@ class Playback final : private ViewerObserver {
   Completion<> done_;
   std::vector<Buffer> next_batch_;  // A unit with its init segment and pre-roll.
   bool is_writing_ = false;
+  std::optional<OffsetRebaser> rebaser_;  // Set if the output skips the first units.
   bool has_started_ = false;
   Result<> stream_result_;
   std::unique_ptr<Viewer> viewer_;  // Null after the end of the stream.

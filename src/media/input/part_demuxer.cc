@@ -20,7 +20,15 @@ int64_t GetFrameDuration(const AVPacket& packet, const AVStream& stream) {
   return stream.r_frame_rate.num > 0 ? ConvertToMicroseconds(1, av_inv_q(stream.r_frame_rate)) : 0;
 }
 
+// Clips that are joined in MPEG-PS or MPEG-TS keep their own clocks, which may be ahead.
+Duration ChooseMaxGap(const InputPart& part, const Demuxer& demuxer) {
+  if (demuxer.HasFormat("mpegts")) return GetMaxTsGap(part);
+  return demuxer.HasFormat("mpeg") ? 10min : Duration(4 * kMaxTicks);
+}
+
 }  // namespace
+
+Duration GetMaxTsGap(const InputPart& part) { return std::max<Duration>(10s, part.duration); }
 
 Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
   const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
@@ -28,7 +36,9 @@ Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
 }
 
 PartDemuxer::PartDemuxer(InputPart part, std::unique_ptr<Demuxer> demuxer)
-    : part_(std::move(part)), demuxer_(std::move(demuxer)), joiner_(AV_TIME_BASE, demuxer_->HasFormat("mpeg,mpegts")) {}
+    : part_(std::move(part)),
+      demuxer_(std::move(demuxer)),
+      joiner_(AV_TIME_BASE, ChooseMaxGap(part_, *demuxer_).count()) {}
 
 Result<PartDemuxer> PartDemuxer::Open(const InputPart& part) {
   Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(part);

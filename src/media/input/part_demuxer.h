@@ -35,6 +35,10 @@ class PartDemuxer {
   std::optional<std::vector<int64_t>> offsets_;
 };
 
+// Returns the longest step of the timestamps in an MPEG-TS `part` that is a gap and not a discontinuity. A manifest
+// marks its discontinuities, and its declared duration includes the gaps.
+Duration GetMaxTsGap(const InputPart& part);
+
 Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part);
 
 }  // namespace stripecast

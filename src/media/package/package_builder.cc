@@ -47,6 +47,7 @@ fs::path PackageBuilder::AddFile(const std::string& uri) {
         uri);
   } else if (!fs::is_regular_file(path, error)) {
     Fail("the package is incomplete: {:?} is missing", uri);
+    ++missing_count_;
   } else {
     last_uri_ = uri;
     return last_path_ = path;

@@ -11,7 +11,9 @@ class PackageBuilder {
 
   [[nodiscard]] Package& package() { return package_; }
   // Once this is true, the package is invalid, and readers stop.
-  [[nodiscard]] bool is_full() const { return reference_count_ > kMaxReferenceCount; }
+  [[nodiscard]] bool is_full() const {
+    return reference_count_ > kMaxReferenceCount || missing_count_ > kMaxMissingCount;
+  }
 
   template <typename... Args>
   void Fail(fmt::format_string<Args...> format, Args&&... args) {
@@ -30,10 +32,12 @@ class PackageBuilder {
 
  private:
   static constexpr size_t kMaxReferenceCount = 500'000;
+  static constexpr size_t kMaxMissingCount = 50'000;
 
   std::filesystem::path directory_;
   Package package_;
   size_t reference_count_ = 0;
+  size_t missing_count_ = 0;
   // Of the last file that exists. Consecutive segments are often ranges of one file.
   std::string last_uri_;
   std::filesystem::path last_path_;

@@ -6,8 +6,8 @@
 namespace stripecast {
 namespace {
 
-// How far the times of two tracks may differ at one byte, and two of one track in a format with bounded steps.
-constexpr int64_t kMaxStepMs = 10'000;
+// How far the times of two tracks may differ at one byte.
+constexpr int64_t kMaxLeadMs = 10'000;
 // A smaller step back is an inexact timestamp.
 constexpr int64_t kMaxJitterMs = 200;
 // Once another track has crossed a discontinuity, a track follows it at a gap or after an absence. A gap may be longer
@@ -53,8 +53,7 @@ std::optional<int64_t> ComputeJoinOffset(const TrackExtents& previous, const Tra
   return offset;
 }
 
-TimelineJoiner::TimelineJoiner(int64_t timescale, bool has_bounded_steps)
-    : timescale_(timescale), has_bounded_steps_(has_bounded_steps) {}
+TimelineJoiner::TimelineJoiner(int64_t timescale, int64_t max_gap) : timescale_(timescale), max_gap_(max_gap) {}
 
 bool TimelineJoiner::IsContinuous(const Track& track, int64_t time) const {
   const auto to_ticks = [this](int64_t time_ms) { return time_ms * timescale_ / 1000; };
@@ -66,8 +65,8 @@ bool TimelineJoiner::IsContinuous(const Track& track, int64_t time) const {
            std::abs(step - track.last_duration) <= to_ticks(fits_latest ? kMaxLateGapMs : kMaxUnrelatedGapMs) &&
            elapsed_time_ - track.elapsed_time <= to_ticks(kMaxAbsenceMs);
   }
-  return step >= -to_ticks(kMaxJitterMs) && (!has_bounded_steps_ || step <= to_ticks(kMaxStepMs) ||
-                                             time - sequences_[track.sequence].last_time <= to_ticks(kMaxStepMs));
+  return step >= -to_ticks(kMaxJitterMs) &&
+         (step <= max_gap_ || time - sequences_[track.sequence].last_time <= max_gap_);
 }
 
 size_t TimelineJoiner::AddFrame(size_t track, const FrameTimes& frame) {
@@ -76,12 +75,12 @@ size_t TimelineJoiner::AddFrame(size_t track, const FrameTimes& frame) {
   const int64_t time = frame.decode_time;
   if (is_first || !IsContinuous(state, time)) {
     const int64_t last_time = sequences_.empty() ? time : sequences_.back().last_time;
-    const bool is_near =
-        std::abs(time - last_time) <= kMaxStepMs * timescale_ / 1000 || (is_first && !has_bounded_steps_);
+    const bool is_near = std::abs(time - last_time) <= (is_first ? max_gap_ : kMaxLeadMs * timescale_ / 1000);
     if (sequences_.empty() || !is_near || sequences_.back().extents.contains(track) ||
         (!is_first && sequences_.back().concurrent_sequence)) {
       sequences_.push_back({.previous_time = last_time, .start_elapsed_time = elapsed_time_});
     }
+    sequences_.back().goes_back |= !is_first && time < state.last_time;
     state.sequence = sequences_.size() - 1;
   } else if (Sequence& latest = sequences_.back();
              state.sequence + 1 < sequences_.size() &&
@@ -98,6 +97,25 @@ size_t TimelineJoiner::AddFrame(size_t track, const FrameTimes& frame) {
   return state.sequence;
 }
 
+// A muxer may write the frames after one track's gap long before the frames of the others that fill it.
+bool TimelineJoiner::IsJumpCovered(size_t index, const TrackExtents& joined, int64_t offset) const {
+  constexpr size_t kMaxLookAheadCount = 256;
+  const int64_t start = FindStart(sequences_[index].extents);
+  const auto covers_gap = [&](const auto& entry) {
+    return entry.second.decode_start < start - max_gap_ && entry.second.decode_end >= start - max_gap_;
+  };
+  if (sequences_[index].goes_back) return false;
+  for (size_t later = index + 1;
+       later < std::min(sequences_.size(), index + kMaxLookAheadCount) && !sequences_[later].goes_back; ++later) {
+    if (std::ranges::any_of(sequences_[later].extents, covers_gap)) return true;
+  }
+  const bool has_overlap =
+      ComputeJoinOffset(joined, sequences_[index].extents) > offset + kMaxJitterMs * timescale_ / 1000;
+  return !has_overlap && std::ranges::any_of(joined, [&](const auto& entry) {
+    return entry.second.decode_end - offset >= start - max_gap_;
+  });
+}
+
 std::vector<int64_t> TimelineJoiner::ComputeOffsets() const {
   std::vector<int64_t> offsets;
   TrackExtents joined;
@@ -106,6 +124,7 @@ std::vector<int64_t> TimelineJoiner::ComputeOffsets() const {
     int64_t offset = index == 0 ? 0
                                 : ComputeJoinOffset(joined, sequence.extents)
                                       .value_or(offsets.back() + sequence.previous_time - FindStart(sequence.extents));
+    if (index > 0 && IsJumpCovered(index, joined, offsets.back())) offset = offsets.back();
     // After a corrupt timestamp or a short overlap, a track still has the clock that the others have never left.
     if (const std::optional<size_t> other = sequence.concurrent_sequence;
         other && std::abs(offset - offsets[*other]) <= kMaxInterleaveMs * timescale_ / 1000) {

@@ -41,8 +41,8 @@ std::optional<int64_t> ComputeJoinOffset(const TrackExtents& previous, const Tra
 // jump too, so the tracks need not cross a discontinuity at the same byte.
 class TimelineJoiner {
  public:
-  // A jump ahead is a gap, not a discontinuity, unless `has_bounded_steps`, as MPEG-TS and MPEG-PS have.
-  TimelineJoiner(int64_t timescale, bool has_bounded_steps);
+  // A jump ahead is a gap unless all tracks skip more than `max_gap` ticks.
+  TimelineJoiner(int64_t timescale, int64_t max_gap);
 
   // Returns the index of the frame's sequence. Call it for each frame, in the order of the file.
   size_t AddFrame(size_t track, const FrameTimes& frame);
@@ -55,6 +55,7 @@ class TimelineJoiner {
     int64_t last_time = 0;
     int64_t previous_time = 0;  // The last time of the previous sequence when this one started.
     int64_t start_elapsed_time = 0;
+    bool goes_back = false;                     // For some track.
     std::optional<size_t> concurrent_sequence;  // An earlier one that some track has not left.
   };
 
@@ -66,9 +67,11 @@ class TimelineJoiner {
   };
 
   [[nodiscard]] bool IsContinuous(const Track& track, int64_t time) const;
+  // `joined` has the sequences before `index`, the last of which has `offset`.
+  [[nodiscard]] bool IsJumpCovered(size_t index, const TrackExtents& joined, int64_t offset) const;
 
   int64_t timescale_;
-  bool has_bounded_steps_;
+  int64_t max_gap_;
   std::vector<Sequence> sequences_;
   std::map<size_t, Track> tracks_;
   int64_t elapsed_time_ = 0;  // The sum of the first track's durations.

@@ -25,7 +25,7 @@ class TimelineJoinerTest : public testing::Test {
     }
   }
 
-  TimelineJoiner joiner_{1000, /*has_bounded_steps=*/true};
+  TimelineJoiner joiner_{1000, /*max_gap=*/10'000};
 };
 
 TEST_F(TimelineJoinerTest, ContinuesAfterTheTrackThatWouldOverlapMost) {
@@ -48,6 +48,13 @@ TEST_F(TimelineJoinerTest, KeepsAGapOfOneTrack) {
   for (int64_t time = 1000; time < 30'000; time += 20) AddFrame(kAudio, time);
   AddFrames(30'000, 31'000);
   EXPECT_THAT(joiner_.ComputeOffsets(), ElementsAre(0));
+}
+
+TEST_F(TimelineJoinerTest, KeepsGapsThatAreWrittenAheadOfTheOtherTrack) {
+  AddFrames(0, 1000);
+  for (int64_t time = 12'000; time < 120'000; time += 12'000) AddFrame(kVideo, time);
+  for (int64_t time = 1000; time < 120'000; time += 20) AddFrame(kAudio, time);
+  EXPECT_THAT(joiner_.ComputeOffsets(), testing::Each(0));
 }
 
 TEST_F(TimelineJoinerTest, KeepsTheClockAfterACorruptTimestampOrAnOverlapOfOneTrack) {

@@ -37,6 +37,7 @@ std::optional<TsPacket> ParseTsPacket(ByteSpan bytes) {
   return TsPacket{.pid = static_cast<uint32_t>((bytes[1] & 0x1f) << 8 | bytes[2]),
                   .starts_payload = has_payload && (bytes[1] & 0x40) != 0,
                   .is_random_access = header_size > 5 && (bytes[5] & 0x40) != 0,
+                  .has_error = (bytes[1] & 0x80) != 0,
                   .is_scrambled = has_payload && (bytes[3] & 0xc0) != 0,
                   .continuity_counter = static_cast<uint8_t>(bytes[3] & 0xf),
                   .payload = has_payload && header_size < kTsPacketSize ? bytes.subspan(header_size) : ByteSpan()};

@@ -32,6 +32,7 @@ struct TsPacket {
   uint32_t pid = 0;
   bool starts_payload = false;
   bool is_random_access = false;
+  bool has_error = false;  // The receiver could not correct it, so any other field may be wrong.
   bool is_scrambled = false;
   uint8_t continuity_counter = 0;
   ByteSpan payload;
@@ -56,6 +57,11 @@ struct PesHeader {
 
 // Returns nullopt unless `bytes` starts with a complete PES header.
 std::optional<PesHeader> ParsePesHeader(ByteSpan bytes);
+
+// `header` is that of the PES packet that starts in `packet`, if any.
+inline bool IsScrambled(const TsPacket& packet, const std::optional<PesHeader>& header) {
+  return !packet.has_error && (packet.is_scrambled || (header && header->is_scrambled));
+}
 
 // Separates the PES headers of one PID from their payloads. It may start inside a PES packet.
 class PesReader {
