@@ -42,6 +42,9 @@ paths:
               properties:
                 title: {type: string, description: Required if the link is for the whole catalog.}
                 stream_id: {type: string, description: The stream to resume.}
+                replaces_revoked_stream:
+                  type: boolean
+                  description: If that stream is revoked, admit a new one at its position instead of answering 404.
       responses:
         "200":
           description: The playback.
@@ -108,6 +111,7 @@ paths:
                   description: >-
                     Higher in each later report to this URL. Send it in all of them or in none. A report never
                     replaces the position of one with a higher number, however late and on whichever gateway it arrives.
+                    It gets 409 instead of opening a closed playback again.
       responses:
         "200":
           description: The playback's stream.

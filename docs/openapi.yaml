@@ -199,6 +199,11 @@ paths:
                   type: boolean
                   default: false
                   description: Ends the reservation and admits the stream again, after a grant that lacked a rendition.
+                report_sequence:
+                  type: integer
+                  description: >-
+                    That of the player's report for which a gateway takes the stream over. If a later one is stored, the
+                    request fails with 409 and changes nothing.
                 is_stopping:
                   type: boolean
                   default: false
@@ -360,8 +365,12 @@ paths:
     parameters: [{$ref: "#/components/parameters/TitleName"}]
     get:
       summary: Get a title's current version and its replicas
-      description: With `confirmed`, a quorum of nodes first confirms that etcd has not been rolled back.
-      parameters: [{name: confirmed, in: query, schema: {type: boolean}}]
+      description: >-
+        With `confirmed`, a quorum of nodes first confirms that etcd has not been rolled back. With `cached`, a title that
+        the head-end knows is answered from its memory, as for an admission, so it may be outdated.
+      parameters:
+        - {name: confirmed, in: query, schema: {type: boolean}}
+        - {name: cached, in: query, schema: {type: boolean}}
       security: [{backend: []}, {ingest: []}]
       responses:
         "200":

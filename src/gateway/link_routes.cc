@@ -44,7 +44,7 @@ void ListTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& l
 }
 
 void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link) {
-  const Result<Json> body = call.ParseBody({"title", "stream_id"});
+  const Result<Json> body = call.ParseBody({"title", "stream_id", "replaces_revoked_stream"});
   if (!body) return call.Fail(ForwardError(body));
   const auto title = GetJsonField<std::string>(*body, "title", link.title());
   if (!title) return call.Fail(ForwardError(title));
@@ -55,6 +55,8 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (!stream_text) return call.Fail(ForwardError(stream_text));
   const Result<StreamId> stream_id = ParseId<StreamId>(*stream_text);
   if (!stream_id) return call.Fail(ForwardError(stream_id));
+  const auto replaces_revoked_stream = GetJsonField<bool>(*body, "replaces_revoked_stream", false);
+  if (!replaces_revoked_stream) return call.Fail(ForwardError(replaces_revoked_stream));
   if (link.title().empty()) link.set_title(*title);
 
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
@@ -62,12 +64,18 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
-  shard.starter.StartPlayback(std::move(link), *stream_id, {call.GetAbortFlag()}, call.ContinueWith(describe_playback));
+  shard.starter.StartPlayback(std::move(link), *stream_id,
+                              {.is_aborted = call.GetAbortFlag(), .replaces_revoked_stream = *replaces_revoked_stream},
+                              call.ContinueWith(describe_playback));
 }
 
 void StartPlaybackWithManifest(std::string_view file_name, Shard& shard, const PlayerCall& call,
                                const proto::LinkClaims& link) {
-  if (call.IsHeadRequest()) return call.Reply(GetManifestType(file_name), {});
+  if (call.IsHeadRequest()) {
+    return StreamApi(shard.playbacks.headend()).CheckLink(link, [call, file_name](const Result<>& checked) {
+      checked ? call.Reply(GetManifestType(file_name), {}) : call.Fail(ForwardError(checked));
+    });
+  }
   const auto send_manifest = [&shard, call, file_name](const StartedPlayback& started) {
     call.Reply(GetManifestType(file_name),
                started.files.GetManifest(file_name, FormatPlaybackUrl(shard.keys, started)));

@@ -57,6 +57,19 @@ void SendSubtitleFile(const PlayerCall& call, Playback& playback) {
   }));
 }
 
+// Answers a HEAD request, which must not open the playback.
+void CheckClosedPlayback(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims) {
+  const auto check_stream = [call, epoch = claims.resume_epoch()](const proto::StreamInfo& stream) {
+    proto::StreamRecord record;
+    record.mutable_ticket()->set_stream_id(stream.stream_id());
+    record.set_viewer_epoch(stream.viewer_epoch());
+    record.set_is_revoked(stream.state() == "revoked");
+    const Result<> checked = CheckViewerEpoch(record, epoch);
+    checked ? call.Reply("application/octet-stream", {}) : call.Fail(ForwardError(checked));
+  };
+  StreamApi(shard.playbacks.headend()).LookUpStream(StreamId{claims.stream_id()}, call.ContinueWith(check_stream));
+}
+
 void ReportPosition(const PlayerCall& call, Playback& playback) {
   static const std::map<std::string, std::pair<PlayerState, ViewingState>> kStates = {
       {"playing", {PlayerState::kPlaying, ViewingState::kPlaying}},
@@ -111,7 +124,7 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
       if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
       context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
         Playback& playback = shard.playbacks.GetPlayback(claims);
-        if (call.IsHeadRequest() && !playback.has_reservation()) return call.Reply("application/octet-stream", {});
+        if (call.IsHeadRequest() && !playback.has_reservation()) return CheckClosedPlayback(shard, call, claims);
         // A takeover for a player that has left would evict the gateway that serves it now.
         if (*call.GetAbortFlag() && !playback.has_reservation()) return call.Fail(MakeAbortError().error());
         playback.set_is_unused(false);

@@ -29,6 +29,11 @@ struct PositionVersion {
   uint64_t sequence = 0;
 };
 
+// Returns the version of a player's numbered report. Every gateway derives the same, and generation 0 is that of the
+// position that was granted with `playback_epoch`.
+inline PositionVersion GetReportVersion(uint64_t playback_epoch, uint64_t report_sequence) {
+  return {playback_epoch, report_sequence + 1};
+}
 PositionVersion GetPositionVersion(const proto::StreamRecord& record);
 // Call it after a change of the record's resume epoch, generation or sequence, from which the default version derives.
 void SetPositionVersion(PositionVersion version, proto::StreamRecord& record);

@@ -38,6 +38,8 @@ def test_report_with_a_lower_sequence_changes_nothing_on_any_gateway(
     assert (get_position_s(cluster, stream_id), look_up_stream(cluster, stream_id)["state"]) == (4, "paused")
 
     client.base_url = client.base_url.replace(cluster.gateway_urls[0], cluster.gateway_urls[1])
+    assert send_report(client, 10.5, "playing", 5).status == 409
+    client.fetch_body("master.m3u8")
     assert send_report(client, 10.5, "playing", 5).status == 200
     assert get_position_s(cluster, stream_id) == 4
     assert send_report(client, 2.5, "paused", 8).status == 200
@@ -45,7 +47,7 @@ def test_report_with_a_lower_sequence_changes_nothing_on_any_gateway(
     cluster.kill_all("nodes")
     cluster.kill_all("gateways")
     cluster.up()
-    assert send_report(client, 10.5, "playing", 5).status == 200
+    assert send_report(client, 10.5, "playing", 5).status == 409
     client, position_s = resume_playback(cluster, url, stream_id)
     assert round(position_s) == 2
     # The numbers of a new playback start again.

@@ -56,12 +56,12 @@ export function listTitles(after: string): Promise<TitlePage> {
   return requestJson(new URL(`titles?after=${encodeURIComponent(after)}`, linkUrl));
 }
 
-/** Continues the stream `streamId` if it still exists, and otherwise starts at the beginning. */
+/** Continues at the position of `streamId` if that still exists, and otherwise starts at the beginning. */
 export async function startPlayback(title: string, streamId?: string): Promise<Playback> {
   try {
     const started = await requestJson<{ stream_id: string; position_s: number; url: string }>(
       new URL("playbacks", linkUrl),
-      { title, stream_id: streamId },
+      { title, stream_id: streamId, replaces_revoked_stream: true },
     );
     return { streamId: started.stream_id, positionSeconds: started.position_s, url: new URL(started.url, linkUrl) };
   } catch (error) {

@@ -83,6 +83,10 @@ void CatalogApi::LocateTitle(const std::string& name, Completion<proto::TitleLoc
   CallApi(client_, {"GET", GetTitlePath(name)}, std::move(done));
 }
 
+void CatalogApi::LocateCachedTitle(const std::string& name, Completion<proto::TitleLocation> done) {
+  CallApi(client_, {"GET", GetTitlePath(name) + "?cached=true"}, std::move(done));
+}
+
 void CatalogApi::DeleteTitle(const std::string& name, Completion<> done) {
   // The deletion of an outdated version would succeed without an effect.
   CallApi<proto::TitleLocation>(

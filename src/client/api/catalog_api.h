@@ -40,6 +40,8 @@ class CatalogApi {
   void ListDamagedTitles(Completion<std::vector<proto::TitleInfo>> done);
   void ListPreparedTitles(Completion<std::vector<proto::TitleInfo>> done);
   void LocateTitle(const std::string& name, Completion<proto::TitleLocation> done);
+  // Needs no etcd for a title that the head-end knows. The version may be outdated, which an admission then reports.
+  void LocateCachedTitle(const std::string& name, Completion<proto::TitleLocation> done);
   // The title is unlisted at once; its data is removed when its admitted streams have ended.
   void DeleteTitle(const std::string& name, Completion<> done);
 

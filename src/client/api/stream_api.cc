@@ -110,10 +110,11 @@ void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover
 
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
                                Callback<AdmissionResult> done) {
-  const Json body = {{"resume_epoch", resume_epoch},
-                     {"is_takeover", true},
-                     {"is_stopping", options.is_stopping},
-                     {"needs_new_replicas", options.needs_new_replicas}};
+  Json body = {{"resume_epoch", resume_epoch},
+               {"is_takeover", true},
+               {"is_stopping", options.is_stopping},
+               {"needs_new_replicas", options.needs_new_replicas}};
+  if (options.report_sequence) body["report_sequence"] = *options.report_sequence;
   RequestGrant(client_, GetStreamPath(id) + "/renew", body, std::move(done));
 }
 

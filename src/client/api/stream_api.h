@@ -43,6 +43,7 @@ inline int64_t GetSigningTime(const proto::LinkClaims& link) { return std::max<i
 struct TakeoverOptions {
   bool is_stopping = false;
   bool needs_new_replicas = false;
+  std::optional<uint64_t> report_sequence;
 };
 
 struct Admission : StreamGrant {

@@ -57,29 +57,32 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
   OpenSessions(std::move(admission), /*is_takeover=*/false);
 }
 
-void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
-  OpenFilesFor(/*is_stopping=*/false, std::move(done));
-}
+void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) { OpenFilesFor({}, std::move(done)); }
 
-void Playback::OpenFilesFor(bool is_stopping, Callback<Retryable<PresentationFiles*>> done) {
-  if (is_stopping_ && !is_stopping) return AddWaiter(waiters_after_stop_, std::move(done));
+void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done) {
+  if (is_stopping_ && !options.is_stopping) return AddWaiter(waiters_after_stop_, std::move(done));
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
   AddWaiter(open_waiters_, std::move(done));
-  if (!reservation_) TakeOverStream(is_stopping);
+  if (!reservation_) TakeOverStream(options);
 }
 
-void Playback::TakeOverStream(bool is_stopping) {
+void Playback::TakeOverStream(TakeoverOptions options) {
   auto reservation = reserve_gateway_(claims_);
   if (!reservation) return Disconnect(reservation.error());
   reservation_ = std::move(*reservation);
-  is_stopping_ = is_stopping;
-  RequestTakeover({.is_stopping = is_stopping});
+  is_stopping_ = options.is_stopping;
+  RequestTakeover(options);
 }
 
 void Playback::RequestTakeover(TakeoverOptions options) {
   auto handle_admission = lifetime_.Bind([this, options](AdmissionResult admission) {
+    // The report that began this takeover is outdated, but other requests have joined it.
+    if (!admission && admission.error().code == ErrorCode::kAlreadyExists && options.report_sequence &&
+        open_waiters_.size() > 1) {
+      return RequestTakeover({.is_stopping = options.is_stopping});
+    }
     if (!admission) return Disconnect(admission.error());
     if ((claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0) {
       // Another replica may have capacity, and otherwise each retry would keep the incomplete reservation.
@@ -151,7 +154,7 @@ void Playback::ReportPosition(const PlayerReport& report, Callback<Retryable<>> 
 }
 
 void Playback::StoreLatestReport(Callback<Retryable<>> done) {
-  OpenFilesFor(HasState(PlayerState::kStopped),
+  OpenFilesFor({.is_stopping = HasState(PlayerState::kStopped), .report_sequence = latest_report_->sequence},
                [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
                  if (!files) return done(std::unexpected(files.error()));
                  if (*latest_report_->is_aborted && !latest_report_->sequence) {
@@ -175,9 +178,7 @@ void Playback::StorePosition(Callback<Retryable<>> done) {
   const PlayerReport& report = *latest_report_;
   const bool has_played_on =
       connection.progress.AddReport(report) && connection.position_waiters.empty() && !connection.needs_renewal;
-  // Every gateway derives the same version, and generation 0 is that of the granted position.
-  const auto version = report.sequence.transform(
-      [this](uint64_t sequence) { return PositionVersion{claims_.resume_epoch(), sequence + 1}; });
+  const auto version = report.sequence.transform(std::bind_front(GetReportVersion, claims_.resume_epoch()));
   connection.pool.StorePosition(report.presentation_time, version, HasState(PlayerState::kPaused),
                                 /*is_durable=*/!has_played_on);
   if (has_played_on) return done({});

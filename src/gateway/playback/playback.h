@@ -52,8 +52,8 @@ class Playback final : private SessionPool::Observer {
 
  private:
   // With `is_stopping`, a takeover serves only a `stopped` report.
-  void OpenFilesFor(bool is_stopping, Callback<Retryable<PresentationFiles*>> done);
-  void TakeOverStream(bool is_stopping);
+  void OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done);
+  void TakeOverStream(TakeoverOptions options);
   void RequestTakeover(TakeoverOptions options);
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.

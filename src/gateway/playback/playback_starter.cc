@@ -27,7 +27,7 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
     SetTitle(*start, location->title());
     FinishLookup(start, {});
   };
-  CatalogApi(table_.headend()).LocateTitle(start->claims.link().title(), handle_title);
+  CatalogApi(table_.headend()).LocateCachedTitle(start->claims.link().title(), handle_title);
   StreamApi(table_.headend())
       .CheckLink(start->claims.link(), std::bind_front(&PlaybackStarter::FinishLookup, this, start));
 }
@@ -59,12 +59,18 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
   const StreamId id{start->claims.stream_id()};
   StreamApi(table_.headend()).LookUpStream(id, [this, start, id](const Result<proto::StreamInfo>& stream) {
     if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
+    const bool is_revoked = stream->state() == "revoked";
     if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
-        stream->state() == "revoked") {
+        (is_revoked && !start->options.replaces_revoked_stream)) {
       return start->done(
           MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
     }
     if (*start->options.is_aborted) return start->done(MakeAbortError());
+    if (is_revoked) {
+      start->claims.clear_stream_id();
+      start->start_time = FromSeconds(stream->position_s());
+      return RequestAdmission(start, /*is_new_playback=*/true);
+    }
     start->viewer_epoch = stream->viewer_epoch();
     table_.DisconnectStream(id);
     RequestAdmission(start, /*is_new_playback=*/stream->state() == "stopped");
@@ -105,9 +111,11 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
                                     is_aborted, open_playback);
   }
+  const Duration duration(start->title.renditions(static_cast<int>(*rendition)).duration_us());
   api.AdmitStream({.title = claims.link().title(),
                    .rendition = *rendition,
                    .title_version = start->title.version(),
+                   .start_time = std::min(start->start_time, duration),
                    .account = claims.link().account(),
                    .adaptivity = start->adaptivity,
                    .link_id = claims.link().link_id(),

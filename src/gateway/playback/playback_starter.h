@@ -19,6 +19,8 @@ struct StartOptions {
   std::shared_ptr<const std::atomic<bool>> is_aborted;
   // Players such as mpv request a link's manifest twice, which must not count twice toward max_streams.
   bool is_for_manifest = false;
+  // If the resumed stream is revoked, a new one is admitted at its position.
+  bool replaces_revoked_stream = false;
 };
 
 // Admits new playbacks and resumes streams. A playback gets the highest rendition for which both the gateway's link and
@@ -43,6 +45,7 @@ class PlaybackStarter {
     GatewayReservation reservation;
     StartOptions options;
     uint64_t viewer_epoch = 0;  // Of a resumed stream.
+    Duration start_time{};      // Of a new stream.
     StartCallback done;
     int pending_lookup_count = 2;  // The title and the revocation of the link, which are looked up concurrently.
     Result<> lookup_result;

@@ -98,7 +98,10 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
                  const bool is_damaged_only = call.GetParameter("damaged") == "true";
                  MakeReadRoute(HandleList, is_damaged_only ? Requirement::kNodeReports : Requirement::kAllGroups)(call);
                });
-  api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed"}}, Role::kAny, [this](const ApiCall& call) {
+  api.AddRoute("GET", {"/v1/titles/{name}", {}, {"confirmed", "cached"}}, Role::kAny, [this](const ApiCall& call) {
+    if (call.GetParameter("cached") == "true") {
+      if (auto location = HandleLocate(context_, call)) return call.Reply(std::move(*location));
+    }
     const bool is_confirmed = call.GetParameter("confirmed") == "true";
     MakeReadRoute(HandleLocate, is_confirmed ? Requirement::kWitnessQuorum : Requirement::kReachableGroups)(call);
   });

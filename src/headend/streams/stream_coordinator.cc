@@ -34,6 +34,13 @@ void AdoptViewer(const proto::Ticket& request, bool has_max_streams, proto::Tick
   if (request.issue_unix_ms() != 0) ticket.set_issue_unix_ms(std::min(ticket.issue_unix_ms(), request.issue_unix_ms()));
 }
 
+// Returns whether `record` has a later numbered report of the playback than the one for which `request` was sent.
+bool HasLaterReport(const proto::StreamRecord& record, const proto::StreamRecord& request) {
+  const PositionVersion stored = GetPositionVersion(record);
+  const bool is_same_playback = stored.epoch == request.position_version().epoch() && stored.sequence == 0;
+  return request.has_position_version() && is_same_playback && stored > GetPositionVersion(request);
+}
+
 bool IsRepetition(const proto::RequestId& request, const proto::RequestId& previous) {
   return request.client_id() != 0 && request.client_id() == previous.client_id() &&
          request.sequence() == previous.sequence();
@@ -230,6 +237,9 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
   const bool is_renewal = operation.kind() == Operation::RENEW;
   const Result<> checked = CheckViewerEpoch(record, (is_renewal ? request : record.ticket()).resume_epoch());
   if (!checked) return done(ForwardError(checked));
+  if (is_renewal && HasLaterReport(record, operation.record())) {
+    return done(MakeError(ErrorCode::kAlreadyExists, "stream {} has a report with a higher sequence", FormatId(id)));
+  }
   GrantStream(operation, std::move(record), RejectIfRevoked(std::move(done)));
 }
 

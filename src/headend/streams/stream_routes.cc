@@ -155,7 +155,8 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
     SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call, /*needs_title=*/false)));
   });
   api.AddRoute("POST",
-               {"/v1/streams/{stream_id}/renew", {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas"}},
+               {"/v1/streams/{stream_id}/renew",
+                {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas", "report_sequence"}},
                Role::kBackend, [this](const ApiCall& call) {
                  SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_, /*is_renewal=*/true));
                });
@@ -214,6 +215,11 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto needs_new_replicas = call.GetField<bool>("needs_new_replicas", false);
     if (!needs_new_replicas) return call.Fail(ForwardError(needs_new_replicas));
     operation.set_needs_new_replicas(*needs_new_replicas);
+    if (call.body().contains("report_sequence")) {
+      const auto sequence = call.GetField<uint64_t>("report_sequence");
+      if (!sequence) return call.Fail(ForwardError(sequence));
+      GetReportVersion(*resume_epoch, *sequence).ToProto(*record.mutable_position_version());
+    }
   } else if (kind == Operation::RESUME) {
     proto::ResumeRequest request;
     if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
