@@ -53,7 +53,8 @@ class VideoConverter : public TrackConverter {
   void AddPacket(const TsPacket& packet) override {
     const auto [header, payload] = reader_.AddPacket(packet);
     if (table_ == nullptr && header && header->dts) {
-      const int64_t step = last_header_ ? SubtractTimestamps(*header->dts, *last_header_->dts) : 0;
+      const int64_t step =
+          SubtractTimestamps(*header->dts, std::exchange(last_timestamp_, header->dts).value_or(*header->dts));
       if (step > 0 && step <= kMaxTsStep) step_ = step;
       FinishFrame();
       last_header_ = header;
@@ -101,7 +102,8 @@ class VideoConverter : public TrackConverter {
 
   uint32_t timescale_;
   PesReader reader_;
-  std::optional<PesHeader> last_header_;  // Of the frame in `bytes_`.
+  std::optional<PesHeader> last_header_;   // Of the frame in `bytes_`.
+  std::optional<int64_t> last_timestamp_;  // May be of the previous unit.
   std::string bytes_;
   int64_t step_ = kDefaultTsStep;
 };
