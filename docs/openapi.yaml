@@ -774,6 +774,10 @@ components:
         is_metadata_available: {type: boolean, description: That head-end can read and write etcd.}
         is_starting: {type: boolean, description: "That head-end has just started, and awaits the nodes' first reports."}
         spare_count: {type: integer}
+        unrestored_groups:
+          type: array
+          items: {type: integer}
+          description: The groups that `groups` lacks, because no majority of their nodes has answered since a loss of etcd.
         gateways:
           type: array
           items:

@@ -9,6 +9,9 @@
 **Fix.** A configuration that lacks a command number of another one reverts it, whatever its version. Nodes refuse it,
 the head-end does not own it, and the adoption takes each setting from the later command.
 
+**Second trigger.** With a running head-end, the planner still moved titles in the second before the adoption. It now
+ignores the drain flag of a configuration that the nodes have superseded.
+
 **Rejected.** Taking over only after hearing a majority would leave a dead lowest group, and so the planner, without an
 owner.
 

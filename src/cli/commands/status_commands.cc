@@ -42,6 +42,9 @@ std::string FormatGroups(const Json& status) {
                      FormatField(group, "admitted_viewers"), FormatField(group, "capacity_viewers"),
                      DescribeGroup(group)});
   }
+  for (const Json& group : status.value("unrestored_groups", Json::array())) {
+    table.push_back({group.dump(), "unavailable", "-", "-", "-", "no majority has answered since the loss of etcd"});
+  }
   const char* warning = status.at("is_metadata_available") == true
                             ? ""
                             : "etcd is unavailable to this head-end: no owner, spare or title can change\n\n";

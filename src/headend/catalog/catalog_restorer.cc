@@ -4,16 +4,15 @@
 
 #include <bit>
 
+#include "headend/catalog/marker_evidence.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
-#include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
 using Draft = CatalogStore::Draft;
 
-constexpr Duration kPageTimeout = 5s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxConcurrentMerges = 256;
 
@@ -109,6 +108,9 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
     if (!store.HasMarkersOfGroup(scan.group.group_id())) {
       MergeGroupEntries(*draft.state.mutable_stamp(), scan.known_groups);
       draft.state.add_restored_group_ids(scan.group.group_id());
+      if (std::popcount(scan.read_slots) < scan.group.slots_size()) {
+        draft.state.add_partly_read_group_ids(scan.group.group_id());
+      }
       draft.state.set_is_complete(false);
     }
     return store.CheckEpoch(scan.epoch);
@@ -117,17 +119,12 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
 }
 
 Task<> CatalogRestorer::ReadMarkers(Scan& scan, SlotIndex slot) {
-  proto::ListMarkersRequest request;
-  *request.mutable_target() = GetSlotTarget(scan.group, slot);
-  do {
-    auto page = co_await CallRpc<proto::MarkerPage>(context_.headend.rpc_client, GetSlotAddress(scan.group, slot),
-                                                    request, kPageTimeout);
-    if (!page) co_return {};
-    for (auto& marker : *page->mutable_markers()) scan.AddMarker(std::move(marker));
-    MergeGroupEntries(scan.known_groups, page->stamp());
-    request.set_after_replica_id(page->next_after_replica_id());
-  } while (request.after_replica_id() != 0);
-  scan.read_slots |= GetSlotBit(slot);
+  const std::function<void(proto::MarkerPage&)> add_page = [&scan](proto::MarkerPage& page) {
+    for (auto& marker : *page.mutable_markers()) scan.AddMarker(std::move(marker));
+    MergeGroupEntries(scan.known_groups, page.stamp());
+  };
+  const Result<> listed = co_await ListSlotMarkers(context_, scan.group, slot, add_page);
+  if (listed) scan.read_slots |= GetSlotBit(slot);
   co_return {};
 }
 

@@ -153,7 +153,9 @@ void CatalogStore::RunNextOperation() {
 }
 
 Task<> CatalogStore::RunRead() {
+  std::set<uint64_t> group_ids = std::exchange(pending_group_ids_, {});
   const Result<> result = co_await UpdateIndex();
+  (result ? compared_group_ids_ : pending_group_ids_).merge(group_ids);
   needs_read_ = !result;
   for (Completion<>& done : std::exchange(active_refreshes_, {})) done(result);
   is_busy_ = false;

@@ -55,7 +55,10 @@ class CatalogStore final : public CatalogView {
   // A process that has just started may have read a restored snapshot. The catalog is not complete until the witnesses
   // have accepted its stamp, and until then a group counts as restored only if a read quorum of it has.
   void MarkComparedWithWitnesses() { is_compared_with_witnesses_ = true; }
-  void MarkComparedWithGroup(uint64_t group_id) { compared_group_ids_.insert(group_id); }
+  // It takes effect when a read has explained the stamps that were observed before.
+  void MarkComparedWithGroup(uint64_t group_id) {
+    (HasUnexplainedStamp() ? pending_group_ids_ : compared_group_ids_).insert(group_id);
+  }
   [[nodiscard]] bool IsComparedWithGroup(uint64_t group_id) const { return compared_group_ids_.contains(group_id); }
   // CheckComplete also requires `check_groups`, which compares the catalog with the cluster's records.
   void SetGroupCheck(std::function<Result<>()> check_groups) { check_groups_ = std::move(check_groups); }
@@ -128,6 +131,7 @@ class CatalogStore final : public CatalogView {
   std::vector<proto::CatalogStamp> unexplained_stamps_;  // Observed, and not included in that of `state_`.
   bool is_compared_with_witnesses_ = false;
   std::set<uint64_t> compared_group_ids_;
+  std::set<uint64_t> pending_group_ids_;  // They are compared once the next read has succeeded.
   std::function<Result<>()> check_groups_ = [] { return Result<>(); };
   bool needs_read_ = true;
   // One read or transaction runs at a time.

@@ -181,7 +181,33 @@ Task<> GroupDirectory::ApplyRemovals() {
     commits.AddTask(CallAsync(&CatalogContext::UpdateReplica, context_, id, erase_record));
   }
   CopyTombstones(commits);
+  commits.AddTask(SyncRetiredNodes());
   co_return co_await commits.WaitForResult();
+}
+
+Task<> GroupDirectory::SyncRetiredNodes() {
+  const ClusterState& state = controller_.state();
+  std::vector<uint64_t> unlisted_ids;
+  for (const auto& [name, record] : state.records.nodes) {
+    const NodeId id{record.value.properties().node_id()};
+    const bool is_listed = IsNodeRetired(context_.store.state().stamp(), std::to_underlying(id));
+    if (!is_listed && record.value.is_retired() && !record.value.has_moved() && state.records.FindNode(id) == nullptr) {
+      unlisted_ids.push_back(std::to_underlying(id));
+    }
+    const auto needs_node = [id](const proto::GroupConfig* config) { return IsGroupMember(*config, id); };
+    if (!is_listed || record.value.is_retired() || std::ranges::any_of(state.GetGroupConfigs(), needs_node)) continue;
+    ClusterUpdate update{.nodes = {record.value}};
+    update.nodes.front().set_is_retired(true);
+    co_return co_await CallAsync(&ClusterController::CommitUpdate, controller_, update);
+  }
+  if (unlisted_ids.empty()) co_return {};
+  const CatalogStore::StateEdit add_ids = [unlisted_ids](StateDraft& draft) {
+    for (const uint64_t id : unlisted_ids) AddRetiredNode(*draft.state.mutable_stamp(), id);
+    return Result<>();
+  };
+  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, add_ids);
+  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  co_return result;
 }
 
 const GroupView* GroupDirectory::FindTombstoneTarget() const {

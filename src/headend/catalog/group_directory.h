@@ -28,6 +28,8 @@ class GroupDirectory {
   // Returns the groups whose removal a former node reports, but the stamp lacks. Version 0.1.0 wrote no stamps.
   [[nodiscard]] std::map<GroupIndex, uint64_t> ListUnrecordedRemovals() const;
   Task<> RecordRemovals();
+  // Copies retirements from the cluster's records to the stamp, and back after a loss of etcd.
+  Task<> SyncRetiredNodes();
   // Returns the removed entries that the cluster's records do not show as removed.
   [[nodiscard]] std::vector<proto::GroupEntry> ListUnappliedRemovals() const;
 

@@ -138,6 +138,7 @@ Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const 
 Result<> IngestRoutes::CheckNameIsUnused(const proto::TitleRecord& title) const {
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (title.last_version() != 0 || context_.store.IsComparedWithGroup(group.config.group_id())) continue;
+    detector_.ConfirmState([](const Result<>&) {});  // The group may be new.
     return MakeError(ErrorCode::kUnavailable,
                      "cannot save \"{0}\": group {1} may have a title with this name, and fewer than {2} of its nodes "
                      "have answered since this head-end started; start them, or run `stripecast groups abandon {1}` "

@@ -6,6 +6,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kPageTimeout = 5s;
 
 // The number of answering nodes that have a replica in each state. One without a marker counts as WRITING.
 using StateCounts = std::map<proto::ReplicaState, int>;
@@ -54,6 +55,20 @@ Task<> CheckReplicaIsDurable(RpcClient& client, proto::GroupConfig group, Replic
 }
 
 }  // namespace
+
+Task<> ListSlotMarkers(const CatalogContext& context, const proto::GroupConfig& group, SlotIndex slot,
+                       std::function<void(proto::MarkerPage&)> on_page) {
+  proto::ListMarkersRequest request;
+  *request.mutable_target() = GetSlotTarget(group, slot);
+  do {
+    auto page = co_await CallRpc<proto::MarkerPage>(context.headend.rpc_client, GetSlotAddress(group, slot), request,
+                                                    kPageTimeout);
+    if (!page) co_return ForwardError(page);
+    on_page(*page);
+    request.set_after_replica_id(page->next_after_replica_id());
+  } while (request.after_replica_id() != 0);
+  co_return {};
+}
 
 Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConfig group, ReplicaId id) {
   auto result = co_await CountMarkerStates(context.headend.rpc_client, group, id);

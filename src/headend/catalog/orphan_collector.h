@@ -16,6 +16,9 @@ class OrphanCollector {
 
  private:
   Task<> EraseOrphan(proto::GroupConfig group, ReplicaId id);
+  // Erases the replicas whose commit marker only the node had that the restore of `group` did not read.
+  Task<> EraseUnacknowledgedReplicas(proto::GroupConfig group);
+  Task<> SendTombstone(const proto::GroupConfig& group, ReplicaId id, proto::CatalogStamp stamp);
 
   const CatalogContext& context_;
   RollbackDetector& detector_;

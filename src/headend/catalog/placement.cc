@@ -52,7 +52,7 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
     const uint64_t reserve_bytes = std::min(kMaxDiskReserve, total_bytes / kDiskReserveDivisor);
     free_bytes -= std::min(free_bytes, reserve_bytes + (contents.unwritten_bytes / group_size));
     spaces[group_index] = {.group_size = group_size,
-                           .is_draining = group.config.is_draining(),
+                           .is_draining = group.config.is_draining() && !group.is_config_outdated,
                            .refusal_cause = GetRefusalCause(group),
                            .accepts_copies = is_readable && !group.config.is_draining(),
                            .total_bytes = total_bytes * group_size,

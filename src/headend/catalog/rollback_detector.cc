@@ -175,8 +175,7 @@ std::set<GroupIndex> RollbackDetector::ListWitnessGroups() const {
 // Each acknowledged change of a group's titles has left its stamp on a write quorum of that group.
 void RollbackDetector::RecordComparison(GroupIndex index, SlotMask accepting_slots) {
   const GroupView* group = context_.cluster.FindGroup(index);
-  if (group != nullptr && !context_.store.HasUnexplainedStamp() &&
-      std::cmp_greater_equal(std::popcount(accepting_slots), GetReadQuorum(group->slots.size()))) {
+  if (group != nullptr && std::cmp_greater_equal(std::popcount(accepting_slots), GetReadQuorum(group->slots.size()))) {
     context_.store.MarkComparedWithGroup(group->config.group_id());
   }
 }

@@ -17,8 +17,6 @@ constexpr uint64_t kVersionsPerEpoch = 1'000'000;
 constexpr int kRevisionEpochShift = 32;
 constexpr int kMaxErasedIngestCount = 16;
 
-uint64_t GetEpoch(uint64_t revision) { return revision >> kRevisionEpochShift; }
-
 uint64_t GetNextVersion(const proto::TitleRecord& title) {
   if (title.last_version() == 0) return 1;
   return std::max(title.last_version(), GetEpoch(title.revision()) * kVersionsPerEpoch) + 1;
@@ -146,6 +144,8 @@ proto::TitleInfo MakeVersionInfo(const proto::TitleRecord& title, uint64_t versi
 }
 
 }  // namespace
+
+uint64_t GetEpoch(uint64_t revision) { return revision >> kRevisionEpochShift; }
 
 bool IsTitleDamaged(const proto::TitleRecord& title, const ReplicaPredicate& is_intact) {
   const proto::TitleInfo* version = FindCurrentVersion(title);

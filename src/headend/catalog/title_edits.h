@@ -17,6 +17,9 @@ void EraseIf(google::protobuf::RepeatedPtrField<T>& field, const auto& predicate
   field.erase(std::remove_if(field.begin(), field.end(), predicate), field.end());
 }
 
+// Returns the epoch of the catalog in which a title had `revision`.
+uint64_t GetEpoch(uint64_t revision);
+
 // Returns whether every unit of a replica can be read at present.
 using ReplicaPredicate = std::function<bool(const proto::ReplicaRecord&)>;
 

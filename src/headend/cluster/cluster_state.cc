@@ -51,15 +51,19 @@ std::vector<const proto::GroupConfig*> ClusterState::GetGroupConfigs() const {
 }
 
 bool ClusterState::OwnsGroup(const proto::GroupConfig& config) const {
+  const proto::GroupEntry* entry = FindGroupEntry(get_catalog_stamp(), config.group());
+  return config.owner().instance_id() == self.instance_id() && (entry == nullptr || !entry->is_removed()) &&
+         !LacksReportedChange(config);
+}
+
+bool ClusterState::LacksReportedChange(const proto::GroupConfig& config) const {
   const auto has_later_config = [&](const proto::SlotAssignment& slot) {
     const auto node = nodes.find(NodeId{slot.node_id()});
     if (node == nodes.end()) return false;
     const proto::GroupConfig& reported = node->second.report.config();
     return reported.group_id() == config.group_id() && WouldRevertConfig(config, reported);
   };
-  const proto::GroupEntry* entry = FindGroupEntry(get_catalog_stamp(), config.group());
-  return config.owner().instance_id() == self.instance_id() && (entry == nullptr || !entry->is_removed()) &&
-         std::ranges::none_of(config.slots(), has_later_config) && !IsConfigOutdated(config);
+  return std::ranges::any_of(config.slots(), has_later_config) || IsConfigOutdated(config);
 }
 
 // A report has a configuration only if that differed from its poller's record, which may since have been rolled back.
@@ -119,6 +123,7 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
   for (const auto& [name, record] : records.nodes) {
     const proto::NodeProperties& node = record.value.properties();
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
+    if (IsNodeRetired(get_catalog_stamp(), node.node_id())) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
     if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !HasOtherKeys(*report))
       spares.push_back({node, report->status().storage()});

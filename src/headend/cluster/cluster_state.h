@@ -46,6 +46,8 @@ struct ClusterState {
   [[nodiscard]] std::vector<const proto::GroupConfig*> GetGroupConfigs() const;
   // Returns whether `config` names this process, is not being removed, and lacks nothing that its nodes have reported.
   [[nodiscard]] bool OwnsGroup(const proto::GroupConfig& config) const;
+  // Returns whether a node of the group has reported a change that `config` lacks.
+  [[nodiscard]] bool LacksReportedChange(const proto::GroupConfig& config) const;
   // Returns whether a node of the group has a later version or term than `config`, unless that node has long been
   // silent.
   [[nodiscard]] bool IsConfigOutdated(const proto::GroupConfig& config) const;

@@ -158,6 +158,15 @@ Json DescribeGroup(const GroupView& group) {
           {"utilization", group.admission.utilization()}};
 }
 
+// Returns the groups that exist, but whose records were lost with etcd and whose nodes have no majority.
+std::vector<GroupIndex> ListUnrestoredGroups(const ClusterState& state) {
+  std::vector<GroupIndex> groups;
+  for (const proto::GroupEntry& entry : state.get_catalog_stamp().groups()) {
+    if (!entry.is_removed() && state.records.FindGroup(entry.group()) == nullptr) groups.push_back(entry.group());
+  }
+  return groups;
+}
+
 Json DescribeHeadends(const ClusterState& state, const ClusterView& view, TimePoint now) {
   std::map<std::string, int> group_counts;
   for (const auto& [index, group] : view.GetGroups()) ++group_counts[group.config.owner().name()];
@@ -201,6 +210,7 @@ Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const
         DescribeNode(entry, report != nullptr ? *report : proto::NodeReport::default_instance(), wall_time));
   }
   for (const auto& [index, group] : view.GetGroups()) status["groups"].push_back(DescribeGroup(group));
+  status["unrestored_groups"] = ListUnrestoredGroups(state);
   for (const proto::ClusterEvent& event : events.GetRecentEvents()) {
     status["events"].push_back({{"time_unix_s", ToSeconds(Duration(event.time_unix_us()))},
                                 {"type", event.type()},
@@ -225,6 +235,7 @@ void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, Ti
   SetLabelledGauges(metrics, "cluster_nodes", "Nodes of the whole cluster", "state", node_counts);
 
   std::map<std::string_view, int> group_counts = {{"full", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};
+  group_counts["unavailable"] = static_cast<int>(ListUnrestoredGroups(state).size());
   int owned_count = 0;
   uint32_t viewer_count = 0;
   uint32_t stalled_count = 0;

@@ -29,6 +29,7 @@ struct GroupView {
   bool has_spare = false;       // A live spare could take at least one of the slots.
   bool may_rebuild = false;     // A rebuild runs or a spare exists, or a node that could show either has yet to answer.
   bool awaits_reports = false;  // This head-end has just started, and several slots have yet to answer.
+  bool is_config_outdated = false;  // Its nodes have a later one, as after a restore of etcd.
   proto::AdmissionStatus admission;
 
   // Returns the slots that may be unable to serve.

@@ -40,6 +40,7 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
                      TimePoint now, GroupView& view) {
   view.config = config;
   view.is_owned = state.OwnsGroup(config);
+  view.is_config_outdated = !view.is_owned && state.LacksReportedChange(config);
   view.slots.resize(config.slots_size());
   view.suspected_slots = view.unreachable_slots = view.unrebuilt_slots = view.unverified_slots = 0;
   view.has_spare = false;

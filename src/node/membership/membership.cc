@@ -308,6 +308,7 @@ class MembershipImpl final : public Membership {
     report.set_active_key_id(context_.keys.active_key_id);
     report.set_has_unreadable_disk(HasFailedDisk() && !disk_monitor_->is_readable());
     report.set_is_spare(IsSpare());
+    if (config_.group_id() != 0 && config_.slots().empty()) *report.mutable_removed_group() = config_;
     if (report.is_spare()) return report;
     report.set_group(config_.group());
     report.set_group_id(config_.group_id());

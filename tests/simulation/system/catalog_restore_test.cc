@@ -1,0 +1,76 @@
+#include "tests/simulation/system/catalog_cluster.h"
+
+namespace stripecast {
+namespace {
+
+TEST(CatalogRestoreTest, ErasesAReplicaWhoseOnlyMarkerWasOnAnUnreadNode) {
+  CatalogCluster run(/*group_count=*/1);
+  ASSERT_TRUE(run.world.Await<IngestResult>([&](auto done) {
+    run.titles->IngestTitle({.name = "kept", .renditions = {[&] { return run.second_content.CreateSource(); }}}, done);
+  }));
+  run.world.RunFor(2s);
+  const auto nodes = run.cluster.ListSlotHolders(0);
+  const auto count_files = [](const SimulatedServer* node) {
+    return node->host().file_system.ListDirectory("replicas").value().size();
+  };
+  const size_t kept_file_count = count_files(nodes[0]);
+  {
+    const auto client = run.cluster.CreateClient(run.process);
+    const auto titles = TitleClient::Create(run.process.runtime(), *client, run.cluster.token());
+    titles->IngestTitle(CatalogCluster::MakeReplacement(run.first_content), [](const auto&) {});
+    ASSERT_TRUE(run.world.RunUntil([&] { return count_files(nodes[0]) > kept_file_count; }));
+    for (const int slot : {1, 2}) run.world.GetHost("headend-0").blocked_destinations.insert(nodes[slot]->host().name);
+    ASSERT_TRUE(run.world.RunUntil(
+        [&] { return AsText(nodes[0]->host().file_system.ReadFile("markers.log").value()).contains("film"); }));
+    run.world.RunFor(100ms);
+  }
+  std::ranges::for_each(run.cluster.ListServers(""), &SimulatedServer::CutPower);
+  run.world.GetHost("headend-0").blocked_destinations.clear();
+  run.cluster.EraseMetadata();
+  for (SimulatedServer* server : run.cluster.ListServers("")) {
+    if (server != nodes[0]) server->Start();
+  }
+  ASSERT_EQ(run.LocateFilm().error().code, ErrorCode::kNotFound);
+  nodes[0]->Start();
+  run.world.RunFor(90s);
+  for (const SimulatedServer* node : nodes) EXPECT_EQ(count_files(node), kept_file_count);
+}
+
+// Version 0.1.0 left no stamps on the nodes. The parameter is whether etcd has a snapshot from before the removal.
+using UnstampedRemovalTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Snapshot, UnstampedRemovalTest, testing::Bool());
+
+TEST_P(UnstampedRemovalTest, TheGroupStaysRemovedAndItsIndexIsNotReused) {
+  CatalogCluster run;
+  const MemoryDatabase snapshot = run.cluster.database();
+  ASSERT_TRUE(run.CallApi("PUT", "/v1/groups/1/drain"));
+  ASSERT_TRUE(run.CallApi("DELETE", "/v1/groups/1"));
+  run.world.RunFor(5s);
+  std::ranges::for_each(run.cluster.ListServers(""), &SimulatedServer::Kill);
+  for (SimulatedServer* node : run.cluster.ListServers("node")) {
+    ASSERT_TRUE(node->host().file_system.Remove("markers.log"));
+  }
+  run.cluster.database() = GetParam() ? snapshot : MemoryDatabase();
+  std::ranges::for_each(run.cluster.ListServers(""), &SimulatedServer::Start);
+  run.world.RunFor(5s);
+
+  ASSERT_TRUE(run.CallApi("GET", "/v1/titles"));
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups", {{"count", 2}}));
+  run.world.RunFor(2s);
+  EXPECT_EQ(run.CallApi("GET", "/v1/status").value().at("groups").at(1).at("group"), 2);
+}
+
+TEST(CatalogRestoreTest, KeepsARetiredNodeOutOfTheCluster) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/1);
+  const std::string name = run.CallApi("GET", "/v1/status").value().at("nodes").back().at("name");
+  ASSERT_TRUE(run.CallApi("DELETE", "/v1/nodes/" + name));
+  run.world.RunFor(3s);
+  run.cluster.ListSlotHolders(0)[0]->Kill();
+  run.cluster.EraseMetadata();
+  run.world.RunFor(40s);
+  const Json nodes = run.CallApi("GET", "/v1/status").value().at("nodes");
+  EXPECT_EQ(std::ranges::count(nodes, name, [](const Json& node) -> std::string { return node.at("name"); }), 0);
+}
+
+}  // namespace
+}  // namespace stripecast
