@@ -6,7 +6,7 @@
 
 **Cause.** The choice compared the slot with the disk's total size, and no rule looked at a rebuild's progress.
 
-**Fix.** It uses the free space besides the reserve. A node reports how long its rebuild has only failed for a cause of
+**Fix.** It uses the free space besides the reserve. A node reports how long its rebuild or repair has only failed for a cause of
 its own, which shows as `is_blocked`; after `spare_delay_s`, and at least 10 s, another spare takes the slot.
 
 **Cost.** A fault of a peer that looks like one of the holder can reserve two more spares until the rebuild ends.

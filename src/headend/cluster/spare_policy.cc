@@ -178,7 +178,7 @@ std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int 
 std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& group, int slot) {
   const proto::SlotAssignment& assignment = group.config.slots(slot);
   const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
-  if (group.GetFaultySlots() != GetSlotBit(slot) || group.unreachable_slots != 0 ||
+  if ((group.GetFaultySlots() & ~GetSlotBit(slot)) != 0 || group.unreachable_slots != 0 ||
       failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
       wall_time_ < GetMaintenanceEnd(assignment) ||
       state_.FindReport(NodeId{assignment.node_id()}, now_)->config_version() < assignment.epoch() ||

@@ -143,7 +143,9 @@ Task<> Repairer::RewritePiece(ReplicaId id, PieceId piece) {
   const auto location = context_.store.LocatePiece(**replica, piece);
   if (!location) co_return ForwardError(location);
   const ReplicaFile file = GetLayerFile((*replica)->key, piece.layer);
-  co_return co_await context_.directory.RepairFile(file, location->offset, *bytes);
+  auto written = co_await context_.directory.RepairFile(file, location->offset, *bytes);
+  context_.store.RecordRepairWrite(written);
+  co_return written;
 }
 
 }  // namespace stripecast

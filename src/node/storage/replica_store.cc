@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kLayoutCacheBytes = size_t{32} << 20;
 constexpr Duration kLocateTimeout = 3s;
+// Exceeds the longest retry delay of a repair.
+constexpr Duration kRepairFailureRetention = 30s;
 
 }  // namespace
 
@@ -150,6 +152,7 @@ Task<ManifestFile> ReplicaStore::RepairManifest(ReplicaKey key) {
   if (!file) co_return file;
   const auto lock = co_await manifest_repair_lock_.Acquire();
   const auto replaced = co_await StoreManifest(key, *file);
+  RecordRepairWrite(replaced);
   if (!replaced) co_return ForwardError(replaced);
   spdlog::warn("replaced the unreadable {} with a peer's copy", GetManifestFile(key).GetPath());
   co_return file;
@@ -218,6 +221,18 @@ std::vector<std::pair<ReplicaFile, uint64_t>> ReplicaStore::ListLayerFiles() con
 
 void ReplicaStore::ReportDamage(ReplicaId id, std::optional<PieceId> piece) {
   if (damage_handler_) damage_handler_(id, piece);
+}
+
+void ReplicaStore::RecordRepairWrite(const Result<>& result) {
+  if (result) return repair_failure_times_.reset();
+  const TimePoint now = loop_.Now();
+  const bool is_repeated = repair_failure_times_ && now - repair_failure_times_->second < kRepairFailureRetention;
+  repair_failure_times_ = {is_repeated ? repair_failure_times_->first : now, now};
+}
+
+Duration ReplicaStore::GetRepairFailureDuration() const {
+  if (!repair_failure_times_ || loop_.Now() - repair_failure_times_->second >= kRepairFailureRetention) return {};
+  return repair_failure_times_->second - repair_failure_times_->first;
 }
 
 Task<Permit> ReplicaStore::LockReplica(ReplicaId id) {

@@ -84,6 +84,11 @@ class ReplicaStore {
   // Creates or removes a file of FileKind::kDamageFlag or kUnverifiedFlag. Calls of one kind take effect in order.
   Task<> SetFlag(ReplicaKey key, FileKind kind, bool is_set);
 
+  // Takes the result of each write of a repaired piece or manifest.
+  void RecordRepairWrite(const Result<>& result);
+  // Returns how long those writes have only failed; zero unless they are still being tried.
+  [[nodiscard]] Duration GetRepairFailureDuration() const;
+
   // Whoever creates or removes layers of a replica holds its lock.
   Task<Permit> LockReplica(ReplicaId id);
   [[nodiscard]] bool IsLocked(ReplicaId id) const;
@@ -103,6 +108,7 @@ class ReplicaStore {
   Semaphore manifest_repair_lock_;
   std::map<FileKind, Semaphore> flag_locks_;
   DamageHandler damage_handler_;
+  std::optional<std::pair<TimePoint, TimePoint>> repair_failure_times_;  // The first and the latest.
   Lifetime lifetime_;
   TaskGroup tasks_;
 };

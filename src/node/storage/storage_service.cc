@@ -55,6 +55,10 @@ class StorageServiceImpl final : public StorageService {
       status.set_complete_epoch(slot_state_->assignment.epoch);
     }
     slot_state_->rebuilder.FillStatus(status);
+    if (status.has_unverified_data()) {
+      status.set_rebuild_failure_ms(
+          std::max<uint64_t>(status.rebuild_failure_ms(), context_.store.GetRepairFailureDuration() / 1ms));
+    }
     for (const ReplicaId id : collector_.unmarked_replicas()) {
       if (context_.marker_log.FindMarker(id) == nullptr) status.add_unmarked_replica_ids(std::to_underlying(id));
     }

@@ -160,6 +160,17 @@ TEST_F(SlotRecoveryTest, ASpareWhoseDiskFillsOrThatCannotReachAPeerIsReplaced) {
   }
 }
 
+TEST_F(SlotRecoveryTest, ANodeThatCannotWriteItsRepairsIsReplaced) {
+  StartCluster({.spare_count = 1});
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  for (const auto& [path, content] : expected_files) cluster->ReplaceFile(0, path, "");
+  cluster->GetHolder(0).host().file_system.SetCapacity(0);
+  world.RunFor(7s);
+  ASSERT_EQ(cluster->GetRedundancy(), "rebuilding");
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(60s));
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+}
+
 TEST_F(SlotRecoveryTest, AnIngestDoesNotWaitForAHungDisk) {
   StartCluster({.spare_count = 1});
   const TimePoint start_time = world.Now();

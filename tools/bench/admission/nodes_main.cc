@@ -100,7 +100,7 @@ int RunNodes(int argc, char** argv) {
   const auto system = GetValueOrThrow(SystemRuntime::Create({}));
   std::list<StandInNode> nodes;
   for (int index = first_index; index < first_index + node_count; ++index) {
-    options.name = fmt::format("stand-in-{}", index);
+    options.name = options.failure_domain = fmt::format("stand-in-{}", index);
     nodes.emplace_back(*system, keys, options);
   }
   system->Run();
