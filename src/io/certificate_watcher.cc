@@ -15,6 +15,7 @@ std::string ReadFiles(const TlsOptions& options) {
   std::ostringstream contents;
   for (const std::string& path : {options.certificate_file, options.private_key_file, options.ca_file}) {
     contents << std::ifstream(path).rdbuf();
+    contents.clear();  // A missing or empty file sets the failbit.
   }
   return contents.str();
 }
@@ -31,7 +32,7 @@ CertificateWatcher::CertificateWatcher(EventLoop& loop, prometheus::Registry& me
                              "The Unix time at which the first certificate of this server's chain expires.")),
       timer_(loop.CreateTimer([this] { CheckFiles(); })) {
   ReportExpiry();
-  if (tls.HasCertificate()) timer_->StartAfter(kCheckInterval);
+  if (tls.HasCertificate() || !options_.ca_file.empty()) timer_->StartAfter(kCheckInterval);
 }
 
 void CertificateWatcher::CheckFiles() {
@@ -46,7 +47,7 @@ void CertificateWatcher::CheckFiles() {
 
 void CertificateWatcher::ReloadFiles(const std::string& contents) {
   if (const auto loaded = tls_.ReloadFiles(options_, loop_.GetWallTime())) {
-    spdlog::info("reloaded the certificate {}", options_.certificate_file);
+    spdlog::info("reloaded the certificate {:?} and the authority {:?}", options_.certificate_file, options_.ca_file);
     file_contents_ = contents;
     refused_contents_.reset();
   } else if (std::exchange(refused_contents_, contents) != contents) {

@@ -74,7 +74,8 @@ template Result<bool> HttpConnection::ReadMessage(HttpParser<false>& parser);
 
 Result<bool> HttpConnection::ReadAhead() {
   std::array<uint8_t, kMaxHttpHeaderLength> storage;  // NOLINT(*-member-init): filled by Read.
-  const auto count = connection_->Read(std::array{MutableByteSpan(storage)});
+  if (input_.size() >= storage.size()) return false;
+  const auto count = connection_->Read(std::array{MutableByteSpan(storage).first(storage.size() - input_.size())});
   if (!count) return ForwardError(count);
   input_ += AsText(ByteSpan(storage).first(*count));
   return input_.size() < kMaxHttpHeaderLength;

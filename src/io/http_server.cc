@@ -58,8 +58,8 @@ class ServerSession {
 
   // Most clients read a rejection only after they have sent their whole body.
   void DiscardInput() {
-    if (http_.ReadAhead()) WaitForInput(&ServerSession::DiscardInput);
     http_.DiscardInput();
+    if (http_.ReadAhead()) WaitForInput(&ServerSession::DiscardInput);
   }
 
   void AbortRequest() {

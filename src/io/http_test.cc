@@ -139,6 +139,27 @@ TEST_F(HttpTest, ServesPipelinedAndChunkedRequests) {
               testing::AllOf(HasSubstr("\r\nfirstHTTP/1.1 200"), testing::EndsWith("\r\nsecond")));
 }
 
+TEST_F(HttpTest, ReadsPipelinedRequestsNoFasterThanItServesThem) {
+  size_t served_count = 0;
+  server_->AddRoute("GET", "/count", [&](const HttpRequest&, HttpResponder respond) {
+    ++served_count;
+    respond({});
+  });
+  const std::string request = "GET /count HTTP/1.1\r\n\r\n";
+  std::string requests;
+  while (requests.size() < 1 << 20) requests += request;
+  const auto connection = runtime().transport.Connect(address_);
+  std::vector<uint8_t> responses(1 << 20);
+  size_t written_length = 0;
+  RunUntil([&] {
+    const auto unwritten = AsBytes(requests).subspan(written_length % requests.size());
+    written_length += connection->Write(std::array{unwritten}).value_or(0);
+    std::ignore = connection->Read(std::array{MutableByteSpan(responses)});
+    return served_count > 50'000;
+  });
+  EXPECT_LT(written_length - (served_count * request.size()), size_t{16} << 20);  // What sockets can hold.
+}
+
 TEST_F(HttpTest, RepeatsAGetButNoPostWhoseConnectionFails) {
   const auto send_and_restart = [this](const HttpRequest& request) {
     return Await<HttpResponse>([&](auto done) {

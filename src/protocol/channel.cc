@@ -4,6 +4,8 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 
+#include "protocol/input_pacer.h"
+
 namespace stripecast {
 namespace {
 
@@ -30,6 +32,12 @@ void Channel::SetHandler(Handler& handler, ChannelLimits limits) {
   if (std::exchange(handler_, &handler) == nullptr) WaitForFrames();
 }
 
+void Channel::SetInputPacer(InputPacer& pacer, Callback<> on_delayed) {
+  pacer_ = &pacer;
+  on_delayed_ = std::move(on_delayed);
+  pacing_timer_ = loop_.CreateTimer([this] { WaitForFrames(); });
+}
+
 void Channel::WaitForFrames() {
   is_reading_paused_ = queued_byte_count_ > limits_.max_output_backlog;
   if (!is_reading_paused_) connection_->WaitReadable([this] { ReadFrames(); });
@@ -39,8 +47,11 @@ void Channel::ReadFrames() {
   std::array<uint8_t, kMaxReadAhead> read_ahead;  // NOLINT(*-member-init): filled by Read.
   for (int i = 0; i < kMaxReadsPerWakeup && queued_byte_count_ <= limits_.max_output_backlog; ++i) {
     const bool may_be_payload = limits_.max_payload_length > 0 && input_.size() < kMinReadAhead;
-    const std::array destinations{payload_.mutable_span().subspan(payload_offset_),
-                                  MutableByteSpan(read_ahead).first(may_be_payload ? kMinReadAhead : kMaxReadAhead)};
+    std::array destinations{payload_.mutable_span().subspan(payload_offset_),
+                            MutableByteSpan(read_ahead).first(may_be_payload ? kMinReadAhead : kMaxReadAhead)};
+    if (pacer_ != nullptr && destinations[0].size() > pacer_->GetTurnLength()) {
+      destinations = {destinations[0].first(pacer_->GetTurnLength()), MutableByteSpan()};
+    }
     const auto byte_count = connection_->Read(std::span(destinations).subspan(destinations[0].empty() ? 1 : 0));
     if (!byte_count) return Close(byte_count.error());
     if (*byte_count == 0) break;
@@ -49,6 +60,13 @@ void Channel::ReadFrames() {
     const size_t payload_count = std::min(*byte_count, destinations[0].size());
     payload_offset_ += payload_count;
     if (!DispatchFrames(destinations[1].first(*byte_count - payload_count))) return;
+    if (pacer_ != nullptr && payload_count > 0) {
+      if (const TimePoint turn_time = pacer_->ChargeTurn(payload_count, last_receive_time_);
+          turn_time > last_receive_time_) {
+        pacing_timer_->StartAt(turn_time);
+        return on_delayed_();
+      }
+    }
     if (*byte_count < destinations[0].size() + destinations[1].size()) break;
   }
   WaitForFrames();
@@ -153,6 +171,7 @@ void Channel::FlushOutput() {
 void Channel::Close(const Error& error) {
   if (!connection_) return;
   connection_.reset();
+  pacing_timer_.reset();
   output_queue_.clear();
   queued_byte_count_ = 0;
   handler_->OnClosed(error);

@@ -11,6 +11,8 @@
 
 namespace stripecast {
 
+class InputPacer;
+
 // Each is raised only by a change that old peers cannot ignore. A connection's first message carries one of them.
 constexpr uint32_t kProtocolVersion = 2;     // Between viewers and nodes.
 constexpr uint32_t kRpcProtocolVersion = 3;  // Of the calls of servers and of the CLI.
@@ -50,6 +52,9 @@ class Channel {
 
   // Starts reading, or replaces the handler from the next frame on. `handler` must outlive the channel.
   void SetHandler(Handler& handler, ChannelLimits limits);
+  // Paces the payloads that arrive. `on_delayed` runs before each wait, and must not destroy the channel. `pacer` must
+  // outlive the channel.
+  void SetInputPacer(InputPacer& pacer, Callback<> on_delayed);
 
   // Writes what the connection accepts and queues the rest.
   void Send(const google::protobuf::MessageLite& message, Buffer payload = {});
@@ -99,6 +104,9 @@ class Channel {
   Buffer payload_;
   size_t payload_offset_ = 0;
   bool is_reading_paused_ = false;
+  InputPacer* pacer_ = nullptr;
+  std::unique_ptr<Timer> pacing_timer_;
+  Callback<> on_delayed_;
 
   std::list<Buffer> output_queue_;
   size_t queued_byte_count_ = 0;

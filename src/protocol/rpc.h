@@ -111,6 +111,9 @@ class RpcServer {
   // Hands over each connection that a server opens with RpcClient::OpenChannel(address, service).
   virtual void AddChannelService(const std::string& service, Callback<std::unique_ptr<Channel>> on_channel) = 0;
 
+  // Limits the rate at which all requests together deliver their payloads; 0 removes the limit.
+  virtual void SetPayloadRate(double bytes_per_second) = 0;
+
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 
  protected:

@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "protocol/error_info.h"
+#include "protocol/input_pacer.h"
 #include "protocol/rpc.h"
 #include "protocol/rpc.pb.h"
 #include "protocol/rpc_limits.h"
@@ -10,6 +11,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kKeepaliveInterval = 500ms;
 // A client that reads no replies gets no further requests served.
 constexpr ChannelLimits kServerLimits{kRpcLimits.max_message_length, kRpcLimits.max_payload_length, size_t{32} << 20};
 // Applies to every role but that of servers, which bound their own calls.
@@ -32,6 +34,8 @@ class RpcServerImpl final : public RpcServer {
   void AddChannelService(const std::string& service, Callback<std::unique_ptr<Channel>> on_channel) override {
     services_[service] = std::move(on_channel);
   }
+
+  void SetPayloadRate(double bytes_per_second) override { payload_pacer_.set_bytes_per_second(bytes_per_second); }
 
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
@@ -99,7 +103,10 @@ class RpcServerImpl final : public RpcServer {
       if (const auto valid = Authenticate(hello.token()); !valid) return Reject(valid.error());
       channel_->MarkAuthenticated();
       handshake_timer_->Cancel();
-      if (hello.service().empty()) return channel_->SetHandler(*this, kServerLimits);
+      if (hello.service().empty()) {
+        channel_->SetInputPacer(server_.payload_pacer_, [this] { SendKeepalive(); });
+        return channel_->SetHandler(*this, kServerLimits);
+      }
 
       if (const auto allowed = CheckRole(*role_, Role::kServer); !allowed) return Reject(allowed.error());
       const auto service = server_.services_.find(hello.service());
@@ -108,6 +115,13 @@ class RpcServerImpl final : public RpcServer {
         service->second(std::move(channel_));
       }
       Destroy();
+    }
+
+    // The client's pings wait behind its paced payloads.
+    void SendKeepalive() {
+      if (channel_->last_receive_time() < keepalive_time_ || channel_->IsBlocked()) return;
+      keepalive_time_ = channel_->last_receive_time() + kKeepaliveInterval;
+      channel_->Send(proto::RpcResponse());
     }
 
     void SendResponse(uint64_t id, Result<RpcReply<std::string>> reply, size_t remaining_length = 0) {
@@ -137,6 +151,7 @@ class RpcServerImpl final : public RpcServer {
     std::optional<Role> role_;
     std::string token_;
     TimePoint token_check_time_;
+    TimePoint keepalive_time_;
     std::shared_ptr<bool> request_token_ = std::make_shared<bool>();  // Each pending request holds a copy.
     Lifetime lifetime_;
   };
@@ -174,6 +189,7 @@ class RpcServerImpl final : public RpcServer {
 
   Runtime runtime_;
   const KeyRing& keys_;
+  InputPacer payload_pacer_;
   std::map<std::string, Method> methods_;
   std::map<std::string, Callback<std::unique_ptr<Channel>>> services_;
   std::map<uint64_t, ClientLink> clients_;

@@ -125,6 +125,18 @@ TEST_F(RpcTest, ClosesAServicesChannelWhenItsKeyIsRemoved) {
   EXPECT_TRUE(handler.is_closed);
 }
 
+TEST_F(RpcTest, PacesPayloadsWithoutTimingOut) {
+  server_->SetPayloadRate(100'000);
+  const Buffer payload = Buffer::AllocateZeroed(2'000'000);
+  TimePoint start_time = world_.Now();
+  EXPECT_TRUE(Call(proto::Ticket(), payload));
+  EXPECT_NEAR(ToSeconds(world_.Now() - start_time), 20, 1);
+  server_->SetPayloadRate(0);
+  start_time = world_.Now();
+  EXPECT_TRUE(Call(proto::Ticket(), payload));
+  EXPECT_LT(world_.Now() - start_time, 1s);
+}
+
 TEST_F(RpcTest, AssemblesInterleavedSlicesOfReplies) {
   std::vector<std::string> payloads;
   for (int index = 0; index < 2; ++index) {

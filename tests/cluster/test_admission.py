@@ -1,7 +1,6 @@
 """The admission promise and the backend's stream API, on real processes."""
 
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -84,33 +83,6 @@ def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_r
     assert wait_for_utilization() == pytest.approx(utilization, rel=0.05)
     for grant in grants:
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
-
-
-def test_look_ahead_adds_capacity_and_plays_through_a_failure(
-    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
-) -> None:
-    cluster = start_cluster({"headend.admission.look_ahead": True}, spares=0, gateways=0, link_mbit=1000)
-    cluster.run("ingest", make_film(), "--title", "film")
-
-    def get_group() -> Any:
-        return cluster.get_status()["groups"][0]
-
-    # A stream whose viewer has not measured its path is priced without look-ahead.
-    backend = Backend(cluster)
-    stream_id = backend.admit(title="film", has_prefix_xor=True).json["stream_id"]
-    wait_until(lambda: get_group()["admitted_viewers"] == 1, "the stream is counted")
-    default_capacity = get_group()["capacity_viewers"]
-    backend.call("DELETE", stream_id)
-    wait_until(lambda: get_group()["admitted_viewers"] == 0, "the reservation ends")
-
-    playback = cluster.play("film", output=tmp_path / "played.mp4")
-    playback.wait_for_unit(0)
-    saving = cluster.request("GET", "/v1/titles/film").json["title"]["renditions"][0]["partial_saving"]
-    expected_ratio = pytest.approx((56 + 21 * (1 - saving)) / (56 + 15 * (1 - saving)), rel=0.01)
-    wait_until(lambda: get_group()["capacity_viewers"] / default_capacity == expected_ratio, "look-ahead is priced")
-    cluster.kill_node(0, 3)
-    playback.assert_ends_without_stall()
-    assert (tmp_path / "played.mp4").read_bytes() == make_film().read_bytes()
 
 
 def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(

@@ -6,19 +6,41 @@ namespace {
 // Until the downlink is measured, a unit is assumed to take this multiple of its duration, so that the first unit of a
 // slow viewer is not mistaken for that of a slow node.
 constexpr double kInitialTransferTimeRatio = 2;
+// On such a path, a transfer's second half is measured if it has this share of the bytes.
+constexpr Duration kLongHandshakeTime = 200ms;
+constexpr double kMinLateShare = 0.25;
+// A handshake takes two or three round trips, and a slow start about six.
+constexpr int kSlowStartHandshakeCount = 3;
+constexpr Duration kMaxSlowStartTime = 2s;
 
 }  // namespace
 
 void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now) {
-  transfer_starts_[sender] = {std::min(state_.GetReleaseTime(first_slice.unit()), now), now, CountPayloadBytes()};
+  transfer_starts_[sender] = {std::min(state_.GetReleaseTime(first_slice.unit()), now), now, CountPayloadBytes(),
+                              links_.GetActivity(sender).connection_byte_count < first_slice.unit_length() / 2,
+                              (size_t{first_slice.offset()} + first_slice.unit_length()) / 2};
   max_unit_length_ = std::max(max_unit_length_, first_slice.unit_length());
   for (const uint32_t length : first_slice.following_unit_lengths())
     max_unit_length_ = std::max(max_unit_length_, length);
 }
 
+void ArrivalPredictor::RecordSlice(SlotIndex sender, size_t end_offset, TimePoint now) {
+  TransferStart& start = transfer_starts_[sender];
+  if (!start.middle && end_offset >= start.middle_offset) start.middle = {now, CountPayloadBytes()};
+}
+
 void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
   const TransferStart& start = transfer_starts_[sender];
-  downlink_.AddSample(CountPayloadBytes() - start.payload_byte_count, now - start.time, now - start.due_time);
+  const size_t byte_count = CountPayloadBytes() - start.payload_byte_count;
+  Duration receive_time = now - start.time;
+  // Each connection has its own slow start, which says nothing about the downlink. It leaves that idle for others.
+  const size_t late_count = start.middle ? CountPayloadBytes() - start.middle->second : 0;
+  if (links_.handshake_time() > kLongHandshakeTime &&
+      static_cast<double>(late_count) > kMinLateShare * static_cast<double>(byte_count)) {
+    const double late_share = static_cast<double>(late_count) / static_cast<double>(byte_count);
+    receive_time = std::min(receive_time, FromSeconds(ToSeconds(now - start.middle->first) / late_share));
+  }
+  downlink_.AddSample(byte_count, receive_time, now - start.due_time);
 }
 
 void ArrivalPredictor::RecordPartialSlices() const {
@@ -62,6 +84,25 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
 
 Duration ArrivalPredictor::GetPathTime() const {
   return links_.handshake_time() + FromSeconds(max_unit_length_ / std::max(GetDownlinkRate(), 1.0));
+}
+
+bool ArrivalPredictor::IsInSlowStart(SlotIndex sender, TimePoint now) const {
+  const TransferStart& start = transfer_starts_[sender];
+  return links_.handshake_time() > kLongHandshakeTime && start.is_connection_new &&
+         now - start.time < std::min(kSlowStartHandshakeCount * links_.handshake_time(), kMaxSlowStartTime);
+}
+
+Duration ArrivalPredictor::GetSlowStartLoss() const {
+  const Duration handshake_time = links_.handshake_time();
+  return handshake_time > kLongHandshakeTime
+             ? std::min(kSlowStartHandshakeCount * handshake_time, kMaxSlowStartTime) * 2 / 3
+             : 0s;
+}
+
+Duration ArrivalPredictor::GetRampUpTime(UnitIndex unit) const {
+  if (GetSlowStartLoss() == 0s || unit >= state_.timeline().unit_count()) return 0s;
+  const size_t byte_count = links_.GetActivity(state_.planner().PlanUnit(unit).sender).connection_byte_count;
+  return GetSlowStartLoss() / (byte_count < state_.GetUnitLength(unit) / 2 ? 1 : 4);
 }
 
 Duration ArrivalPredictor::GetProbeTimeout() const {

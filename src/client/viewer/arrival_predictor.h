@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "client/viewer/arrival_model.h"
@@ -19,6 +20,8 @@ class ArrivalPredictor {
       : state_(state), assembler_(assembler), links_(links), silence_timeout_(silence_timeout) {}
 
   void BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now);
+  // Call after each slice, which has ended at `end_offset` of its unit.
+  void RecordSlice(SlotIndex sender, size_t end_offset, TimePoint now);
   void EndTransfer(SlotIndex sender, TimePoint now);
 
   // Tells the assembler what has arrived of the incomplete slices.
@@ -28,6 +31,12 @@ class ArrivalPredictor {
   [[nodiscard]] double GetDownlinkRate() const { return downlink_.bytes_per_second(); }
   // Returns the time of a handshake plus the transfer of the longest unit so far.
   [[nodiscard]] Duration GetPathTime() const;
+  // Returns whether the transfer of `sender` is still limited by the slow start of a new connection on a long path.
+  [[nodiscard]] bool IsInSlowStart(SlotIndex sender, TimePoint now) const;
+  // Returns the time that a slow start on a long path leaves the downlink idle; zero on a short path.
+  [[nodiscard]] Duration GetSlowStartLoss() const;
+  // The same for the transfer of `unit`, or only a round trip if its sender's connection has carried a unit.
+  [[nodiscard]] Duration GetRampUpTime(UnitIndex unit) const;
   // Returns the time in which a healthy node answers a probe.
   [[nodiscard]] Duration GetProbeTimeout() const;
 
@@ -36,6 +45,10 @@ class ArrivalPredictor {
     TimePoint due_time;
     TimePoint time;
     size_t payload_byte_count = 0;
+    bool is_connection_new = false;
+    size_t middle_offset = 0;
+    // When the transfer passed middle_offset, and the payload of all senders by then.
+    std::optional<std::pair<TimePoint, size_t>> middle;
   };
 
   [[nodiscard]] size_t CountPayloadBytes() const;

@@ -42,9 +42,7 @@ void GrantRenewal::RenewIfOutdated() {
   if (is_active_()) StartRenewal(kNormalInterval);
 }
 
-void GrantRenewal::RequestRenewal(bool is_urgent) {
-  StartRenewal(is_urgent ? kUrgentInterval : kNormalInterval);
-}
+void GrantRenewal::RequestRenewal(bool is_urgent) { StartRenewal(is_urgent ? kUrgentInterval : kNormalInterval); }
 
 void GrantRenewal::StartRenewal(Duration min_interval) {
   if (!renew_grant_ || is_running_ || loop_.Now() < completion_time_ + min_interval) return;

@@ -20,11 +20,13 @@ constexpr Duration kDeferralDelay = 350ms;
 Buffer GroupLinks::Link::AllocatePayload(ByteSpan bytes, size_t length) {
   proto::NodeMessage message;
   Buffer destination;
-  if (ParseMessage(bytes, message)) destination = owner.observer_.AllocateSlice(slot, message.slice(), length);
+  if (!owner.is_closed_ && ParseMessage(bytes, message))
+    destination = owner.observer_.AllocateSlice(slot, message.slice(), length);
   return destination.empty() ? Buffer::Allocate(length) : destination;
 }
 
 void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
+  if (owner.is_closed_) return;
   proto::NodeMessage message;
   if (!ParseMessage(bytes, message)) return OnClosed({ErrorCode::kInternal, "malformed message"});
   const TimePoint now = channel->last_receive_time();
@@ -68,6 +70,7 @@ void GroupLinks::Link::CloseChannel() {
 }
 
 void GroupLinks::Link::OnClosed(const Error& error) {
+  if (owner.is_closed_) return channel.reset();
   owner.Disconnect(slot, error.message);
   owner.observer_.OnHealthChanged();
 }
@@ -152,9 +155,10 @@ void GroupLinks::SetSuspended(bool is_suspended) {
   StartTimer();
 }
 
-void GroupLinks::Close() {
+void GroupLinks::Close(bool flushes_output) {
   is_closed_ = true;
   timer_.StartAt(TimePoint::max());
+  if (flushes_output) return;
   for (Link& link : links_) link.channel.reset();
 }
 
@@ -198,6 +202,7 @@ LinkActivity GroupLinks::GetActivity(SlotIndex slot) const {
               link.state >= LinkState::kAnswering && link.channel ? link.channel->last_receive_time() : open_time,
           .payload_byte_count = link.payload_byte_count + partial_length,
           .partial_slice_length = partial_length,
+          .connection_byte_count = link.payload_byte_count + partial_length - link.initial_byte_count,
           .has_answered = link.state >= LinkState::kAnswering && !link.probe_time,
           .is_group_late = link.is_group_late};
 }
@@ -206,6 +211,7 @@ void GroupLinks::OpenLink(Link& link, bool is_reconnection) {
   link.CloseChannel();
   if (link.state != LinkState::kConnecting) link.first_connect_time = runtime_.loop.Now();
   link.state = LinkState::kConnecting;
+  link.initial_byte_count = link.payload_byte_count;
   link.connect_time = runtime_.loop.Now();
   link.backoff.RecordAttempt(runtime_.loop.GenerateRandom());
   link.channel = std::make_unique<Channel>(runtime_.loop, runtime_.transport.Connect(link.address));

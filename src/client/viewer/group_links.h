@@ -17,10 +17,11 @@ namespace stripecast {
 // What a viewer has received from one slot.
 struct LinkActivity {
   TimePoint last_receive_time;
-  size_t payload_byte_count = 0;    // A running total.
-  size_t partial_slice_length = 0;  // The part of it that belongs to an incomplete slice.
-  bool has_answered = false;        // The node has answered the subscription and every probe.
-  bool is_group_late = false;       // See proto::DeliveryNotice.
+  size_t payload_byte_count = 0;     // A running total.
+  size_t partial_slice_length = 0;   // The part of it that belongs to an incomplete slice.
+  size_t connection_byte_count = 0;  // The part of the total that the present connection has carried.
+  bool has_answered = false;         // The node has answered the subscription and every probe.
+  bool is_group_late = false;        // See proto::DeliveryNotice.
 };
 
 // A viewer's connections to the nodes of its group. It follows changes of the slots' holders, reconnects after
@@ -54,8 +55,9 @@ class GroupLinks {
   // While suspended, closed connections are not opened again.
   void SetSuspended(bool is_suspended);
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  // Closes all connections for good.
-  void Close();
+  // Closes all connections for good. With `flushes_output`, each stays open until its node has closed it or the links
+  // are destroyed, so that one which is not established yet still delivers its messages.
+  void Close(bool flushes_output = false);
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // Does nothing if the slot has no connection.
@@ -98,6 +100,7 @@ class GroupLinks {
     RetryBackoff backoff;
     std::optional<TimePoint> probe_time;  // Of the unanswered probe.
     size_t payload_byte_count = 0;        // Without the incomplete slice.
+    size_t initial_byte_count = 0;        // When the connection was opened.
     bool is_fenced = false;               // Applies while probe_time is set.
     bool is_group_late = false;
     SlotMask suspected_slots = 0;   // As this node reports them.

@@ -126,6 +126,9 @@ TransferEvidence HedgeController::CollectEvidence(const Round& round, const Expe
   if (byte_count > 0) {
     evidence.sender_time = FromSeconds(ToSeconds(now - round.start_time) * static_cast<double>(unit.missing_length) /
                                        static_cast<double>(byte_count));
+    // Its rate doubles with each round trip, and another sender's connection would be no faster.
+    if (session_.predictor.IsInSlowStart(sender, now))
+      evidence.sender_time = std::min(evidence.sender_time, unit.downlink_time);
   }
   return evidence;
 }

@@ -80,7 +80,8 @@ std::optional<Duration> StartupController::RequestUnits(UnitIndex end_unit) {
   const proto::Schedule& schedule = session_.state.schedule();
   while (schedule.is_ramping_up() && schedule.startup_end_unit() < end_unit) {
     // The request is early by about the time that its first byte takes.
-    Duration delay = -session_.predictor.GetProbeTimeout() / 2;
+    Duration delay =
+        -session_.predictor.GetProbeTimeout() / 2 - session_.predictor.GetRampUpTime(schedule.startup_end_unit());
     for (const MissingUnit& unit : session_.predictor.ListMissingUnits(session_.loop.Now())) {
       if (unit.index < schedule.startup_end_unit()) delay += unit.max_transfer_time;
     }

@@ -75,9 +75,11 @@ void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
 void StreamSessionImpl::Close() {
   if (links_.is_closed()) return lifetime_.Reset();
   state_.SetPlayback(state_.GetPlayhead(loop_.Now()), proto::Schedule::CLOSED, loop_.Now());
+  const bool is_opening = GetTimeline().unit_count() == 0;
+  if (is_opening) links_.OpenDeferredLinks();
   reporter_.QueueForAll();
   reporter_.Flush();
-  links_.Close();
+  links_.Close(/*flushes_output=*/is_opening);
 }
 
 proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
@@ -191,6 +193,7 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   if (!assembler_.FinishSlice(slot, slice, payload.size(), loop_.Now())) {
     return observer_.OnBytesDiscarded(slice.unit(), payload.size(), /*is_corrupt=*/false);
   }
+  predictor_.RecordSlice(slot, slice.offset() + payload.size(), loop_.Now());
   if (!assembler_.HasArrived(slice.unit())) return;
   predictor_.EndTransfer(slot, loop_.Now());
   state_.SetDownlinkRate(predictor_.GetDownlinkRate());

@@ -26,7 +26,8 @@ void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& pla
 void UnitRequester::AbortSlowTransfer(UnitIndex unit, SlotIndex sender) {
   const std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(session_.loop.Now());
   const auto missing = std::ranges::find(units, unit, &MissingUnit::index);
-  if (missing == units.end() || missing->transfer_time <= session_.predictor.GetProbeTimeout() ||
+  if (missing == units.end() ||
+      missing->transfer_time <= session_.predictor.GetProbeTimeout() + session_.predictor.GetSlowStartLoss() ||
       session_.predictor.GetDownlinkRate() == 0) {
     return;
   }
@@ -46,7 +47,8 @@ void UnitRequester::PostponeNextRelease() {
   const std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(now);
   const auto next = std::ranges::find_if(units, [](const MissingUnit& unit) { return unit.time_to_release > 0s; });
   if (next == units.end()) return;
-  const Duration delay = ComputeReleaseDelay(units, next - units.begin());
+  const Duration delay =
+      ComputeReleaseDelay(units, next - units.begin()) - session_.predictor.GetRampUpTime(next->index);
   if (delay < next->time_to_release + kMinPredictionInterval) return;
   session_.state.PostponeRelease(next->index, session_.state.GetPlayhead(now) + delay);
   session_.reporter.QueueForSlot(session_.state.planner().PlanUnit(next->index).sender);

@@ -108,7 +108,10 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   StreamLoad load = ComputeStreamLoad(resources.group_size, candidate.profile);
   load.Add(table_.load(), 1);
   load.Add(saved_load, -1);
-  if (const LoadShare share = ComputeLoadShare(resources, load); share.value > 1) return share.resource;
+  // The peaks of popular replicas are in `backlog_`.
+  const double other_share = std::clamp(other_load_.played_rate / load.played_rate, 0.0, 1.0);
+  const double peak_factor = 1 + (other_share * ComputeExcessShare(resources, load));
+  if (const LoadShare share = ComputeLoadShare(resources, load); share.value * peak_factor > 1) return share.resource;
 
   if (is_popular && replica.duration > Audience::kFillTime &&
       !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(resources))) {

@@ -14,10 +14,6 @@ struct AdmissionOptions {
   double utilization = 0.96;
   // "default", or a baseline without prefix XOR and mirrors: "full_chain", "fixed_collector" or "rotating_collector".
   std::string reconstruction = "default";
-  // Lets a viewer on a fast path use the unit after a lost one, which admits about 5% more viewers. It is off because a
-  // reconstructed unit then has 2 s of slack instead of 4 s. Turn it on where links are the limit and the servers' CPUs
-  // have headroom. See journal/look-ahead.md.
-  bool look_ahead = false;
   Duration reconnect_grace = 30s;  // How long a stream without a connection keeps its reservation.
   Duration max_pause = 30min;      // Likewise for a paused stream.
 
@@ -29,7 +25,6 @@ struct AdmissionOptions {
     visit("utilization", utilization, 0.2, 1.0);
     visit("reconstruction", reconstruction,
           std::array{"default", "full_chain", "fixed_collector", "rotating_collector"});
-    visit("look_ahead", look_ahead);
     visit("reconnect_grace_s", reconnect_grace);
     visit("max_pause_s", max_pause);
   }

@@ -126,6 +126,12 @@ LoadShare ComputeLoadShare(const GroupResources& resources, const StreamLoad& lo
   return std::ranges::max(kNodeResources | std::views::transform(compute_share), {}, &LoadShare::value);
 }
 
+double ComputeExcessShare(const GroupResources& resources, const StreamLoad& load) {
+  const double margin = kBitrateDeviationCount * std::sqrt(std::max(load.stripe_variance, 0.0));
+  return resources.excess_rate > margin && load.played_rate > 0 ? (resources.excess_rate - margin) / load.played_rate
+                                                                : 0;
+}
+
 double ComputeNodeShare(const GroupResources& resources, const StreamLoad& load) {
   const auto compute_share = [&](Resource resource) { return ComputeSustainedShare(resources, resource, load); };
   return std::ranges::max(kNodeResources | std::views::transform(compute_share));

@@ -17,7 +17,8 @@ struct GroupResources {
   double cache_bytes = 0;         // For kept reconstructions.
   double cpu_mbit = 0;            // What a node sends with all of its CPU time; 0 if that is not known.
   double cpu_stream_mbit = 0;     // The traffic that takes as much CPU time as one stream's control messages.
-  double discard_rate = 0;        // The bits per second that the group sends for units that seeks and closes discard.
+  double excess_rate = 0;   // The bits per second by which its streams will exceed their mean bitrates at their peak.
+  double discard_rate = 0;  // The bits per second that the group sends for units that seeks and closes discard.
 };
 
 struct StreamProfile {
@@ -59,6 +60,10 @@ struct LoadShare {
 
 // Returns the share of the group's tightest limit that `load` takes, margins included.
 LoadShare ComputeLoadShare(const GroupResources& resources, const StreamLoad& load);
+
+// Returns the share of its mean rate by which `load` will exceed the margin for bitrates, which assumes that streams
+// are at independent positions.
+double ComputeExcessShare(const GroupResources& resources, const StreamLoad& load);
 
 // Returns the share of a survivor's time that `load` may take for minutes.
 double ComputeNodeShare(const GroupResources& resources, const StreamLoad& load);

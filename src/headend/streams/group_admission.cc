@@ -67,10 +67,15 @@ GroupResources GroupAdmission::GetResources() const {
     resources.disk_mib_s = std::min(resources.disk_mib_s, slot.properties.disk_mib_s());
     resources.cache_bytes = std::min(resources.cache_bytes, slot.properties.cache_mib() * 0x1p20);
   }
+  for (SlotIndex slot = 0; slot < view.slots.size(); ++slot) {
+    if (HasSlot(view.GetFaultySlots(), slot)) continue;
+    resources.excess_rate = std::max(resources.excess_rate, 1e6 * view.slots[slot].status.delivery().excess_mbit());
+  }
   return resources;
 }
 
 void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done) {
+  record.mutable_ticket()->clear_has_look_ahead();  // A record of 0.2.0 may have it.
   proto::Ticket ticket = SelectGroup(record.ticket(), group_);
   const ReplicaId replica_id{ticket.replica_id()};
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);

@@ -150,7 +150,6 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,
   }
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
-  ticket.set_has_look_ahead(ticket.has_prefix_xor() && context_.options.look_ahead);
   ticket.set_admission_unix_us(context_.loop.GetWallTime().time_since_epoch() / 1us);
 
   auto candidates = ListCandidateTickets(*title, ticket, std::bind_front(&StreamRouter::GetLoadScore, this));

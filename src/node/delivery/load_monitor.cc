@@ -20,6 +20,9 @@ constexpr Duration kMaxShortfallSlack = 2s;
 constexpr double kShortfallSlackGrowth = 0.15;
 // A shortfall can be measured only while work is waiting, so it is assumed to last this much longer.
 constexpr Duration kShortfallDuration = 3s;
+// Seek loops fill any node, at a cost that looks like a shortfall. It closes no admission while reserved work takes
+// less than this share of the measured rate.
+constexpr double kMaxUnaffectedShare = 0.5;
 // A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
 constexpr Duration kSecondUnitLeadTime = 2s;
 // A longer backlog may, on another node or after a failover, age until such a unit no longer overtakes it.
@@ -93,7 +96,12 @@ void LoadMonitor::Update() {
   }
 
   if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s) empty_queue_time_ = now;
-  if (group_load_.is_short_of_capacity && std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
+  if (GetBacklog(WorkClass::kExcess) > 0s) excess_time_ = now;
+  const bool has_room = now < excess_time_ + kShortfallDuration &&
+                        reserved_bytes_per_second_ < kMaxUnaffectedShare * load.capacity_share() *
+                                                         data_path_.disk_scheduler().max_bytes_per_second();
+  if (group_load_.is_short_of_capacity && !has_room &&
+      std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
     spdlog::warn("this node's group sends less than its configured rate, and admits no new viewers");
   }
   on_measured_(load);
@@ -107,6 +115,9 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
   const double seconds = ToSeconds(now - std::exchange(update_time_, now));
   // An average over about a second.
   egress_bytes_per_second_ = std::lerp(egress_bytes_per_second_, sent_bytes / seconds, std::min(seconds, 1.0));
+  const double reserved_bytes =
+      egress.reserved_byte_count() - std::exchange(reserved_byte_count_, egress.reserved_byte_count());
+  reserved_bytes_per_second_ = std::lerp(reserved_bytes_per_second_, reserved_bytes / seconds, std::min(seconds, 1.0));
   proto::NodeLoad load;
   load.set_egress_bytes_per_second(static_cast<float>(egress_bytes_per_second_));
   load.set_capacity_share(static_cast<float>(disk.GetCapacityShare()));

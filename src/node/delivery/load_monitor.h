@@ -43,6 +43,9 @@ class LoadMonitor {
   double sent_byte_count_ = 0;                 // At update_time_.
   TimePoint empty_queue_time_ = update_time_;  // When no start, seek or stalled stream was last waiting.
   double egress_bytes_per_second_ = 0;
+  double reserved_byte_count_ = 0;  // At update_time_.
+  double reserved_bytes_per_second_ = 0;
+  TimePoint excess_time_ = TimePoint::min();  // When work beyond a reservation was last waiting.
   TimePoint shortfall_end_time_;
   TimePoint shedding_start_time_;
   std::optional<TimePoint> shedding_time_;

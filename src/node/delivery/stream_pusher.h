@@ -18,6 +18,8 @@ class StreamPusher {
   // Measures whether `length` bytes, which the caller sends at once, reach the viewer.
   void RecordProbe(size_t length) { flow_.RecordProbe(length); }
 
+  [[nodiscard]] const ReplicaLayout& replica() const { return *stream_.replica; }
+  [[nodiscard]] const proto::Schedule& schedule() const { return schedule_.schedule(); }
   [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
   // When the viewer reported its present stall; TimePoint::max() if it has not stalled.
   [[nodiscard]] TimePoint stall_time() const { return stall_time_; }

@@ -54,6 +54,11 @@ void Subscription::Reject(const Error& error) {
   End();
 }
 
+void Subscription::AddToForecast(ExcessForecast& forecast) const {
+  if (!pusher_ || pusher_->schedule().generation() == 0) return;
+  forecast.AddStream(pusher_->replica().manifest, pusher_->replica().bytes_per_second, pusher_->schedule().next_unit());
+}
+
 void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
   const TimePoint now = channel_.last_receive_time();
   context_.data_path.egress().RecordControlPacket(now);
@@ -168,7 +173,14 @@ void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
   if (message.has_experience()) context_.experience_inbox.AddReport(ticket_, message.experience());
   const proto::Schedule& schedule = message.schedule();
   if (message.has_position() && message.position().unit() < pusher_->timeline().unit_count()) RecordPosition(message);
-  if (schedule.state() == proto::Schedule::CLOSED) return End();
+  if (schedule.state() == proto::Schedule::CLOSED) {
+    if (!message.has_position()) {  // The viewer has closed before it had the timeline.
+      proto::ViewerMessage report = message;
+      PositionVersion().ToProto(*report.mutable_position()->mutable_version());  // It keeps the stored position.
+      RecordPosition(report);
+    }
+    return End();
+  }
   if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
 
   const uint32_t available_level = GetAvailableMirrorLevel();

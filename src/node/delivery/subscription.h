@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "node/delivery/excess_forecast.h"
 #include "node/delivery/stream_pusher.h"
 
 namespace stripecast {
@@ -29,6 +30,7 @@ class Subscription final : private Channel::Handler {
   void Notify(const proto::NodeMessage& message, bool is_probe);
   // Tells the viewer why, and ends the subscription.
   void Reject(const Error& error);
+  void AddToForecast(ExcessForecast& forecast) const;
 
   [[nodiscard]] uint32_t session_index() const { return request_.session_index(); }
   [[nodiscard]] bool IsStalledSince(TimePoint time) const { return pusher_ && pusher_->stall_time() <= time; }

@@ -5,6 +5,10 @@
 namespace stripecast {
 namespace {
 
+// The forecast takes about a microsecond for each viewer.
+constexpr Duration kMinExcessInterval = 300ms;
+constexpr Duration kExcessIntervalPerViewer = 500us;
+
 std::pair<StreamId, uint32_t> GetSessionKey(const Subscription& subscription) {
   return {StreamId{subscription.ticket().stream_id()}, subscription.session_index()};
 }
@@ -14,16 +18,13 @@ std::pair<StreamId, uint32_t> GetSessionKey(const Subscription& subscription) {
 ViewerService::ViewerService(const NodeContext& context, Membership& membership, ReplicaStore& store,
                              PositionService& positions, DataPath& data_path)
     : load_monitor_(context.runtime.loop, membership, data_path,
-                    [this](const proto::NodeLoad& load) {
-                      health_monitor_.Update(load);
-                      statistics_.TakeSample();
-                      if (view_message_.view().active_key_id() != context_.node.keys.active_key_id) AnnounceView();
-                    }),
+                    [this](const proto::NodeLoad& load) { HandleLoad(load); }),
       experience_inbox_(context),
       health_monitor_(context, membership, store, data_path,
                       {.probe_viewers = [this] { AnnounceView(/*is_probe=*/true); },
                        .on_partitioned = [this] { RejectAll("this node reaches no viewer"); }}),
       statistics_(context.runtime, data_path),
+      upload_limiter_(data_path.egress().max_bytes_per_second(), context.runtime.loop.Now()),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
       context_{context,           membership,      store,       positions,     data_path,        load_monitor_,
                experience_inbox_, health_monitor_, statistics_, reservations_, session_budgets_, reconstructions_},
@@ -50,8 +51,27 @@ proto::DeliveryStatus ViewerService::GetStatus() const {
   proto::DeliveryStatus status;
   statistics_.FillStatus(status);
   status.set_has_startup_backlog(load_monitor_.HasStartupBacklog() || HasShedViewer());
+  status.set_excess_mbit(8e-6 * excess_bytes_per_second_);
   status.set_subscription_count(attached_subscriptions_.size());
   return status;
+}
+
+void ViewerService::HandleLoad(const proto::NodeLoad& load) {
+  health_monitor_.Update(load);
+  statistics_.TakeSample();
+  if (view_message_.view().active_key_id() != context_.node.keys.active_key_id) AnnounceView();
+  const TimePoint now = context_.node.runtime.loop.Now();
+  context_.node.rpc_server.SetPayloadRate(
+      upload_limiter_.UpdateLimit(context_.data_path.egress().reserved_byte_count(), now));
+  if (now < excess_update_time_) return;
+  excess_update_time_ = now + kMinExcessInterval + (kExcessIntervalPerViewer * std::ssize(subscriptions_));
+  excess_bytes_per_second_ = ForecastExcessRate();
+}
+
+double ViewerService::ForecastExcessRate() const {
+  ExcessForecast forecast;
+  for (const auto& [id, subscription] : subscriptions_) subscription.AddToForecast(forecast);
+  return forecast.GetMaxBytesPerSecond();
 }
 
 bool ViewerService::HasShedViewer() const {

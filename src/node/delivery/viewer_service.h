@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/delivery/subscription.h"
+#include "node/delivery/upload_limiter.h"
 
 namespace stripecast {
 
@@ -24,6 +25,9 @@ class ViewerService final : private Subscription::Owner {
  private:
   Result<> ClaimStream(Subscription& subscription) override;
   void OnEnded(Subscription& subscription) override;
+  void HandleLoad(const proto::NodeLoad& load);
+  // See proto::DeliveryStatus::excess_mbit.
+  [[nodiscard]] double ForecastExcessRate() const;
   // Returns whether a viewer that the group has shed is still stalled.
   [[nodiscard]] bool HasShedViewer() const;
   void RejectAll(const std::string& reason);
@@ -37,6 +41,7 @@ class ViewerService final : private Subscription::Owner {
   ExperienceInbox experience_inbox_;
   HealthMonitor health_monitor_;
   DeliveryStatistics statistics_;
+  UploadLimiter upload_limiter_;
   StreamBudgets reservations_;
   SessionBudgets session_budgets_;
   ReconstructionCache reconstructions_;
@@ -47,6 +52,8 @@ class ViewerService final : private Subscription::Owner {
   std::optional<SlotIndex> slot_;
   std::string announced_config_;  // Serialized.
   proto::NodeMessage view_message_;
+  double excess_bytes_per_second_ = 0;
+  TimePoint excess_update_time_;
   bool is_probing_ = false;  // Applies to the current broadcast.
   std::optional<Task<>> broadcast_;
   prometheus::Gauge& subscription_count_;

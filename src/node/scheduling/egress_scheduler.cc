@@ -176,6 +176,7 @@ void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
   if (options.flow != nullptr) length = std::min(length, options.flow->window_.GetLength() / 2);
   RecordWrite(options.flow, length, now);
   queue_.RecordService(transfer, length, now);
+  if (transfer.priority.work_class < WorkClass::kExcess) reserved_byte_count_ += static_cast<double>(length);
   sent_bytes_.Increment(static_cast<double>(length));
   if (length == transfer.remaining_bytes) queue_.Remove(transfer);
   queue_.SetRemainingBytes(transfer, transfer.remaining_bytes - length);

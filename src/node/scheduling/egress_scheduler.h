@@ -121,6 +121,8 @@ class EgressScheduler {
 
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
+  // Of the units and partial XORs within streams' reservations.
+  [[nodiscard]] double reserved_byte_count() const { return reserved_byte_count_; }
   // Of retransmissions and probes at the link's full rate.
   [[nodiscard]] double overhead_byte_count() const { return overhead_byte_count_; }
   [[nodiscard]] TimePoint last_viewer_delivery_time() const { return last_viewer_delivery_time_; }
@@ -155,6 +157,7 @@ class EgressScheduler {
   Callback<> on_progress_ = [] {};
   Callback<> probe_peers_ = [] {};
   bool is_send_pending_ = false;
+  double reserved_byte_count_ = 0;
   double overhead_byte_count_ = 0;
   TimePoint last_viewer_delivery_time_;
   int stalled_flow_count_ = 0;

@@ -13,8 +13,8 @@ namespace stripecast {
 // Decides which job may use a link or a disk next.
 //
 // The classes are served in the order of WorkClass, with one exception: while all scheduled jobs, served back to back,
-// would still finish `slack_guard` before their deadlines, startup jobs go first, and then rebuild up to its reserved
-// share. Deferred jobs run oldest admission first, and all others earliest deadline first.
+// would still finish `slack_guard` before their deadlines, rebuild goes first up to its reserved share, and then
+// startup jobs. Deferred jobs run oldest admission first, and all others earliest deadline first.
 //
 // Scheduled bytes are also summed in bins of deadlines, so no method but the two for the cutoff visits every job.
 // Not thread-safe.

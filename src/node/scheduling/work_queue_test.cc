@@ -39,6 +39,20 @@ TEST_F(WorkQueueTest, StartupGoesFirstOnlyWhileTheWholeBacklogKeepsItsSlack) {
   EXPECT_EQ(queue_.SelectJob(kNow), &first);
 }
 
+TEST_F(WorkQueueTest, SeeksDoNotTakeTheRebuildsShare) {
+  WorkQueue::Job startup{{WorkClass::kStartup, kNow}, 10};
+  WorkQueue::Job rebuild{{WorkClass::kRebuild, kNow}, 10};
+  queue_.Insert(startup);
+  queue_.Insert(rebuild);
+  int rebuild_count = 0;
+  for (TimePoint now = kNow; now < kNow + 100s; now += 10ms) {
+    const WorkQueue::Job* job = queue_.SelectJob(now);
+    queue_.RecordService(*job, 10, now);
+    rebuild_count += job == &rebuild ? 1 : 0;
+  }
+  EXPECT_NEAR(rebuild_count, 900, 10);
+}
+
 TEST_F(WorkQueueTest, SetPriorityReordersAQueuedJobAndQueuesNoOther) {
   WorkQueue::Job overdue{{WorkClass::kScheduled, kNow - 1s}, 10};
   WorkQueue::Job urgent{{WorkClass::kScheduled, kNow + 1s}, 10};

@@ -110,6 +110,18 @@ TEST_F(ContinuityTest, LongFramesPlayOnASufficientDownlinkThroughAPauseOfTheView
   for (const Player& player : players_) EXPECT_EQ(player.events.discarded_byte_count, 0);
 }
 
+TEST_F(ContinuityTest, SlowStartsOnALongPathAreNoSlowDownlink) {
+  SaveTitle(std::vector<size_t>(20, 1'000'000), 2s);
+  for (const Duration round_trip : {200ms, 300ms, 350ms}) {
+    SimulatedHost& host = StartPlayer().process.host();
+    host.network_delay = round_trip / 2;
+    host.receive_window = 4 << 20;
+  }
+  world_.RunFor(35s);
+  ExpectContinuity(12);
+  for (const Player& player : players_) EXPECT_EQ(player.events.hedge_count, 0);
+}
+
 TEST_F(ContinuityTest, FailoverAfterAKeyRotationNeedsNoHeadend) {
   SaveTitle(std::vector<size_t>(60, 10'000), 2s);
   StartPlayer();

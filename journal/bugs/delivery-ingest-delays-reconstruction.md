@@ -1,0 +1,14 @@
+# core-10: An ordinary ingest fills the nodes' inbound links, so one faulty node stalls viewers
+
+**Found by** independent model-run tests of the core and of the operator's tools (operator-2).
+
+**Cause.** Nothing scheduled a node's inbound link, so partial XORs and probes competed with uploads on equal terms.
+
+**Fix.** A node reads the payloads of RPC requests in paced turns, and TCP slows their senders. The limit is 85% of the link less the node's
+traffic to streams, and at least 20%. A paced connection gets keepalives, because the client's pings wait behind its payloads.
+
+**Not covered.** Copies between groups arrive as replies, and are paced only by their sources.
+
+**Cost.** An ingest into a full group runs at a fifth of the link. A group whose streams take under 3% of its links has no limit.
+
+**Tests.** `RpcTest.PacesPayloadsWithoutTimingOut`, `ingest_delays_reconstruction.py` and `ingest_stalls_viewers_with_one_faulty_node.py`, one run each.
