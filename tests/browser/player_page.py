@@ -20,6 +20,7 @@ TWO_TONES = (
 MONITOR_SCRIPT = """
 window.monitor = {stalls: [], maxBuffer: 0};
 let isPlaying = false;
+video.addEventListener("loadedmetadata", () => { monitor.initialTime = video.currentTime; });
 video.addEventListener("playing", () => { isPlaying = true; });
 video.addEventListener("seeking", () => { isPlaying = false; });
 video.addEventListener("waiting", () => { if (isPlaying && !video.seeking) monitor.stalls.push(video.currentTime); });
@@ -56,6 +57,10 @@ class PlayerPage:
 
     def wait_for(self, condition: str) -> None:
         wait_until(lambda: self.evaluate_script(condition), condition, timeout_s=40)
+
+    def get_start_position_s(self) -> float:
+        """After a seek that precedes the metadata, Chromium counts the media before its target as played."""
+        return self.evaluate_script("video.played.start(0) || Math.min(monitor.initialTime, video.currentTime)")
 
     def select_option(self, menu_id: str, label: str) -> None:
         Select(self.browser.find_element(By.ID, menu_id)).select_by_visible_text(label)

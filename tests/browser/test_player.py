@@ -55,7 +55,7 @@ def test_resumes_after_a_headend_restart(
     browser.get("about:blank")
     cluster.up()
     page = PlayerPage(browser, cluster, engine)
-    assert stop_position_s - 2.1 < page.evaluate_script("video.played.start(0)") <= stop_position_s
+    assert stop_position_s - 2.1 < page.get_start_position_s() <= stop_position_s
 
 
 @pytest.mark.parametrize("engine", ["hls", "dash"])

@@ -26,7 +26,7 @@ def test_continues_after_an_outage(cluster: LocalCluster, browser: WebDriver, ma
     stall_position_s = page.evaluate_script("video.currentTime")
     cluster.up()
     page.wait_for(f"video.currentTime > {stall_position_s + 3} && messages.innerText === ''")
-    assert page.evaluate_script("video.played.start(0)") == pytest.approx(stall_position_s, abs=0.5)
+    assert page.get_start_position_s() == pytest.approx(stall_position_s, abs=0.5)
 
 
 def test_failed_and_repeated_clicks_keep_one_playback(
@@ -79,7 +79,7 @@ def test_old_tab_does_not_overwrite_a_newer_position(
     page.wait_for_message("It was resumed in another tab")
     page.click_action("Try again")
     page.wait_for("video.played.length > 0")
-    assert 38 <= page.evaluate_script("video.played.start(0)") <= 40.5
+    assert 38 <= page.get_start_position_s() <= 40.5
 
 
 def test_reports_a_stall_with_its_position(

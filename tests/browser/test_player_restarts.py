@@ -99,7 +99,7 @@ def test_resume_follows_a_rewind_that_no_gateway_has_received(
     page.wait_for("titles.innerText.includes('resume at 0:10')")
     browser.get("about:blank")
     cluster.up()
-    assert 8 <= PlayerPage(browser, cluster, "hls").evaluate_script("video.played.start(0)") <= 10.1
+    assert 8 <= PlayerPage(browser, cluster, "hls").get_start_position_s() <= 10.1
 
 
 def test_page_of_a_revoked_stream_does_not_ask_for_a_new_link(

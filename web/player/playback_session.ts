@@ -9,6 +9,8 @@ import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
 import { MessageBox } from "./message_box.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
+/** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
+const MAX_PENDING_PERIODIC_REPORTS = 2;
 const MAX_SEGMENT_SECONDS = 12;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
@@ -34,6 +36,7 @@ export class PlaybackSession {
   private isPaused = false;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
+  private pendingReportCount = 0;
   private acknowledgedReportNumber = 0;
   private hasLastReportFailed = false;
   /** The buffer may hold media of earlier choices up to this position. */
@@ -72,6 +75,11 @@ export class PlaybackSession {
     addListener(this.video.textTracks, ["change"], () => this.renderMenus());
     addListener(this.video, ["error"], () => void this.recoverFrom(this.video.error));
     this.video.addEventListener("keydown", (event) => this.deferSeek(event), { signal, capture: true });
+    // A double tap before the first frame would seek relative to time 0.
+    const cancelEarlyTap = (event: Event): void => {
+      if (this.getMenus === null) event.preventDefault();
+    };
+    this.video.addEventListener("touchend", cancelEarlyTap, { signal, capture: true });
     addListener(this.format, ["change"], () => this.restartEngine());
     addListener(window, ["pagehide"], () => this.reportState("stopped"));
     for (const id of MENU_IDS) {
@@ -134,7 +142,9 @@ export class PlaybackSession {
 
   private handleTick(): void {
     this.readVideoState();
-    if (!this.isPaused || this.hasLastReportFailed) this.reportState();
+    const needsReport = !this.isPaused || this.hasLastReportFailed;
+    const mayReport = this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS || this.getState() !== this.reportedState;
+    if (needsReport && mayReport) this.reportState();
     if (this.isPaused) return;
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
@@ -232,7 +242,9 @@ export class PlaybackSession {
       this.storedSeconds = positionSeconds;
       if (isRewind && !this.lifetime.signal.aborted) this.saveEntry();
     };
-    reportPosition(playback, positionSeconds, state).then(handleAcknowledgement, (error: unknown) => {
+    ++this.pendingReportCount;
+    const report = reportPosition(playback, positionSeconds, state).finally(() => --this.pendingReportCount);
+    report.then(handleAcknowledgement, (error: unknown) => {
       // A paused player sends no later report that would replace this one.
       if (reportNumber === this.reportCount) this.hasLastReportFailed = isTransient(error);
       // The page's own resume ends its previous playback too. A recovery finds any other cause itself.

@@ -16,6 +16,8 @@ constexpr Duration kPausedPlayerTimeout = 30min;
 constexpr Duration kPositionTimeout = 2s;
 // Sessions that wait for a renewal do not report a revocation, so the playback looks its stream up at this interval.
 constexpr Duration kFenceCheckInterval = 3s;
+// A load balancer takes a much longer wait for a failure of the gateway.
+constexpr Duration kWaiterTimeout = 25s;
 constexpr size_t kMaxWaiterCount = 64;
 
 template <typename T>
@@ -64,6 +66,7 @@ void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<Presenta
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
+  if (open_waiters_.empty()) open_wait_start_time_ = loop_.Now();
   AddWaiter(open_waiters_, std::move(done));
   if (!reservation_) TakeOverStream(options);
 }
@@ -269,10 +272,25 @@ void Playback::CheckTimeouts(TimePoint now) {
     if (!connection_->position_waiters.empty() && now >= connection_->position_deadline) OnRenewalNeeded();
     DisconnectIfFenced();
   }
+  FailOverdueWaiters(now);
   if (!experience_) return;
   if (reservation_) return experience_->ExportMetrics();
   experience_->LogRecord(/*is_closed=*/HasState(PlayerState::kStopped));
   experience_.reset();
+}
+
+void Playback::FailOverdueWaiters(TimePoint now) {
+  const auto make_error = [] {
+    return MakeRetryable(MakeError(ErrorCode::kUnavailable, "the stream's nodes have not answered within {} s",
+                                   ToSeconds(kWaiterTimeout)));
+  };
+  if (!open_waiters_.empty() && now >= open_wait_start_time_ + kWaiterTimeout) {
+    for (auto& waiter : std::exchange(open_waiters_, {})) waiter(make_error());
+  }
+  if (!connection_ || connection_->position_waiters.empty()) return;
+  if (now < connection_->position_deadline - kPositionTimeout + kWaiterTimeout) return;
+  connection_->progress = {};  // The next report must wait for a quorum too.
+  for (auto& waiter : std::exchange(connection_->position_waiters, {})) waiter(make_error());
 }
 
 void Playback::CloseStream() {

@@ -61,6 +61,7 @@ class Playback final : private SessionPool::Observer {
   // While a renewal is needed and the player is idle: disconnects if the stream has a later ticket or no reservation.
   // Unlike a renewal, this reserves nothing.
   void DisconnectIfFenced();
+  void FailOverdueWaiters(TimePoint now);
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
   void StorePosition(Callback<Retryable<>> done);
@@ -98,6 +99,7 @@ class Playback final : private SessionPool::Observer {
   std::optional<GatewayReservation> reservation_;
   std::unique_ptr<Connection> connection_;
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
+  TimePoint open_wait_start_time_;
   std::optional<PlayerReport> latest_report_;
   bool has_requested_segment_ = false;
   bool was_paused_at_takeover_ = false;
