@@ -385,7 +385,7 @@ class LocalCluster:
         wait_until(lambda: not any(map(self.get_process_id, names)), 10, f"exit of {names}", 0.005)
         time.sleep(0.05)
 
-    def start_processes(self, *names):
+    def start_processes(self, *names, prefix=()):
         """Returns when each process holds its lock file or has exited."""
         first_child_index = len(self.children)
         launcher = (
@@ -403,7 +403,7 @@ class LocalCluster:
             with open(self.directory / f"logs/{name}.log", "a") as log_file:
                 self.children.append(
                     subprocess.Popen(
-                        [sys.executable, "-S", "-c", launcher, f"{name}.lock", *command],
+                        [sys.executable, "-S", "-c", launcher, f"{name}.lock", *prefix, *command],
                         cwd=self.directory / "run",
                         stdin=subprocess.DEVNULL,
                         stdout=log_file,
