@@ -195,6 +195,7 @@ paths:
               properties:
                 resume_epoch: {type: integer}
                 is_takeover: {type: boolean, default: false, description: Makes the nodes reject the viewer's earlier tickets.}
+                link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
                 needs_new_replicas:
                   type: boolean
                   default: false

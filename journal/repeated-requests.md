@@ -6,7 +6,7 @@ What makes a late or repeated execution of each mutating request harmless. Tests
 | Request | Guard | Test |
 |---|---|---|
 | `POST /v1/streams` | Streams of one `admission_id` count as one, and `age_ms` fixes their start. Without the id or a key, a client's own repetition is another stream | `ADelayedAttemptOfAnAdmissionRevokesNoViewer`, `gateway/aborted_start_evicts_retry.py` |
-| The same, with a key | One stream id; a reserved stream keeps its epoch, and the same `admission_id` starts no new viewer | `ConcurrentAndLaterRepetitionsOfAKeyGetOneStream` |
+| The same, with a key | One stream id; the same `admission_id` changes nothing. Without it, a playing viewer has to renew its ticket | `ConcurrentAndLaterRepetitionsOfAKeyGetOneStream` |
 | `POST .../resume` | `client_id`, `sequence` and `viewer_epoch`. Without them, each arrival evicts, as documented | `DelayedResumeDoesNotEvictALaterViewerAfterAChangeOfOwner` |
 | `POST .../renew` | Refused after another viewer's resume. It keeps the start and the position's version. A late one can reserve a stopped stream again for 30 s | `ReservationLapsesAfterTheGraceAndRenewalIsRepeatable`, `streams/takeover_reorders_stream_limit.py` |
 | `DELETE /v1/streams/{id}`, `DELETE /v1/urls/{id}` | Final, and ids are not reused | `RevocationReachesANodeThatMissedIt` |
@@ -17,4 +17,4 @@ What makes a late or repeated execution of each mutating request harmless. Tests
 | A check of `max_streams` | Takes the limit and the order from the stored streams | `leads/old_stream_limit_revokes_new_streams.py` |
 | `WriteStreams` | The owner's term, and a merge that does not depend on order | `DeposedOwnerIssuesNoTicket`, `LatestVersionWinsInEveryMergeOrder` |
 | `ImportStreams` | The same merge | `StreamMovesBetweenGroupsAndOutlivesItsHomeGroup` |
-| A viewer's report | Epoch, generation and sequence; a second holder of an epoch has an offset | `AViewerThatRestartsFromASecondGrantOfOneEpochStoresItsPositions` |
+| A viewer's report | Epoch, generation and sequence; each process of a repeated key has its own epoch | `EachProcessOfARepeatedKeyStoresItsPositions` |

@@ -6,14 +6,16 @@
 
 **Cause.** The second viewer got the same epoch and numbered its reports from 0.
 
-**Fix.** A second grant of an epoch that has reports carries a `generation_offset` above them, which nodes add to its
-holder's reports. That covers repeated keys, repeated resumes and renewals, and changes no stored state, so a delayed
-repetition still evicts nobody.
+**Fix.** A repetition with another `admission_id`, or none, gets a new epoch once the stream has reports. It is a
+takeover, not a resume, so the earlier process is not evicted: it renews, and gets an epoch of its own.
 
-**Rejected or left.** A new epoch for each repetition would let a delayed one fence the real viewer.
+**Rejected or left.** The first fix put an offset for the generation in the ticket. An independent model-run test and a
+simulator seed showed that it lost positions: a renewed ticket reaches only the nodes that the viewer reconnects to
+(accounts-3), and a second process outranked the first for good (accounts-9). A new process that starts from a renewal
+must set `is_takeover`.
 
-**Cost.** A ticket field.
+**Cost.** A delayed repetition without an `admission_id` makes the viewer reconnect.
 
 **Test.** `tests/reproductions/streams/repeated_admission_loses_position.py` fails on 0.2.0 and passed with the fix.
-Also `StreamServiceTest.AViewerThatRestartsFromASecondGrantOfOneEpochStoresItsPositions`, which passed with the fix and
-were not run on 0.2.0's logic.
+Also `StreamServiceTest.EachProcessOfARepeatedKeyStoresItsPositions`, which passed with the fix and were not run on
+0.2.0's logic.

@@ -113,7 +113,8 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
   Json body = {{"resume_epoch", resume_epoch},
                {"is_takeover", true},
                {"is_stopping", options.is_stopping},
-               {"needs_new_replicas", options.needs_new_replicas}};
+               {"needs_new_replicas", options.needs_new_replicas},
+               {"link_signed_unix_ms", options.link_signed_unix_ms}};
   if (options.report_sequence) body["report_sequence"] = *options.report_sequence;
   RequestGrant(client_, GetStreamPath(id) + "/renew", body, std::move(done));
 }

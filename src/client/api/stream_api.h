@@ -44,6 +44,7 @@ struct TakeoverOptions {
   bool is_stopping = false;
   bool needs_new_replicas = false;
   std::optional<uint64_t> report_sequence;
+  int64_t link_signed_unix_ms = 0;
 };
 
 struct Admission : StreamGrant {

@@ -80,6 +80,7 @@ void Playback::TakeOverStream(TakeoverOptions options) {
 }
 
 void Playback::RequestTakeover(TakeoverOptions options) {
+  options.link_signed_unix_ms = GetSigningTime(claims_.link());
   auto handle_admission = lifetime_.Bind([this, options](AdmissionResult admission) {
     // The report that began this takeover is outdated, but other requests have joined it.
     if (!admission && admission.error().code == ErrorCode::kAlreadyExists && options.report_sequence &&

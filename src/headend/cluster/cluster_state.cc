@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/group_config.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -29,12 +30,27 @@ std::vector<const proto::NodeReport*> ClusterState::GetGroupReports(const proto:
   return reports;
 }
 
-bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint now) const {
+int ClusterState::CountReachableSlots(const proto::GroupConfig& config, TimePoint now) const {
   const auto is_direct = [&](const proto::NodeReport* report) {
     const auto& time = nodes.at(NodeId{report->node_id()}).direct_receive_time;
     return time && now - *time < kReportTimeout;
   };
-  return std::ranges::count_if(GetGroupReports(config, now), is_direct) >= GetMajority(config.slots_size());
+  return static_cast<int>(std::ranges::count_if(GetGroupReports(config, now), is_direct));
+}
+
+bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint now) const {
+  return std::cmp_greater_equal(CountReachableSlots(config, now), GetMajority(config.slots_size()));
+}
+
+bool ClusterState::CanServeGroup(const proto::GroupConfig& config, TimePoint now) const {
+  if (!CanReachMajority(config, now)) return false;
+  const uint32_t read_quorum = GetReadQuorum(config.slots_size());
+  if (std::cmp_greater_equal(CountReachableSlots(config, now), read_quorum)) return true;
+  const std::vector<const proto::NodeReport*> reports = GetGroupReports(config, now);
+  uint32_t working_count = 0;
+  for (int slot = 0; slot < config.slots_size(); ++slot)
+    working_count += GetSuspicionDuration(config, slot, reports) == 0s ? 1 : 0;
+  return working_count < read_quorum;
 }
 
 const proto::GroupConfig* ClusterState::FindReportedGroup(const proto::NodeReport& report) const {

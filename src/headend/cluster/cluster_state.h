@@ -39,6 +39,9 @@ struct ClusterState {
                                                                       TimePoint now) const;
   // Returns whether a majority of those holders answers this head-end directly.
   [[nodiscard]] bool CanReachMajority(const proto::GroupConfig& config, TimePoint now) const;
+  [[nodiscard]] int CountReachableSlots(const proto::GroupConfig& config, TimePoint now) const;
+  // Also requires a read quorum, which resumes need, unless the group has too few working nodes for one.
+  [[nodiscard]] bool CanServeGroup(const proto::GroupConfig& config, TimePoint now) const;
   // Returns the recorded group that a node says it belongs to; nullptr for a spare or if etcd has no such group.
   [[nodiscard]] const proto::GroupConfig* FindReportedGroup(const proto::NodeReport& report) const;
 

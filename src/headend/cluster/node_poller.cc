@@ -58,7 +58,7 @@ void NodePoller::RunInterval() {
   auto previous_counts = std::exchange(unreachable_interval_counts_, {});
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     if ((state_.OwnsGroup(*config) || previous_counts.contains(config->group())) &&
-        !state_.CanReachMajority(*config, now)) {
+        !state_.CanServeGroup(*config, now)) {
       unreachable_interval_counts_[config->group()] = previous_counts[config->group()] + 1;
     }
   }

@@ -106,7 +106,7 @@ std::vector<GroupChange> PlanTakeovers(const ClusterState& state, TimePoint now,
                                  ? config->owner().instance_id() != state.self.instance_id()
                                  : is_owner_live &&
                                        IsGroupUnreachable(state.records.headends.at(owner).value, config->group()) &&
-                                       state.CanReachMajority(*config, now);
+                                       state.CanServeGroup(*config, now);
     if (should_take) {
       changes.push_back(TakeGroup(state, *config));
     } else if (!is_owner_live || std::ranges::binary_search(headends, owner)) {

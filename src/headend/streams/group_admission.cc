@@ -203,7 +203,6 @@ void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion do
 void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion done) {
   record.clear_generation();
   record.clear_sequence();
-  record.clear_is_paused();
   quorum_.WriteRecord(record, std::move(done));
 }
 

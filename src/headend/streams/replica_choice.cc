@@ -55,6 +55,13 @@ std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   return indexes;
 }
 
+Duration LimitToCurrentVersion(const proto::TitleRecord& title, Duration position) {
+  const proto::TitleInfo* version = FindCurrentVersion(title);
+  if (version == nullptr) return position;
+  for (const auto& rendition : version->renditions()) position = std::min(position, Duration(rendition.duration_us()));
+  return position;
+}
+
 bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket) {
   const proto::TitleInfo* version = FindCurrentVersion(title);
   return version != nullptr && ticket.title_version() < version->first_version();

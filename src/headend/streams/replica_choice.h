@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/time.h"
 #include "headend/catalog/title_record.h"
 #include "protocol/rendition_info.h"
 #include "protocol/ticket.pb.h"
@@ -12,6 +13,9 @@ namespace stripecast {
 
 // Returns the indexes of the renditions of `version`, from the highest mean bitrate down.
 std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version);
+
+// Returns `position`, or the end of the shortest rendition of the current version of `title` if that is earlier.
+Duration LimitToCurrentVersion(const proto::TitleRecord& title, Duration position);
 
 // Returns true if the title of `ticket` was deleted, and another film was then saved under its name.
 bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket);

@@ -5,6 +5,7 @@
 #include "headend/streams/account_streams.h"
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
+#include "io/loop_tasks.h"
 #include "protocol/ticket_renditions.h"
 
 namespace stripecast {
@@ -14,6 +15,7 @@ using Operation = proto::StreamOperation;
 
 constexpr size_t kMaxQueuedOperations = 64;
 constexpr uint32_t kMaxHopCount = 16;
+constexpr Duration kRecoveryPollInterval = 1s;
 
 std::unexpected<Error> MakeUnknownStreamError(StreamId id) {
   return MakeError(ErrorCode::kNotFound, "stream {} does not exist or has expired", FormatId(id));
@@ -28,8 +30,11 @@ void AdoptViewer(const proto::Ticket& request, bool has_max_streams, proto::Tick
   ticket.set_has_separate_audio(request.has_separate_audio());
   ticket.set_needs_any_two_renditions(request.needs_any_two_renditions());
   if (has_max_streams && !ticket.account().empty()) ticket.set_max_streams(request.max_streams());
-  const uint64_t first_link_id = ticket.first_link_id() != 0 ? ticket.first_link_id() : ticket.link_id();
-  ticket.set_first_link_id(first_link_id == request.link_id() ? 0 : first_link_id);
+  if (request.link_id() != ticket.link_id() && !ticket.has_replaced_link()) {
+    ticket.set_first_link_id(ticket.link_id());
+    ticket.set_has_replaced_link(true);
+  }
+  ticket.clear_has_several_holders();
   ticket.set_link_id(request.link_id());
   if (request.issue_unix_ms() != 0) ticket.set_issue_unix_ms(std::min(ticket.issue_unix_ms(), request.issue_unix_ms()));
 }
@@ -39,6 +44,12 @@ bool HasLaterReport(const proto::StreamRecord& record, const proto::StreamRecord
   const PositionVersion stored = GetPositionVersion(record);
   const bool is_same_playback = stored.epoch == request.position_version().epoch() && stored.sequence == 0;
   return request.has_position_version() && is_same_playback && stored > GetPositionVersion(request);
+}
+
+// Returns whether the viewer of `ticket` is the kind that `request` admits.
+bool HasSameViewer(const proto::Ticket& request, const proto::Ticket& ticket) {
+  return request.is_adaptive() == ticket.is_adaptive() && request.link_id() == ticket.link_id() &&
+         (request.is_adaptive() || request.rendition() == ticket.rendition());
 }
 
 bool IsRepetition(const proto::RequestId& request, const proto::RequestId& previous) {
@@ -76,7 +87,9 @@ StreamCoordinator::StreamCoordinator(StreamContext context, StreamRouter& router
       router_(router),
       quorum_(quorum),
       admission_(admission),
-      revocations_(revocations) {}
+      revocations_(revocations) {
+  tasks_.AddTask(EndRevokedReservations());
+}
 
 void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion done) {
   if (operation.kind() == Operation::RESERVE) return AcceptReservation(std::move(operation), std::move(done));
@@ -146,7 +159,7 @@ void StreamCoordinator::DispatchOperation(StreamId id, proto::StreamRecord recor
   } else if (operation.kind() != Operation::ADMIT_ONCE &&
              (is_lost ||
               (is_unknown && (operation.hop_count() > 0 || context_.cluster.IsGroupRemoved(GetHomeGroup(id)))))) {
-    return searches_.AddTask(SearchOtherGroups(id));
+    return tasks_.AddTask(SearchOtherGroups(id));
   }
   if (!is_unknown) ReleaseIfGroupIsRemoved(context_.cluster, record);
   revocations_.set().ApplyToRecord(record);
@@ -177,10 +190,31 @@ RecordCompletion StreamCoordinator::MakeOperationCompletion(StreamId id) {
 RecordCompletion StreamCoordinator::RejectIfRevoked(RecordCompletion done) {
   return [this, done = std::move(done)](Result<proto::StreamRecord> record) mutable {
     if (!record || !revocations_.set().CoversTicket(record->ticket())) return done(std::move(record));
-    RevokeStream(std::move(*record), [done = std::move(done)](const Result<proto::StreamRecord>& revoked) mutable {
-      done(revoked ? MakeRevokedLinkError() : ForwardError(revoked));
-    });
+    RevokeAndReject(std::move(*record), std::move(done));
   };
+}
+
+void StreamCoordinator::RevokeAndReject(proto::StreamRecord record, RecordCompletion done) {
+  RevokeStream(std::move(record), [done = std::move(done)](const Result<proto::StreamRecord>& revoked) mutable {
+    done(revoked ? MakeRevokedLinkError() : ForwardError(revoked));
+  });
+}
+
+Task<> StreamCoordinator::EndRevokedReservations() {
+  while (true) {
+    co_await SleepFor(context_.loop, kRecoveryPollInterval);
+    if (!admission_.IsRecovered() || !revocations_.is_loaded()) continue;
+    const auto records = co_await CallAsync<StreamRecordMap>(&PositionQuorum::ReadReservedRecords, quorum_);
+    if (!records) continue;
+    for (const auto& [id, record] : *records) {
+      if (!revocations_.set().CoversTicket(record.ticket())) continue;
+      Operation operation;
+      operation.set_kind(Operation::SYNCHRONIZE);
+      *operation.mutable_record() = record;
+      ExecuteOperation(std::move(operation), [](const Result<proto::StreamRecord>&) {});
+    }
+    co_return {};
+  }
 }
 
 StreamCoordinator::PendingOperation StreamCoordinator::PopOperation(StreamId id) {
@@ -251,7 +285,11 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   if (!ticket.account().empty()) ticket.set_issue_unix_ms(GetTicketIssueTime(ticket));
   proto::Ticket credential = ticket;
   AdoptViewer(request, /*has_max_streams=*/false, credential);
-  if (revocations_.set().CoversTicket(credential)) return done(MakeRevokedLinkError());
+  if (revocations_.set().CoversTicket(credential)) {
+    if (operation.kind() != Operation::RENEW) return done(MakeRevokedLinkError());
+    // The stream's own link was revoked, which the records of 0.2.0 do not always show.
+    return RevokeAndReject(std::move(record), std::move(done));
+  }
 
   const bool is_new_resume =
       operation.kind() == Operation::RESUME && !IsRepetition(request.resume_request(), ticket.resume_request());
@@ -262,21 +300,32 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
                           record.viewer_epoch(), expected_epoch));
   }
 
-  // The polls may not have reported the close yet.
-  if (!HasReservation(record, group_) || operation.needs_new_replicas())
+  const bool is_other_admission = operation.kind() == Operation::ADMIT_ONCE &&
+                                  (request.admission_id() == 0 || request.admission_id() != ticket.admission_id());
+  const bool needs_other_rendition =
+      is_other_admission && (request.is_adaptive() ? !ticket.is_adaptive() : request.rendition() != ticket.rendition());
+  // The polls may not have reported a close yet.
+  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_other_rendition) {
     admission_.ReleaseStream(id, ticket.resume_epoch());
+  }
   const Reservation* reservation = admission_.FindReservation(id);
-  if (!is_new_resume && !operation.is_takeover() && !ticket.is_stopping() && reservation != nullptr &&
-      reservation->resume_epoch == ticket.resume_epoch()) {
+  const bool is_current = reservation != nullptr && reservation->resume_epoch == ticket.resume_epoch();
+  const bool is_new_admission = is_other_admission && (!is_current || !HasSameViewer(request, ticket));
+  // Each process numbers its reports from 0, so two must not share an epoch that has any. The earlier one renews.
+  const bool is_other_holder = record.sequence() > 0 && (operation.kind() == Operation::RENEW
+                                                             ? ticket.has_several_holders() && !ticket.is_adaptive() &&
+                                                                   request.resume_epoch() < ticket.resume_epoch()
+                                                             : is_other_admission);
+  const bool needs_new_epoch = is_new_resume || is_new_admission || is_other_holder || operation.is_takeover();
+  if (is_current && !needs_new_epoch && !ticket.is_stopping()) {
     admission_.ExtendReservation(id);
     // The write that issued this epoch may have reached too few nodes.
     return quorum_.WriteRecord(record, std::move(done));
   }
 
-  const bool is_new_admission = operation.kind() == Operation::ADMIT_ONCE &&
-                                (request.admission_id() == 0 || request.admission_id() != ticket.admission_id());
+  if (is_other_holder) ticket.set_has_several_holders(true);
   if (is_new_resume) *ticket.mutable_resume_request() = request.resume_request();
-  if (is_new_admission) ticket.set_admission_id(request.admission_id());
+  if (is_other_admission) ticket.set_admission_id(request.admission_id());
   if (is_new_admission && reservation == nullptr) ticket.set_rendition(request.rendition());
   if (is_new_resume || is_new_admission) AdoptViewer(request, is_new_admission || operation.has_max_streams(), ticket);
   ticket.set_is_stopping(request.is_stopping());
@@ -332,12 +381,14 @@ void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_v
 void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
   // The same viewer's position keeps its version, so that this copy cannot replace one that was stored after the read.
   GetPositionVersion(record).ToProto(*record.mutable_position_version());
-  if (is_new_viewer) record.clear_position_version();
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
   if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
+    // The evicted viewer may still report. Without a reservation it cannot, and it must be able to continue if the new
+    // ticket is stored in another group but never granted.
+    if (is_new_viewer) record.clear_position_version();
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
   // The new reservation may use other secondary groups, and a revocation would then miss these.

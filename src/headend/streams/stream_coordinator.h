@@ -37,6 +37,9 @@ class StreamCoordinator {
   RecordCompletion MakeOperationCompletion(StreamId id);
   // Returns a completion that revokes a granted stream instead, if its link or account was revoked during its write.
   RecordCompletion RejectIfRevoked(RecordCompletion done);
+  void RevokeAndReject(proto::StreamRecord record, RecordCompletion done);
+  // Ends the recovered reservations that a revocation covers, since an earlier owner may have stored only that.
+  Task<> EndRevokedReservations();
   // Removes the stream's current operation and starts its next one.
   PendingOperation PopOperation(StreamId id);
   void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
@@ -63,7 +66,7 @@ class StreamCoordinator {
   GroupRevocations& revocations_;
   std::map<StreamId, std::list<PendingOperation>> queues_;
   Lifetime lifetime_;
-  TaskGroup searches_;
+  TaskGroup tasks_;
 };
 
 }  // namespace stripecast

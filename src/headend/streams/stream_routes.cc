@@ -18,8 +18,6 @@ using Operation = proto::StreamOperation;
 
 // A viewer needs its ticket to reconnect to a node while every head-end is down.
 constexpr Duration kTicketLifetime = 12h;
-// A viewer's own generations stay below 2^48.
-constexpr int kGenerationOffsetShift = 48;
 
 // Returns the record of a new stream, without an id or a replica.
 Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const proto::AdmitRequest& request) {
@@ -108,20 +106,14 @@ SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int6
 }
 
 // Returns where a resume would start: a stopped stream continues in the current version, which may be shorter.
-Duration GetResumePosition(const proto::TitleRecord* title, const proto::StreamRecord& record) {
-  Duration position(record.position_us());
-  const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
-  if (version == nullptr || version->version() == record.ticket().title_version() || IsStreamActive(record))
-    return position;
-  for (const auto& rendition : version->renditions()) position = std::min(position, Duration(rendition.duration_us()));
-  return position;
-}
-
-// Returns Ticket.generation_offset. A second grant of one resume epoch may go to a new process, which numbers its
-// reports from 0. The sessions of an adaptive viewer keep their earlier tickets, so its renewal must not outrank those.
-uint64_t GetGenerationOffset(const proto::StreamRecord& record, bool is_renewal) {
-  const bool may_restart = record.sequence() > 0 && !(is_renewal && record.ticket().is_adaptive());
-  return ((record.generation() >> kGenerationOffsetShift) + (may_restart ? 1 : 0)) << kGenerationOffsetShift;
+Duration GetResumePosition(const CatalogView& catalog, const proto::StreamRecord& record) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{record.ticket().title_id()});
+  if (title != nullptr && title->current_version() != record.ticket().title_version() && !IsStreamActive(record)) {
+    return LimitToCurrentVersion(*title, Duration(record.position_us()));
+  }
+  const proto::RenditionInfo* rendition = FindRendition(catalog, record.ticket());
+  return Duration(rendition == nullptr ? record.position_us()
+                                       : std::min(record.position_us(), rendition->duration_us()));
 }
 
 const char* GetStateName(const proto::StreamRecord& record) {
@@ -154,12 +146,12 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
     SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call, /*needs_title=*/false)));
   });
-  api.AddRoute("POST",
-               {"/v1/streams/{stream_id}/renew",
-                {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas", "report_sequence"}},
-               Role::kBackend, [this](const ApiCall& call) {
-                 SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_, /*is_renewal=*/true));
-               });
+  api.AddRoute(
+      "POST",
+      {"/v1/streams/{stream_id}/renew",
+       {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas", "report_sequence", "link_signed_unix_ms"}},
+      Role::kBackend,
+      [this](const ApiCall& call) { SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_)); });
 }
 
 void StreamRoutes::HandleAdmission(const ApiCall& call) {
@@ -215,6 +207,9 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto needs_new_replicas = call.GetField<bool>("needs_new_replicas", false);
     if (!needs_new_replicas) return call.Fail(ForwardError(needs_new_replicas));
     operation.set_needs_new_replicas(*needs_new_replicas);
+    const auto link_signed_unix_ms = call.GetField<uint64_t>("link_signed_unix_ms", 0);
+    if (!link_signed_unix_ms) return call.Fail(ForwardError(link_signed_unix_ms));
+    record.mutable_ticket()->set_issue_unix_ms(static_cast<int64_t>(*link_signed_unix_ms));
     if (call.body().contains("report_sequence")) {
       const auto sequence = call.GetField<uint64_t>("report_sequence");
       if (!sequence) return call.Fail(ForwardError(sequence));
@@ -245,9 +240,8 @@ RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
   };
 }
 
-RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count,
-                                              bool is_renewal) {
-  return SynchronizeGroups([this, call, &success_count, is_renewal](Result<proto::StreamRecord> record) {
+RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
+  return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
     if (const auto refusal = record ? std::nullopt : record.error().refusal) {
       GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
       return call.Fail(ForwardError(record), refusal->retry_delay);
@@ -261,7 +255,6 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
           MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title"));
     }
     if (!ticket.is_adaptive()) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
-    ticket.set_generation_offset(GetGenerationOffset(*record, is_renewal));
     ticket.set_expiry_unix_s((context_.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
     const proto::TitleInfo& version =
         *FindVersion(*context_.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
@@ -306,7 +299,7 @@ Json DescribeStream(const CatalogView& catalog, const proto::StreamRecord& recor
   info.set_title_version(ticket.title_version());
   info.set_rendition(ticket.rendition());
   info.set_group(ticket.group());
-  info.set_position_s(ToSeconds(GetResumePosition(title, record)));
+  info.set_position_s(ToSeconds(GetResumePosition(catalog, record)));
   info.set_state(GetStateName(record));
   info.set_update_unix_s(GetUpdateTime(record).time_since_epoch() / 1s);
   info.set_viewer_epoch(record.viewer_epoch());

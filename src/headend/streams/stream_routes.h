@@ -21,7 +21,7 @@ class StreamRoutes {
 
   // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
   RecordCompletion SynchronizeGroups(RecordCompletion done);
-  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count, bool is_renewal = false);
+  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
   // With `needs_title`, it fails while the title's name may be missing from the catalog.
   RecordCompletion ReplyWithInfo(const ApiCall& call, bool needs_title);
 

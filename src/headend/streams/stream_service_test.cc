@@ -419,15 +419,24 @@ TEST_F(StreamServiceTest, AStreamLimitIgnoresAnEndedStreamThatANodeStillReports)
   EXPECT_EQ(nodes[0][7]->evictions[playing.stream_id], ErrorCode::kPermissionDenied);
 }
 
-TEST_F(StreamServiceTest, AViewerThatRestartsFromASecondGrantOfOneEpochStoresItsPositions) {
+TEST_F(StreamServiceTest, EachProcessOfARepeatedKeyStoresItsPositions) {
   const Admission first = AdmitStream("order-1").value();
   ReportPosition(first, {.generation = 7, .media_time = 500s});
+  ReportPosition(AdmitStream("order-1").value(), {.generation = 9, .media_time = 600s});
   last_sequence = 0;
-  ReportPosition(AdmitStream("order-1").value(), {.generation = 1, .media_time = 20s});
+  ReportPosition(AdmitStream("order-1").value(), {.generation = 8, .media_time = 20s});
   EXPECT_EQ(LookUpStream(first).value().position_s(), 20);
-  last_sequence = 0;
-  ReportPosition(RenewTicket(first).value(), {.media_time = 40s});
-  EXPECT_EQ(LookUpStream(first).value().position_s(), 40);
+  EXPECT_EQ(AttachViewer(first).error().code, ErrorCode::kFailedPrecondition);
+  ReportPosition(RenewTicket(first).value(), {.generation = 7, .media_time = 502s});
+  EXPECT_EQ(LookUpStream(first).value().position_s(), 502);
+}
+
+TEST_F(StreamServiceTest, AReportWithARenewedTicketOutranksNoLaterOneWithTheOldTicket) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 10s});
+  ReportPosition(RenewTicket(admission).value(), {.media_time = 12s}, 0b1);
+  ReportPosition(admission, {.media_time = 14s}, 0b11110);
+  EXPECT_EQ(LookUpStream(admission).value().position_s(), 14);
 }
 
 TEST_F(StreamServiceTest, ADeposedOwnersReservationInAnotherGroupOverwritesNoPosition) {

@@ -119,9 +119,13 @@ void Subscription::TryActivate() {
   activation_timer_->StartAfter(kLoadingNoticeInterval);
   context_.store.LoadReplica(ReplicaId{ticket_.replica_id()},
                              lifetime_.Bind([this, own_slot = *slot](Result<ReplicaHandle> replica) {
-                               is_loading_ = false;
-                               if (!replica) return HandleActivationError(replica.error());
-                               Activate(*replica, own_slot);
+                               auto activate = [this, own_slot, replica = std::move(replica)](const Result<>& checked) {
+                                 is_loading_ = false;
+                                 if (!checked) return HandleActivationError(checked.error());
+                                 if (!replica) return HandleActivationError(replica.error());
+                                 Activate(*replica, own_slot);
+                               };
+                               context_.positions.CheckArchivedFence(ticket_, lifetime_.Bind(std::move(activate)));
                              }));
 }
 

@@ -19,18 +19,18 @@ constexpr Duration kMaxYoungTicketAge = 30min;
 
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
-  const uint64_t generation = ticket.generation_offset() + report.generation;
   const uint64_t sequence = report.sequence + 1;  // The owner writes sequence 0.
   const uint32_t mirror_level = std::max(ticket.mirror_level(), report.mirror_level);
-  if (std::tuple(generation, sequence, mirror_level) <=
+  if (std::tuple(report.generation, sequence, mirror_level) <=
       std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
     return false;
   }
   const PositionVersion stored_version = GetPositionVersion(record);
-  PositionVersion version = report.version.value_or(PositionVersion{ticket.resume_epoch(), generation, sequence});
+  PositionVersion version =
+      report.version.value_or(PositionVersion{ticket.resume_epoch(), report.generation, sequence});
   version.epoch = std::min(version.epoch, ticket.resume_epoch());
   record.mutable_ticket()->set_mirror_level(mirror_level);
-  record.set_generation(generation);
+  record.set_generation(report.generation);
   record.set_sequence(sequence);
   if (version >= stored_version) record.set_position_us(report.media_time.count());
   SetPositionVersion(std::max(version, stored_version), record);
@@ -102,7 +102,6 @@ class PositionServiceImpl final : public PositionService {
       proto::StreamRecord initial_record;
       *initial_record.mutable_ticket() = ticket;
       initial_record.mutable_ticket()->clear_expiry_unix_s();
-      initial_record.mutable_ticket()->clear_generation_offset();
       initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
       SetPositionVersion({}, initial_record);
       entry = log_.MergeRecord(initial_record);
