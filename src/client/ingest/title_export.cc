@@ -49,6 +49,11 @@ class Export {
           co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
       if (current && current->title().version() == title.title().version()) title = *current;
     }
+    // kNotFound would say that the title does not exist, although only a replica has been erased.
+    if (!status && status.error().code == ErrorCode::kNotFound) {
+      status = MakeError(ErrorCode::kUnavailable, "version {} may have been replaced or deleted during the export: {}",
+                         title_.version(), status.error().message);
+    }
     co_return co_await FinishWrites(status);
   }
 

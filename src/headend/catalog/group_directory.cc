@@ -364,11 +364,16 @@ Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
         CallRpc<proto::GroupProbe>(context_.headend.rpc_client, headend.rpc_address(), request, kProbeTimeout));
   }
   SlotMask live_slots = 0;
+  SlotMask connected_slots = 0;
   Result<> probed;
   for (const Task<proto::GroupProbe>& call : probes) {
     const auto probe = co_await call;
-    if (probe) live_slots |= probe->answering_slots();
-    if (!probe) probed = ForwardError(probe);
+    if (probe) {
+      live_slots |= probe->answering_slots();
+      connected_slots |= probe->connected_slots();
+    } else {
+      probed = ForwardError(probe);
+    }
   }
   const GroupView* group = context_.cluster.FindGroup(index);
   if (group == nullptr) co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
@@ -382,8 +387,10 @@ Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
                         "cannot abandon group {}: a running head-end, which may reach its nodes, does not answer: {}",
                         index, probed.error().message);
   }
-  // Only a majority can suspect a slot.
-  if (std::popcount(live_slots) >= GetMajority(slot_count) && std::popcount(group->suspected_slots) <= 1) {
+  // A node with a failed disk sends heartbeats too, but a majority suspects it.
+  const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
+  if (std::popcount(running_slots) + 1 >= slot_count ||
+      (std::popcount(live_slots) >= GetMajority(slot_count) && std::popcount(group->suspected_slots) <= 1)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
                         index, std::popcount(live_slots));
@@ -397,6 +404,11 @@ Task<proto::GroupProbe> GroupDirectory::ProbeGroup(GroupIndex index) {
   if (!accepting_slots) co_return ForwardError(accepting_slots);
   proto::GroupProbe probe;
   probe.set_answering_slots((*accepting_slots)[index]);
+  if (const GroupView* group = context_.cluster.FindGroup(index)) {
+    for (const proto::NodeReport* report : controller_.state().GetGroupReports(group->config, context_.loop.Now())) {
+      probe.set_connected_slots(probe.connected_slots() | report->connected_slots());
+    }
+  }
   co_return probe;
 }
 

@@ -69,8 +69,14 @@ bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
          detector_.IsConfirmed(context_.store.index().entries().at(title.name()).sequence);
 }
 
+bool MarkerSender::AwaitsReadableSuccessor(const proto::TitleRecord& title) const {
+  return IsWithdrawalPending(title) && IsTitleDamaged(title, context_.GetIntactPredicate());
+}
+
 bool MarkerSender::IsSendable(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) const {
-  return IsConfirmed(title) && (IsServing(replica) || IsCurrentVersionDurable(title));
+  if (!IsConfirmed(title)) return false;
+  const bool is_replaced = IsRetiring(replica) && replica.version() != title.current_version();
+  return IsServing(replica) || (IsCurrentVersionDurable(title) && !(is_replaced && AwaitsReadableSuccessor(title)));
 }
 
 bool MarkerSender::NeedsConfirmation() const {
@@ -132,6 +138,12 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
 
   result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
   if (!IsCurrentVersionDurable(title)) co_return result;
+  if (AwaitsReadableSuccessor(title)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "version {} of \"{}\" is in the catalog but not readable, so the previous one is kept; start "
+                        "the nodes of its group, or abandon that group",
+                        title.current_version(), title.name());
+  }
   if (confirmed) result = co_await SendToAllGroups(title, stamp, /*is_serving=*/false);
   co_return IsWithdrawalPending(title) ? result : Result<>();
 }

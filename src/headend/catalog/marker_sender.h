@@ -12,6 +12,7 @@ namespace stripecast {
 //
 // The nodes' markers must describe a valid catalog at every moment, since etcd may be lost at any. So a marker is sent
 // only from a confirmed state, and one that withdraws a replica only after its successor's is on a write quorum.
+// A replaced version is withdrawn only while its successor is readable.
 class MarkerSender {
  public:
   MarkerSender(const CatalogContext& context, RollbackDetector& detector) : context_(context), detector_(detector) {}
@@ -36,6 +37,8 @@ class MarkerSender {
   };
   struct NodeRequest;
 
+  // Returns whether a replaced version must stay, because its successor is not readable and may be abandoned.
+  [[nodiscard]] bool AwaitsReadableSuccessor(const proto::TitleRecord& title) const;
   [[nodiscard]] bool IsConfirmed(const proto::TitleRecord& title) const;
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.

@@ -33,6 +33,23 @@ TEST_P(AbandonmentTest, KeepsTheVersionBeforeAnUnacknowledgedReplacement) {
   EXPECT_GT(run.IngestFilm(run.second_content, 0).value().title.version(), 2);
 }
 
+TEST_P(AbandonmentTest, KeepsTheVersionBeforeAReplacementThatNeverBecameReadable) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/5);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  {
+    const auto client = run.cluster.CreateClient(run.process);
+    const auto titles = TitleClient::Create(run.process.runtime(), *client, run.cluster.token());
+    titles->IngestTitle(CatalogCluster::MakeReplacement(run.second_content), [](const auto&) {});
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.ReadFirstRecord().current_version() == 2; }));
+  }
+  run.KillGroup(1);
+  run.world.RunFor(5s);
+  for (const SlotIndex slot : {0, 1, 2}) run.cluster.ListSlotHolders(1)[slot]->Start();
+  run.world.RunFor(20s);
+  AbandonGroupOne(run, GetParam());
+  EXPECT_EQ(run.LocateFilm().value().title().version(), 1);
+}
+
 TEST_P(AbandonmentTest, DoesNotUndoAnAcknowledgedReplacement) {
   CatalogCluster run;
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
@@ -76,9 +93,13 @@ TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) 
   EXPECT_EQ(run.IngestFilm(run.second_content, 0).value().title.version(), 2);
 }
 
-TEST(AbandonmentGuardTest, RefusesAGroupWhosePeersReachTheNodesThatTheHeadendCannot) {
+// The parameter is the number of nodes that the head-end cannot reach.
+using AbandonmentGuardTest = testing::TestWithParam<SlotIndex>;
+INSTANTIATE_TEST_SUITE_P(CutOffCounts, AbandonmentGuardTest, testing::Values(2, 4, 7));
+
+TEST_P(AbandonmentGuardTest, RefusesAGroupWhosePeersReachTheNodesThatTheHeadendCannot) {
   CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/8);
-  for (const SlotIndex slot : {2, 5}) {
+  for (SlotIndex slot = 0; slot < GetParam(); ++slot) {
     PartitionHost(run.cluster.ListSlotHolders(1)[slot]->host(), ListHosts(run.world, "headend"), Direction::kBoth);
   }
   run.world.RunFor(5s);
