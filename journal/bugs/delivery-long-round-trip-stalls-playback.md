@@ -14,8 +14,9 @@ in its slow start, and replaces a connection only if that saves more than anothe
 | 200 ms, 5.5 Mbit/s | 2 to 4 | 0 |
 | 300 ms, 5.5 Mbit/s | 3 to 5 | 2 to 4 |
 
-**What remains.** In a simulated trace of the last path, each unit's tail trickles in for over a second, probably because the node's window of two round trips plus 150 ms overflows
-the path's queue of 200 ms. The estimate then falls below the title's rate. A shorter window on long paths is the next thing to try.
+**What remains.** On the last path a connection's first unit takes about 3 s of the 3.85 s that it has: 1.5 s of slow start, and then the repair of what its overshoot
+lost in the path's queue. Consecutive units therefore overlap and lose more. Shortening the node's window to one round trip plus 150 ms changed
+nothing (2 to 4 stalls in 3 runs).
 
 **Cost.** On a long path, a slow node is hedged up to 2 s later during its connection's first unit.
 
