@@ -5,7 +5,8 @@
 **Cause.** Nothing scheduled a node's inbound link, so partial XORs and probes competed with uploads on equal terms.
 
 **Fix.** A node reads the payloads of RPC requests in paced turns, and TCP slows their senders. The limit is 85% of the link less the node's
-traffic to streams, and at least 20%. A paced connection gets keepalives, because the client's pings wait behind its payloads.
+traffic to streams, and at least 20%. A paced connection gets keepalives, because the client's pings wait behind its payloads. The first version also paced
+servers, which would have failed the throughput probes of a healthy node in a small, busy group.
 
 **Not covered.** Copies between groups arrive as replies, and are paced only by their sources.
 

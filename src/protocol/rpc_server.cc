@@ -104,7 +104,8 @@ class RpcServerImpl final : public RpcServer {
       channel_->MarkAuthenticated();
       handshake_timer_->Cancel();
       if (hello.service().empty()) {
-        channel_->SetInputPacer(server_.payload_pacer_, [this] { SendKeepalive(); });
+        // Servers pace what they send, and a throughput probe must not measure this limit.
+        if (role_ != Role::kServer) channel_->SetInputPacer(server_.payload_pacer_, [this] { SendKeepalive(); });
         return channel_->SetHandler(*this, kServerLimits);
       }
 

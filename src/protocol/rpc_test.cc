@@ -137,6 +137,14 @@ TEST_F(RpcTest, PacesPayloadsWithoutTimingOut) {
   EXPECT_LT(world_.Now() - start_time, 1s);
 }
 
+TEST_F(RpcTest, DoesNotPaceAServersPayloads) {
+  token_ = IssueToken(keys_, Role::kServer);
+  server_->SetPayloadRate(100'000);
+  const TimePoint start_time = world_.Now();
+  EXPECT_TRUE(Call(proto::Ticket(), Buffer::AllocateZeroed(2'000'000)));
+  EXPECT_LT(world_.Now() - start_time, 1s);
+}
+
 TEST_F(RpcTest, AssemblesInterleavedSlicesOfReplies) {
   std::vector<std::string> payloads;
   for (int index = 0; index < 2; ++index) {

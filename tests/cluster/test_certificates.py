@@ -76,7 +76,8 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(
     certificate_file.write_bytes(create_short_lived_certificate(key_file, tmp_path))
     wait_until(lambda: "certificate has expired" in fetch_response(config[key], "/healthz"), "/healthz fails")
     wait_until(
-        lambda: "has expired" in cluster.read_log(name) and get_expiry_time() < time.time(), "the expiry is reported"
+        lambda: "clients refuse new connections" in cluster.read_log(name) and get_expiry_time() < time.time(),
+        "the expiry is reported",
     )
 
     certificate_file.write_bytes(valid_certificate)
