@@ -19,3 +19,7 @@ also during a fault.
 **Test.** `tests/reproductions/known/power_loss_with_dead_node_blocks_resume.py` fails on 0.2.0 and passed with the fix.
 So did `fixed/stale_nodes_answer_old_position.py`. Two tests of `stream_service_test.cc` wrote to three nodes as their
 quorum; they now write to four and have one more faulty node.
+
+**Follow-up.** A model-run review noted that the records of 0.2.0 have only three copies. The shorter catch-up now needs a
+disk that has caught up under this version, which has every older record that it stored.
+`StreamServiceTest.TwoDisksWithoutSpareCopiesWaitForTheThirdCopyOfAPosition` keeps the former test's case.

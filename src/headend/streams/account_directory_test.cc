@@ -88,6 +88,22 @@ TEST_F(AccountInGroupsOfThreeTest, ARevocationOnNodesThatHaveNotCaughtUpTakesEff
   EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
 }
 
+class AccountInGroupsOfFourTest : public AccountTest {
+ protected:
+  AccountInGroupsOfFourTest() { group_size = 4; }
+};
+
+TEST_F(AccountInGroupsOfFourTest, LinksWorkAfterAPowerLossWithOneNodeDead) {
+  const proto::LinkClaims link = SignLink();
+  RemoveGroup(1);
+  nodes[0][1].reset();
+  RestartNodes(0b1101);
+  EXPECT_EQ(CheckLink(link), ErrorCode{});
+  ASSERT_TRUE(RevokeAccount());
+  EXPECT_EQ(CheckLink(link), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(AdmitWithLink(SignLink()));
+}
+
 TEST_F(AccountTest, ANewGroupAnswersOnlyAfterItHasCopiedTheEarlierRevocations) {
   const proto::LinkClaims link = SignLink();
   ASSERT_TRUE(RevokeLink(link));

@@ -99,9 +99,10 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     if (!counter_.HasQuorum()) return;
     if (counter_.HasAllAnswers()) return counter_.Complete({});
     if constexpr (kIsSearch) {
-      if (!HasQuorumWithout(catching_up_slots_)) return;
+      const bool is_current = HasQuorumWithout(catching_up_slots_);
+      if (!is_current && request_.includes_archive()) return;
       // Only positions, which viewers write, can be on fewer nodes than a write quorum.
-      if (!request_.includes_archive()) return counter_.Complete({});
+      if (is_current && !request_.includes_archive()) return counter_.Complete({});
     }
     if (!straggler_timer_->IsRunning()) straggler_timer_->StartAfter(kStragglerTimeout);
   }

@@ -6,6 +6,7 @@
 #include "headend/streams/account_streams.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -90,12 +91,17 @@ proto::StreamRecord MakeImportMark(const proto::GroupConfig& config, WallTime no
   return mark;
 }
 
+bool HasStoredRevocations(uint32_t group_size, const QuorumRead& read) {
+  return read.is_current || GetPositionWriteQuorum(group_size) >= 3;
+}
+
 // New groups get higher indexes, so the lowest one was there for every revocation, or has taken a removed group's.
 bool HasAllRevocations(const ClusterView& cluster, const proto::GroupConfig& config, const QuorumRead& read) {
   const auto is_older = [&](GroupIndex group) { return group < config.group() && !cluster.IsGroupRemoved(group); };
   const bool is_oldest = std::ranges::none_of(read.listed_groups, is_older) &&
                          std::ranges::none_of(cluster.GetGroups() | std::views::keys, is_older);
-  return read.is_current && (is_oldest || read.records.contains(GetImportMarkId(config)));
+  return HasStoredRevocations(config.slots_size(), read) &&
+         (is_oldest || read.records.contains(GetImportMarkId(config)));
 }
 
 Task<StreamRecordMap> ReadRevocations(StreamContext context, std::vector<StreamId> ids) {

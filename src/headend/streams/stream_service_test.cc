@@ -119,6 +119,7 @@ TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
     for (const SlotIndex slot : quorum) old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
     ReportPosition(admission, {.generation = 1, .media_time = 2s}, quorum_slots);
 
+    // The other six nodes would be a read quorum, and none of them has the position.
     for (const size_t index : {2, 3}) nodes[0][quorum[index]].reset();
     RestartNodes(stale_slots, [&](SlotIndex slot) { return old_disks[slot]; });
     RestartNodes(world.random().DrawInteger(0, kAllSlots) & ~quorum_slots);
@@ -136,6 +137,7 @@ TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
 TEST_F(StreamServiceTest, ServesAllStreamsAfterAPowerLossWithOneNodeDead) {
   const Admission playing = AdmitStream().value();
   const Admission idle = AdmitStream().value();
+  const Admission other_idle = AdmitStream().value();
   nodes[0][1].reset();
   RestartNodes(0xFD);
   SetOwner(0, 1);
@@ -143,6 +145,32 @@ TEST_F(StreamServiceTest, ServesAllStreamsAfterAPowerLossWithOneNodeDead) {
   EXPECT_EQ(ResumeStream(playing).value().start_time, 500s);
   EXPECT_TRUE(AdmitStream("order-1"));
   EXPECT_EQ(ResumeStream(idle).value().start_time, idle.start_time);
+
+  world.GetHost("node-0-1").file_system = {};
+  nodes[0][1].emplace(world, keys, configs[0], 1);
+  EXPECT_TRUE(world.RunUntil([&] { return nodes[0][1]->positions->HasCopiedRecords(); }));
+  EXPECT_EQ(ResumeStream(other_idle).value().start_time, other_idle.start_time);
+}
+
+// 0.2.0 stored three copies. Its disks, like empty ones, lack CatchUpMark.has_spare_copies.
+TEST_F(StreamServiceTest, TwoDisksWithoutSpareCopiesWaitForTheThirdCopyOfAPosition) {
+  for (int round = 0; round < 12; ++round) {
+    const auto first = static_cast<SlotIndex>(round % (kGroupSize - 2));
+    const SlotMask lost_slots = GetSlotBit(first) | GetSlotBit(first + 1);
+    const SlotMask quorum_slots = lost_slots | GetSlotBit(first + 2);
+    const Admission admission = AdmitStream().value();
+    ReportPosition(admission, {.generation = 1, .media_time = 2s}, quorum_slots);
+
+    nodes[0][first + 2].reset();
+    RestartNodes(lost_slots, [](SlotIndex) { return SimulatedFileSystem(); });
+    RestartNodes(world.random().DrawInteger(0, kAllSlots) & ~quorum_slots);
+    const Result<Admission> early_resume = ResumeStream(admission);
+    EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable) << "in round " << round;
+    nodes[0][first + 2].emplace(world, keys, configs[0], first + 2);
+    const Admission resumed = ResumeStream(admission).value();
+    EXPECT_EQ(resumed.start_time, 2s);
+    ReportPosition(resumed, {.is_closed = true});
+  }
 }
 
 TEST_F(GroupOfThreeTest, StaleDiskAlsoCopiesFromTheSlowerPeer) {

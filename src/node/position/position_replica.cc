@@ -186,7 +186,8 @@ void PositionReplica::StartCatchUp() {
 void PositionReplica::HandleCatchUpProgress() {
   if (has_caught_up_) return;
   const uint32_t group_size = membership_.GetGroupConfig().slots_size();
-  const bool has_spare_copy = GetPositionWriteQuorum(group_size) > GetWriteQuorum(group_size);
+  const bool has_spare_copy = GetPositionWriteQuorum(group_size) > GetWriteQuorum(group_size) && HasCopiedRecords() &&
+                              store_.log().catch_up_mark().has_spare_copies();
   has_caught_up_ = catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
   if (has_caught_up_) {
     confirmed_ids_.clear();
@@ -212,6 +213,7 @@ void PositionReplica::SetCatchUpMark(WallTime time) {
   proto::CatchUpMark mark;
   mark.set_group_id(assignment_->first);
   mark.set_unix_ms(time.time_since_epoch() / 1ms);
+  mark.set_has_spare_copies(has_caught_up_);
   mark.set_slot(*membership_.GetSlot());
   store_.log().SetCatchUpMark(mark);
 }
