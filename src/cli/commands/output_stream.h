@@ -40,6 +40,10 @@ class OutputStream {
   // A CLI11 validator: returns the reason why video cannot be written to `path`, or an empty string.
   static std::string ValidatePath(const std::string& path) {
     if (path == "-") return isatty(STDOUT_FILENO) ? "standard output is a terminal; pipe it to a player" : "";
+    // Later, the command's own files and sockets take the free descriptors.
+    if (const auto descriptor = FindDescriptor(path); descriptor && fcntl(*descriptor, F_GETFD) < 0) {
+      return path + " is not an open descriptor";
+    }
     std::error_code error;
     return path.empty() || std::filesystem::is_directory(path, error) ? "\"" + path + "\" is not a file name" : "";
   }

@@ -365,20 +365,23 @@ Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
   }
   SlotMask live_slots = 0;
   SlotMask connected_slots = 0;
+  SlotMask empty_slots = ~SlotMask{0};
   Result<> probed;
   for (const Task<proto::GroupProbe>& call : probes) {
     const auto probe = co_await call;
     if (probe) {
       live_slots |= probe->answering_slots();
       connected_slots |= probe->connected_slots();
+      empty_slots &= probe->empty_slots();
     } else {
+      empty_slots = 0;
       probed = ForwardError(probe);
     }
   }
   const GroupView* group = context_.cluster.FindGroup(index);
   if (group == nullptr) co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
   const int slot_count = group->config.slots_size();
-  if (std::popcount(live_slots) + 1 >= slot_count) {
+  if (std::popcount(live_slots & ~empty_slots) + 1 >= slot_count) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
   }
@@ -389,8 +392,9 @@ Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
   }
   // A node with a failed disk sends heartbeats too, but a majority suspects it.
   const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
-  if (std::popcount(running_slots) + 1 >= slot_count ||
-      (std::popcount(live_slots) >= GetMajority(slot_count) && std::popcount(group->suspected_slots) <= 1)) {
+  if (std::popcount(running_slots & ~empty_slots) + 1 >= slot_count ||
+      (std::popcount(live_slots) >= GetMajority(slot_count) &&
+       std::popcount(group->suspected_slots | empty_slots) <= 1)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
                         index, std::popcount(live_slots));
@@ -407,6 +411,16 @@ Task<proto::GroupProbe> GroupDirectory::ProbeGroup(GroupIndex index) {
   if (const GroupView* group = context_.cluster.FindGroup(index)) {
     for (const proto::NodeReport* report : controller_.state().GetGroupReports(group->config, context_.loop.Now())) {
       probe.set_connected_slots(probe.connected_slots() | report->connected_slots());
+    }
+    const auto is_running = [this](const proto::FormerHolder& former) {
+      return controller_.state().FindReport(NodeId{former.node_id()}, context_.loop.Now()) != nullptr;
+    };
+    for (int slot = 0; slot < group->config.slots_size(); ++slot) {
+      const proto::SlotAssignment& assignment = group->config.slots(slot);
+      if (assignment.needs_rebuild() && HasSlot(group->unrebuilt_slots & ~group->unreachable_slots, slot) &&
+          std::ranges::none_of(assignment.former_holders(), is_running)) {
+        probe.set_empty_slots(probe.empty_slots() | GetSlotBit(slot));
+      }
     }
   }
   co_return probe;

@@ -44,7 +44,7 @@ class GroupDirectory {
 
   Task<> AnswerAbandonment(ApiCall call);
   Task<> AbandonGroup(std::string index_text);
-  // Fails unless two slots of the group are out of reach of every live head-end, and of their peers.
+  // Fails unless two slots of the group are empty, or out of reach of every live head-end and of their peers.
   Task<> CheckGroupIsLost(GroupIndex index);
   Task<proto::GroupProbe> ProbeGroup(GroupIndex index);
 

@@ -116,16 +116,25 @@ Task<> IngestRoutes::ReplicateChange(const std::string& name, ApiCall call, Json
     refreshes.emplace_back(
         CallRpc(context_.headend.rpc_client, address, proto::RefreshCatalogRequest(), kRefreshTimeout), group);
   }
+  const std::pair change(context_.store.state().stamp().epoch(), context_.store.index().entries().at(name).sequence);
   Result<> replicated = co_await marker_sender_.SendTitleMarkers(title);
   for (const auto& refresh : refreshes) {
     const Result<> refreshed = co_await refresh.first;
-    if (refreshed || !refresh.second || !replicated) continue;
+    if (refreshed || !refresh.second || !replicated || HasOwnerRead(*refresh.second, change)) continue;
     replicated = MakeError(ErrorCode::kUnavailable,
                            "the change is in the catalog, but the owner of group {} has not read it: {}",
                            *refresh.second, refreshed.error().message);
   }
   replicated ? call.Reply(std::move(response)) : call.Fail(ForwardError(replicated));
   co_return {};
+}
+
+bool IngestRoutes::HasOwnerRead(GroupIndex index, std::pair<uint64_t, uint64_t> epoch_and_sequence) const {
+  const GroupView* group = context_.cluster.FindGroup(index);
+  return group != nullptr && std::ranges::any_of(context_.cluster.GetLiveHeadends(), [&](const auto& headend) {
+           return headend.instance_id() == group->config.owner().instance_id() &&
+                  std::pair(headend.catalog_epoch(), headend.catalog_sequence()) >= epoch_and_sequence;
+         });
 }
 
 Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const {

@@ -21,6 +21,8 @@ class IngestRoutes {
   Result<Json> HandleBegin(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandlePublish(const ApiCall& call, CatalogStore::Draft& draft);
   Result<Json> HandleDelete(const ApiCall& call, CatalogStore::Draft& draft);
+  // Returns whether the heartbeat of the group's owner shows that it has read this state of the catalog.
+  [[nodiscard]] bool HasOwnerRead(GroupIndex index, std::pair<uint64_t, uint64_t> epoch_and_sequence) const;
   // Fails if the order of a change relative to earlier versions of `title` cannot be known.
   [[nodiscard]] Result<> CheckOrderIsKnown(const proto::TitleRecord& title) const;
   // Fails if `title` was never published, but etcd may have been restored to a snapshot from before that.

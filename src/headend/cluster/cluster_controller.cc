@@ -57,6 +57,9 @@ Result<> ClusterController::CheckNameIsUnique() const {
 void ClusterController::WriteHeartbeat() {
   const std::vector<GroupIndex> unreachable_groups = node_poller_.GetUnreachableGroups();
   state_.self.mutable_unreachable_groups()->Assign(unreachable_groups.begin(), unreachable_groups.end());
+  const proto::CatalogStamp& stamp = state_.get_catalog_stamp();
+  state_.self.set_catalog_epoch(stamp.epoch());
+  state_.self.set_catalog_sequence(stamp.writers().empty() ? 0 : stamp.writers().rbegin()->sequence());
   store_.CommitUpdate({.headends = {state_.self}}, [this](const Result<>& written) {
     // An etcd that serves only reads has refused the other heartbeats too.
     for (auto& [name, record] : state_.records.headends) {
