@@ -7,7 +7,7 @@ has been busy for 2 s.
 
 **Fix.** After five seeks, and then one in 4 s, a session's seek gets only spare capacity for its first 2 s. A loop then adds no more
 to that queue than its playback would. Loops also keep a node busy with work that falls short of its configured rate, which closed admission in one of twelve seeds of
-`SeekLoopTest`. While work beyond reservations is waiting, a shortfall therefore counts only once reserved work takes half of the measured rate.
+`SeekLoopTest`. While work beyond reservations is waiting, a node therefore reports a shortfall only once reserved work takes half of the measured rate.
 
 **Cost.** On a saturated node, a viewer who has just made more than five seeks waits up to 2 s longer.
 

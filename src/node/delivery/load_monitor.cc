@@ -20,7 +20,7 @@ constexpr Duration kMaxShortfallSlack = 2s;
 constexpr double kShortfallSlackGrowth = 0.15;
 // A shortfall can be measured only while work is waiting, so it is assumed to last this much longer.
 constexpr Duration kShortfallDuration = 3s;
-// Seek loops fill any node, at a cost that looks like a shortfall. It closes no admission while reserved work takes
+// Seek loops fill any node, at a cost that looks like a shortfall. It is not reported while reserved work takes
 // less than this share of the measured rate.
 constexpr double kMaxUnaffectedShare = 0.5;
 // A second unit is due after about this time, so it overtakes the units of streams that have a full buffer.
@@ -96,12 +96,7 @@ void LoadMonitor::Update() {
   }
 
   if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s) empty_queue_time_ = now;
-  if (GetBacklog(WorkClass::kExcess) > 0s) excess_time_ = now;
-  const bool has_room = now < excess_time_ + kShortfallDuration &&
-                        reserved_bytes_per_second_ < kMaxUnaffectedShare * load.capacity_share() *
-                                                         data_path_.disk_scheduler().max_bytes_per_second();
-  if (group_load_.is_short_of_capacity && !has_room &&
-      std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
+  if (group_load_.is_short_of_capacity && std::exchange(shortfall_end_time_, now + kShortfallDuration) < now) {
     spdlog::warn("this node's group sends less than its configured rate, and admits no new viewers");
   }
   on_measured_(load);
@@ -120,7 +115,11 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
   reserved_bytes_per_second_ = std::lerp(reserved_bytes_per_second_, reserved_bytes / seconds, std::min(seconds, 1.0));
   proto::NodeLoad load;
   load.set_egress_bytes_per_second(static_cast<float>(egress_bytes_per_second_));
-  load.set_capacity_share(static_cast<float>(disk.GetCapacityShare()));
+  if (GetBacklog(WorkClass::kExcess) > 0s) excess_time_ = now;
+  const bool has_room =
+      now < excess_time_ + kShortfallDuration &&
+      reserved_bytes_per_second_ < kMaxUnaffectedShare * disk.GetCapacityShare() * disk.max_bytes_per_second();
+  load.set_capacity_share(has_room ? 1 : static_cast<float>(disk.GetCapacityShare()));
   load.set_backlog_s(static_cast<float>(ToSeconds(GetBacklog(WorkClass::kScheduled))));
   if (now - egress.last_viewer_delivery_time() < kMaxDeliveryGap) {
     load.set_reachable_slot_mask(membership_.GetSlot().transform(GetSlotBit).value_or(0));
