@@ -66,6 +66,7 @@ void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<Presenta
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
+  if (open_waiters_.empty() || waiting_report_sequence_) waiting_report_sequence_ = options.report_sequence;
   if (open_waiters_.empty()) open_wait_start_time_ = loop_.Now();
   AddWaiter(open_waiters_, std::move(done));
   if (!reservation_) TakeOverStream(options);
@@ -82,10 +83,10 @@ void Playback::TakeOverStream(TakeoverOptions options) {
 void Playback::RequestTakeover(TakeoverOptions options) {
   options.link_signed_unix_ms = GetSigningTime(claims_.link());
   auto handle_admission = lifetime_.Bind([this, options](AdmissionResult admission) {
-    // The report that began this takeover is outdated, but other requests have joined it.
+    // The report that began this takeover is outdated, but another request has joined it.
     if (!admission && admission.error().code == ErrorCode::kAlreadyExists && options.report_sequence &&
-        open_waiters_.size() > 1) {
-      return RequestTakeover({.is_stopping = options.is_stopping});
+        waiting_report_sequence_ != options.report_sequence) {
+      return RequestTakeover({.is_stopping = options.is_stopping, .report_sequence = waiting_report_sequence_});
     }
     if (!admission) return Disconnect(admission.error());
     if ((claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0) {

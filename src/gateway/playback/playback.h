@@ -101,6 +101,8 @@ class Playback final : private SessionPool::Observer {
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
   TimePoint open_wait_start_time_;
   std::optional<PlayerReport> latest_report_;
+  // The latest report's sequence, if `open_waiters_` has only numbered reports.
+  std::optional<uint64_t> waiting_report_sequence_;
   bool has_requested_segment_ = false;
   bool was_paused_at_takeover_ = false;
   bool is_unused_ = false;

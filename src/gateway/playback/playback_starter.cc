@@ -60,8 +60,9 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
   StreamApi(table_.headend()).LookUpStream(id, [this, start, id](const Result<proto::StreamInfo>& stream) {
     if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
     const bool is_revoked = stream->state() == "revoked";
+    const bool is_of_deleted_film = stream->title_version() < start->title.first_version();
     if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
-        (is_revoked && !start->options.replaces_revoked_stream)) {
+        (is_revoked && (!start->options.replaces_revoked_stream || is_of_deleted_film))) {
       return start->done(
           MakeRetryable(MakeError(ErrorCode::kNotFound, "the account has no stream {} of this title", FormatId(id))));
     }
