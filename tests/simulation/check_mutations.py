@@ -36,9 +36,9 @@ MUTATIONS = [
     Mutation(
         "inherited files count as rebuilt",
         "Durability",
-        "src/node/storage/storage_service.cc",
-        r"context_\.NeedsRebuild\(\) \|\| ",
-        "",
+        "src/node/storage/scrubber.cc",
+        r"= context_\.NeedsRebuild\(\) \|\| ",
+        "= ",
         needs_disk_faults=True,
     ),
     Mutation(

@@ -181,9 +181,11 @@ void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
 void ClusterRoutes::FormGroups(const ApiCall& call) {
   const auto target_count = call.GetField<uint32_t>("count");
   if (!target_count) return call.Fail(ForwardError(target_count));
-  controller_.group_guards().guard_formation([this, call, target_count](const Result<>& allowed) {
-    if (!allowed) return call.Fail(ForwardError(allowed));
-    RunWithCurrentState(call, [this, call, target_count] { FormMissingGroups(call, *target_count); });
+  RunWithCurrentState(call, [this, call, target_count] {
+    controller_.group_guards().guard_formation([this, call, target_count](const Result<>& allowed) {
+      if (!allowed) return call.Fail(ForwardError(allowed));
+      FormMissingGroups(call, *target_count);
+    });
   });
 }
 
@@ -193,6 +195,10 @@ void ClusterRoutes::FormMissingGroups(const ApiCall& call, uint32_t target_count
     return controller_.group_guards().guard_formation([call, group_count](const Result<>& recorded) {
       recorded ? call.Reply({{"count", group_count}}) : call.Fail(ForwardError(recorded));
     });
+  }
+  // The other nodes of a group that etcd has lost may still look like spares.
+  if (const auto complete = controller_.state().CheckNoGroupIsMissing(loop_.Now()); !complete) {
+    return call.Fail(ForwardError(complete));
   }
   const auto change = PlanNextGroup(controller_.state(), loop_.Now(), target_count - group_count, group_size_,
                                     std::max<uint64_t>(loop_.GenerateRandom(), 1));

@@ -98,7 +98,7 @@ bool ClusterState::IsConfigOutdated(const proto::GroupConfig& config) const {
   return evidence_time && latest_time - *evidence_time < kReportTimeout;
 }
 
-Result<> ClusterState::CheckGroupsAreCurrent(TimePoint now) const {
+Result<> ClusterState::CheckNoGroupIsMissing(TimePoint now) const {
   const auto make_error = [](GroupIndex group) {
     return MakeError(ErrorCode::kUnavailable,
                      "group {} is being restored from its nodes, which needs a majority of them; retry", group);
@@ -115,6 +115,11 @@ Result<> ClusterState::CheckGroupsAreCurrent(TimePoint now) const {
   for (const proto::GroupConfig* config : GetGroupConfigs()) {
     if (IsConfigOutdated(*config)) return make_error(config->group());
   }
+  return {};
+}
+
+Result<> ClusterState::CheckGroupsAreCurrent(TimePoint now) const {
+  if (auto complete = CheckNoGroupIsMissing(now); !complete) return complete;
   if (now - start_time >= kMaxRegistrationDelay || (!records.groups.empty() && !nodes.empty())) return {};
   return MakeError(ErrorCode::kUnavailable, "the head-end has just started, and may not have heard every node; retry");
 }

@@ -54,7 +54,9 @@ struct ClusterState {
   // Returns whether a node of the group has a later version or term than `config`, unless that node has long been
   // silent.
   [[nodiscard]] bool IsConfigOutdated(const proto::GroupConfig& config) const;
-  // Fails with kUnavailable while `records` may lack a group or its latest version, as after a loss of etcd.
+  // Fails with kUnavailable while a node or the catalog's stamp shows a group or a version that `records` lacks.
+  [[nodiscard]] Result<> CheckNoGroupIsMissing(TimePoint now) const;
+  // Also fails while this head-end has yet to hear the nodes that could show one.
   [[nodiscard]] Result<> CheckGroupsAreCurrent(TimePoint now) const;
   // Returns whether the node would refuse new tokens of this head-end, or this head-end those of the node.
   [[nodiscard]] bool HasOtherKeys(const proto::NodeReport& report) const;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "headend/cluster/node_registry.h"
+#include "protocol/address.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -14,10 +15,14 @@ namespace {
 constexpr int kMaxFailedRebuildCount = 2;
 constexpr Duration kMinRebuildFailureDuration = 10s;
 
-// A slot that already shares its domain with another may stay in it.
+// A slot may stay in its domain, or join one whose loss would already cost the group two slots.
 bool MayHoldSlot(const proto::GroupConfig& config, int slot, const proto::NodeProperties& node) {
-  return node.failure_domain() == config.slots(slot).failure_domain() ||
-         !IsDomainOfOtherSlot(config, slot, node.failure_domain());
+  const proto::SlotAssignment& holder = config.slots(slot);
+  // A holder that has been down since version 0.2.0 still has that version's default, its name.
+  const std::string holder_domain =
+      holder.failure_domain() == holder.node_name() ? GetAddressHost(holder.internal_address()) : "";
+  return node.failure_domain() == holder.failure_domain() || node.failure_domain() == holder_domain ||
+         std::ranges::count(config.slots(), node.failure_domain(), &proto::SlotAssignment::failure_domain) != 1;
 }
 
 bool HasOtherSlot(SlotMask mask, int slot) { return (mask & ~GetSlotBit(slot)) != 0; }
@@ -30,11 +35,16 @@ bool HasDamage(const GroupView& group, int slot) {
 // risks no data, because each reads from the other what parity cannot supply.
 bool CompletesSooner(const GroupView& group, int slot, const proto::FormerHolder& former,
                      const proto::NodeReport& report) {
-  if (former.is_displaced() || !group.config.slots(slot).needs_rebuild() ||
-      !HasSlot(group.unrebuilt_slots & ~group.unreachable_slots, slot)) {
+  if (former.is_displaced() || !group.config.slots(slot).needs_rebuild() || HasSlot(group.unreachable_slots, slot)) {
     return false;
   }
   const proto::StorageStatus& storage = report.status().storage();
+  if (!HasSlot(group.unrebuilt_slots, slot)) {
+    // The present holder has every file, but is repairing those that it inherited.
+    return HasOtherSlot(group.suspected_slots, slot) && HasSlot(group.unverified_slots, slot) &&
+           group.slots[slot].status.storage().has_known_damage() && !former.was_rebuilding() &&
+           !storage.has_known_damage() && storage.stored_bytes() > 0;
+  }
   const bool has_more_data = storage.stored_bytes() > group.slots[slot].status.storage().stored_bytes();
   // The present holder's bytes may be those of new copies, which the group's own titles do not need.
   if (HasOtherSlot(group.suspected_slots, slot)) {
@@ -112,11 +122,20 @@ std::optional<GroupChange> SparePolicy::CompleteRebuild(const GroupView& group, 
 }
 
 std::optional<GroupChange> SparePolicy::ReleaseFormerHolders(const GroupView& group, int slot) {
-  if (group.config.slots(slot).former_holders().empty() || HasSlot(group.GetUnreliableSlots(), slot) ||
-      HasDamage(group, slot))
-    return std::nullopt;
-  GroupChange change = StartSlotChange(group, slot, "slot_repaired", "no damaged replica remains");
-  change.config.mutable_slots(slot)->clear_former_holders();
+  if (HasSlot(group.GetUnreliableSlots(), slot)) return std::nullopt;
+  const auto& exhausted_addresses = group.slots[slot].status.storage().exhausted_former_holders();
+  const auto is_unneeded = [&](const proto::FormerHolder& former) {
+    const proto::NodeProperties* node = state_.records.FindNode(NodeId{former.node_id()});
+    return !HasDamage(group, slot) ||
+           (node != nullptr && std::ranges::count(exhausted_addresses, node->internal_address()) > 0);
+  };
+  if (std::ranges::none_of(group.config.slots(slot).former_holders(), is_unneeded)) return std::nullopt;
+  GroupChange change =
+      HasDamage(group, slot)
+          ? StartSlotChange(group, slot, "former_holder_released", "a former holder has none of the lost pieces")
+          : StartSlotChange(group, slot, "slot_repaired", "no damaged replica remains");
+  auto& holders = *change.config.mutable_slots(slot)->mutable_former_holders();
+  holders.erase(std::remove_if(holders.begin(), holders.end(), is_unneeded), holders.end());
   return change;
 }
 

@@ -35,6 +35,18 @@ bool IsSlotComplete(const proto::GroupConfig& config, int slot, const proto::Nod
          report.status().storage().complete_epoch() == config.slots(slot).epoch();
 }
 
+// A loss needs two slots, so damage that only one reports can be repaired, although that one may not know yet.
+SlotMask FindSlotsWithRepairableDamage(const GroupView& view) {
+  std::map<uint64_t, SlotMask> slots_by_replica;
+  for (SlotIndex slot = 0; slot < view.slots.size(); ++slot) {
+    for (const uint64_t id : view.slots[slot].status.storage().damaged_replica_ids())
+      slots_by_replica[id] |= GetSlotBit(slot);
+  }
+  SlotMask mask = 0;
+  for (const auto& [id, slots] : slots_by_replica) mask |= std::has_single_bit(slots) ? slots : 0;
+  return mask;
+}
+
 // Overwrites every field of `view`.
 void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
                      TimePoint now, GroupView& view) {
@@ -73,6 +85,7 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
     const bool cannot_serve = report != nullptr && (report->has_unreadable_disk() || state.HasOtherKeys(*report));
     if (cannot_serve || GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
+  if (view.GetFaultySlots() == 0) view.unverified_slots |= FindSlotsWithRepairableDamage(view);
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
     view.has_spare = FindSpare(view, slot, spares) != nullptr;
   }

@@ -240,7 +240,7 @@ class MembershipImpl final : public Membership {
 
     // An answer fences a replaced node or a copy, and shows a former holder which peers it can reach.
     const auto sender_slot = FindSlot(config_, NodeId{heartbeat.node_id()});
-    if (!sender_slot) former_holder_contacts_[heartbeat.node_id()] = {heartbeat.internal_address(), loop_.Now()};
+    if (!sender_slot) RecordFormerHolderContact(heartbeat);
     const bool is_outdated = heartbeat.config_version() < config_.version();
     const std::string rival_address = sender_slot ? FindRivalAddress(*sender_slot, heartbeat) : "";
     if (is_outdated || (slot_ && !sender_slot) || (!rival_address.empty() && heartbeat.rival_address().empty())) {
@@ -254,6 +254,13 @@ class MembershipImpl final : public Membership {
     // A sender that no peer has ever reached may be a copy that advertises the address of the slot's holder.
     if (heartbeat.has_heard_peer() || heartbeat.silent_slots() == 0) RecordHealth(*sender_slot, heartbeat);
     PublishChanges(CopyAddresses(heartbeat, *config_.mutable_slots(static_cast<int>(*sender_slot))));
+  }
+
+  void RecordFormerHolderContact(const proto::PeerHeartbeat& heartbeat) {
+    const std::vector<std::string> previous_addresses = ListFormerHolderAddresses();
+    former_holder_contacts_[heartbeat.node_id()] = {heartbeat.internal_address(), loop_.Now()};
+    if (ListFormerHolderAddresses() == previous_addresses) return;
+    for (auto& observer : observers_) observer();
   }
 
   // Returns an empty string if this node accepts the sender of `heartbeat` as the holder of `slot`.

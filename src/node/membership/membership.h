@@ -46,7 +46,8 @@ class Membership {
   // The RPC addresses of the former holders of this node's slot that are running, the earliest holder first.
   [[nodiscard]] virtual std::vector<std::string> ListFormerHolderAddresses() const = 0;
 
-  // `observer` runs after the slot, the group configuration or the suspected slots have changed.
+  // `observer` runs after the slot, the group configuration or the suspected slots have changed, and when a former
+  // holder of the slot returns.
   virtual void AddObserver(Callback<> observer) = 0;
 
   // Heartbeats carry both values.

@@ -17,7 +17,7 @@ DataPath::DataPath(const NodeContext& context, Membership& membership, ReplicaSt
 
 void DataPath::ReadPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Completion<Buffer> done) {
   piece_reader_.Read(
-      {.replica = std::move(replica), .piece = piece, .priority = GetPriority(priority), .bypasses_cache = true},
+      {.replica = std::move(replica), .piece = piece, .priority = GetPriority(priority), .is_file_only = true},
       lifetime_, [done = std::move(done)](Result<ChecksummedBuffer> data) mutable {
         if (!data) return done(ForwardError(data));
         done(std::move(data->buffer));

@@ -26,7 +26,7 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
 
   // A hit may evict the entry, which idle work must not take from a viewer.
   const auto cached = cache_index_.find({replica.id, request.piece});
-  if (cached != cache_index_.end() && !request.bypasses_cache && request.priority.work_class != WorkClass::kIdle) {
+  if (cached != cache_index_.end() && !request.is_file_only && request.priority.work_class != WorkClass::kIdle) {
     cache_hits_.Increment();
     PostResult(loop_, std::move(done), cached->second->second);
     if (!request.is_needed_again) RemoveFromCache(cached->second);
@@ -37,7 +37,10 @@ DiskScheduler::OperationId PieceReader::Read(const Request& request, const Lifet
                                .length = GetPieceLength(replica.manifest, replica.map, request.piece),
                                .priority = request.priority},
                               [this, request, done = std::move(done)](Result<DiskRead> read) mutable {
-                                done(VerifyRead(request, std::move(read)));
+                                auto data = VerifyRead(request, std::move(read));
+                                if (data || request.is_file_only || !store_.HasFormerHolder())
+                                  return done(std::move(data));
+                                fallbacks_.AddTask(ReadFromFormerHolders(request, data.error(), std::move(done)));
                               });
 }
 
@@ -53,6 +56,15 @@ Result<ChecksummedBuffer> PieceReader::VerifyRead(const Request& request, Result
   }
   if (request.is_needed_again && !read->was_cached) AddToCache({replica.id, request.piece}, read->data);
   return std::move(read->data);
+}
+
+Task<> PieceReader::ReadFromFormerHolders(Request request, Error local_error, Completion<ChecksummedBuffer> done) {
+  auto bytes = co_await store_.ReadFromFormerHolders(request.replica, request.piece, nullptr);
+  Result<ChecksummedBuffer> data = std::unexpected(std::move(local_error));
+  const ReplicaLayout& replica = *request.replica;
+  if (bytes) data = ChecksummedBuffer{*bytes, GetPieceChecksum(replica.manifest, replica.map, request.piece)};
+  PostResult(loop_, std::move(done), std::move(data));
+  co_return {};
 }
 
 void PieceReader::AddToCache(const CacheKey& key, const ChecksummedBuffer& data) {

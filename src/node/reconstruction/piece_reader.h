@@ -9,7 +9,7 @@
 namespace stripecast {
 
 // Reads this node's pieces into private memory and verifies them against the checksums taken at ingest. Everything that
-// a node sends comes through here.
+// a node sends comes through here. Until a damaged piece is repaired, it is read from a former holder of the slot.
 //
 // A degraded stream needs a surviving unit twice: for a partial XOR, and a few seconds later to play it. The unit cache
 // holds it in between, unless the page cache had it anyway. Not thread-safe.
@@ -20,7 +20,7 @@ class PieceReader {
     PieceId piece;
     Priority priority;
     bool is_needed_again = false;
-    bool bypasses_cache = false;
+    bool is_file_only = false;  // Uses neither the unit cache nor a former holder.
   };
 
   PieceReader(const NodeContext& context, ReplicaStore& store, DiskScheduler& disk_scheduler);
@@ -34,6 +34,7 @@ class PieceReader {
   using CacheEntries = std::list<std::pair<CacheKey, ChecksummedBuffer>>;
 
   Result<ChecksummedBuffer> VerifyRead(const Request& request, Result<DiskRead> read);
+  Task<> ReadFromFormerHolders(Request request, Error local_error, Completion<ChecksummedBuffer> done);
   void AddToCache(const CacheKey& key, const ChecksummedBuffer& data);
   void RemoveFromCache(CacheEntries::iterator entry);
 
@@ -46,6 +47,7 @@ class PieceReader {
   prometheus::Gauge& cached_bytes_;
   prometheus::Counter& cache_hits_;
   prometheus::Counter& read_failures_;
+  TaskGroup fallbacks_;
 };
 
 }  // namespace stripecast

@@ -16,15 +16,18 @@ constexpr Duration kRetryDelay = 1s;
 
 using FileSizes = std::vector<std::pair<ReplicaFile, uint64_t>>;
 
-Task<std::vector<ReplicaFile>> FindShortFiles(EventLoop& loop, FileSizes expected, std::vector<FileInfo> entries) {
+Task<FileChecker::ShortFiles> FindShortFiles(EventLoop& loop, FileSizes expected, std::vector<FileInfo> entries) {
   return ComputeOnWorker(
-      loop, [expected = std::move(expected), entries = std::move(entries)]() -> Result<std::vector<ReplicaFile>> {
-        std::vector<ReplicaFile> files;
+      loop, [expected = std::move(expected), entries = std::move(entries)]() -> Result<FileChecker::ShortFiles> {
+        FileChecker::ShortFiles files;
         for (const auto& [file, size] : expected) {
           const std::string name = file.GetPath().substr(std::strlen(kReplicaDirectory) + 1);
           const auto entry = std::ranges::lower_bound(entries, name, {}, &FileInfo::name);
-          // A slot may have no piece of a short title.
-          if ((entry != entries.end() && entry->name == name ? entry->size : 0) < size) files.push_back(file);
+          if (entry == entries.end() || entry->name != name) {
+            files.emplace(file, std::nullopt);
+          } else if (entry->size < size) {
+            files.emplace(file, entry->size);
+          }
         }
         return files;
       });
@@ -95,11 +98,16 @@ Task<> FileChecker::CheckDirectory() {
   const auto comparison =
       FindShortFiles(context_.loop, std::move(expected), std::move(entries).value_or(std::vector<FileInfo>()));
   const auto files = co_await comparison;
-  for (const ReplicaFile& file : *files) {
-    const ReplicaFile flag{file.key, FileKind::kUnverifiedFlag};
-    const bool is_stored = context_.directory.HasFile(file) && context_.store.CheckKey(file.key);
-    if (is_stored && !context_.directory.HasFile(flag)) context_.store.ReportDamage(file.key.id, std::nullopt);
+  for (const auto& entry : *files) {
+    const ReplicaFile& file = entry.first;
+    // A file whose last pieces are lost stays short, and is reported only once.
+    const bool is_known =
+        short_files_.contains(entry) && context_.directory.HasFile({file.key, FileKind::kUnverifiedFlag});
+    if (!is_known && context_.directory.HasFile(file) && context_.store.CheckKey(file.key)) {
+      context_.store.ReportDamage(file.key.id, std::nullopt);
+    }
   }
+  short_files_ = *files;
   co_return {};
 }
 

@@ -9,6 +9,9 @@ namespace stripecast {
 // then on the directory with the index. The node must hold the same slot throughout.
 class FileChecker {
  public:
+  // Each with its size on the disk, unless it is missing.
+  using ShortFiles = std::set<std::pair<ReplicaFile, std::optional<uint64_t>>>;
+
   explicit FileChecker(const StorageContext& context);
 
   [[nodiscard]] bool HasCheckedManifests() const { return has_checked_manifests_; }
@@ -20,6 +23,7 @@ class FileChecker {
 
   const StorageContext& context_;
   bool has_checked_manifests_ = false;
+  ShortFiles short_files_;  // In the last listing.
   Semaphore manifest_limit_;
   TaskGroup tasks_;
 };

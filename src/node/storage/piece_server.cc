@@ -44,11 +44,17 @@ Task<> PieceServer::SendLayerRange(proto::ReadLayerRangeRequest request, RpcResp
   }
   ReplicaFile file = GetLayerFile({ReplicaId{request.replica_id()}, request.group(), request.slot()}, request.layer());
   if (!context_.directory.HasFile(file)) file.kind = FileKind::kPartialLayer;
+  if (!context_.directory.HasFile(file)) co_return MakeError(ErrorCode::kNotFound, "there is no {}", file.GetPath());
+  if (const uint64_t size = context_.directory.file_sizes().at(file);
+      size < length || size - length < request.offset()) {
+    co_return MakeError(ErrorCode::kDataLoss, "{} has only {} bytes", file.GetPath(), size);
+  }
   const auto permit = co_await rebuild_window_.Acquire(length);
   co_await CallAsync(&BackgroundIo::AcquireDisk, context_.background_io, length, BackgroundClass::kRebuild);
   const auto read =
       co_await CallAsync<DiskRead>(&Disk::Read, context_.node.disk, file.GetPath(), request.offset(), length);
-  if (!read) co_return ForwardError(read);
+  // The disk may recover, so the caller must not conclude that it lacks the range.
+  if (!read) co_return MakeError(ErrorCode::kUnavailable, "{}", read.error().message);
   co_await CallAsync(&BackgroundIo::SendReply, context_.background_io, responder, read->data.buffer,
                      BackgroundClass::kRebuild);
   co_return {};
@@ -87,6 +93,7 @@ Task<> PieceServer::SendPieces(proto::ReadPiecesRequest request, RpcResponder re
 Task<Buffer> PieceServer::ReadOrReconstructPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority) {
   if (context_.store.LocatePiece(*replica, piece)) {
     auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
+    if (!bytes) bytes = co_await context_.store.ReadFromFormerHolders(replica, piece, nullptr);
     if (bytes) co_return bytes;
   }
   const std::vector<PieceId> pieces{piece};

@@ -36,15 +36,31 @@ void Repairer::RepairPiece(ReplicaId id, PieceId piece, Completion<> on_attempte
 
 void Repairer::RetryRepairs() {
   for (auto& [id, pieces] : damaged_pieces_) {
-    for (auto& [piece, damage] : pieces) damage.is_due = true;
+    for (auto& [piece, damage] : pieces) {
+      damage.is_due = true;
+      damage.is_lost = false;
+    }
   }
 }
 
 bool Repairer::HasRecoverableDamage() const {
-  const auto is_lost = [](const auto& entry) { return entry.second.is_lost && !entry.second.is_due; };
+  const auto is_lost = [](const auto& entry) { return entry.second.is_lost; };
   return std::ranges::any_of(damaged_pieces_, [&](const auto& entry) {
     return context_.marker_log.IsCommitted(entry.first) && !std::ranges::all_of(entry.second, is_lost);
   });
+}
+
+std::vector<std::string> Repairer::ListExhaustedFormerHolders() const {
+  if (damaged_pieces_.empty()) return {};
+  std::vector<std::string> addresses = context_.membership.ListFormerHolderAddresses();
+  for (const auto& [id, pieces] : damaged_pieces_) {
+    for (const auto& [piece, damage] : pieces) {
+      std::erase_if(addresses, [&exhausted = damage.exhausted_addresses](const std::string& address) {
+        return !exhausted.contains(address);
+      });
+    }
+  }
+  return addresses;
 }
 
 Task<> Repairer::RepairReplica(ReplicaId id) {
@@ -86,7 +102,7 @@ Task<> Repairer::RepairReplica(ReplicaId id) {
 Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, bool is_overdue, [[maybe_unused]] Permit permit) {
   auto& pieces = damaged_pieces_[id];
   DamagedPiece& damage = pieces[piece];
-  if (std::exchange(damage.is_due, false)) damage.is_lost = false;
+  damage.is_due = false;
   const auto rewritten = co_await RewritePiece(id, piece);
   const bool is_lost = !rewritten && rewritten.error().code == ErrorCode::kDataLoss;
   const bool is_unavailable = !rewritten && rewritten.error().code == ErrorCode::kUnavailable;
@@ -94,7 +110,9 @@ Task<> Repairer::AttemptRepair(ReplicaId id, PieceId piece, bool is_overdue, [[m
       key && piece.layer == 0 && (is_lost || (is_unavailable && is_overdue))) {
     co_await context_.store.SetFlag(*key, FileKind::kDamageFlag, true);
   }
-  damage.is_lost = is_lost;
+  // What has made one lost piece recoverable has probably done so for the others.
+  if (damage.is_lost && rewritten) RetryRepairs();
+  damage.is_lost = is_lost && !damage.is_due;
   for (auto& done : std::exchange(damage.completions, {})) PostResult(context_.loop, std::move(done), rewritten);
   const bool is_stored = context_.store.HasReplica(id) && piece.layer <= context_.store.GetStoredMirrorLevel(id);
   if (rewritten || !is_stored) pieces.erase(piece);
@@ -111,12 +129,10 @@ Task<Buffer> Repairer::FetchPiece(ReplicaHandle replica, PieceId piece, Backgrou
   auto reconstructed = co_await chain(pieces);
   if (reconstructed) co_return reconstructed;
 
-  const std::vector<std::string> addresses = context_.membership.ListFormerHolderAddresses();
-  for (const std::string& address : addresses) {
-    const PieceSource former_holder = CreateFormerHolderSource(context_.node, replica, address);
-    auto bytes = co_await former_holder(pieces);
-    if (bytes) co_return bytes;
-  }
+  std::set<std::string> exhausted_addresses;
+  auto inherited = co_await context_.store.ReadFromFormerHolders(replica, piece, &exhausted_addresses);
+  damaged_pieces_[replica->id][piece].exhausted_addresses = std::move(exhausted_addresses);
+  if (inherited) co_return inherited;
   const auto alternates = co_await context_.store.LocateAlternates(replica->id);
   for (const proto::ReplicaLocation& location : *alternates) {
     if (piece.layer > 0 && location.replica().has_compact_layers() == replica->map.tail_layer_masks.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/storage/storage_context.h"
 
@@ -27,12 +28,15 @@ class Repairer {
   }
   // Returns whether a committed replica has a damaged piece that is not known to be unrecoverable.
   [[nodiscard]] bool HasRecoverableDamage() const;
+  // Returns the addresses of the former holders that lack every lost piece, if there is such a piece.
+  [[nodiscard]] std::vector<std::string> ListExhaustedFormerHolders() const;
 
  private:
   struct DamagedPiece {
-    std::vector<Completion<>> completions;  // They wait for the next attempt.
-    bool is_due = true;                     // The next attempt does not wait for the retry delay.
-    bool is_lost = false;                   // The last attempt found another input of its stripe damaged.
+    std::vector<Completion<>> completions;      // They wait for the next attempt.
+    bool is_due = true;                         // The next attempt does not wait for the retry delay.
+    bool is_lost = false;                       // The last attempt found another input of its stripe damaged.
+    std::set<std::string> exhausted_addresses;  // Of the former holders that lacked it in the last attempt.
   };
 
   Task<> RepairReplica(ReplicaId id);

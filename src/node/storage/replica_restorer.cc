@@ -34,8 +34,8 @@ Task<> ReplicaRestorer::RestoreReplica(ReplicaKey key) {
 Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer_status) {
   if (context_.directory.HasFile(GetLayerFile(replica->key, 0))) co_return {};
   Result<> chain_status = peer_status;
-  PieceSource damaged_source;  // The first that has the replica, but not each of its pieces.
-  if (peer_status) {
+  PieceSource damaged_source;                           // The first that has the replica, but not each of its pieces.
+  if (peer_status || replica->layer_lengths[0] == 0) {  // A layer without pieces needs no peer.
     on_recoverable_(replica->id);
     const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
     chain_status = co_await builder_.BuildLayer(replica, 0, chain);

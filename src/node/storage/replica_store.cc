@@ -4,6 +4,7 @@
 
 #include "base/sha256.h"
 #include "io/loop_tasks.h"
+#include "node/storage/piece_source.h"
 #include "protocol/replica_reader.h"
 #include "protocol/rpc_tasks.h"
 #include "protocol/storage.pb.h"
@@ -221,6 +222,21 @@ std::vector<std::pair<ReplicaFile, uint64_t>> ReplicaStore::ListLayerFiles() con
 
 void ReplicaStore::ReportDamage(ReplicaId id, std::optional<PieceId> piece) {
   if (damage_handler_) damage_handler_(id, piece);
+}
+
+Task<Buffer> ReplicaStore::ReadFromFormerHolders(ReplicaHandle replica, PieceId piece,
+                                                 std::set<std::string>* exhausted_addresses) {
+  const std::vector<PieceId> pieces{piece};
+  const std::vector<std::string> addresses = membership_.ListFormerHolderAddresses();
+  for (const std::string& address : addresses) {
+    const PieceSource source = CreateFormerHolderSource(context_, replica, address);
+    auto bytes = co_await source(pieces);
+    if (bytes) co_return bytes;
+    const bool is_absent = bytes.error().code == ErrorCode::kDataLoss || bytes.error().code == ErrorCode::kNotFound;
+    if (is_absent && exhausted_addresses != nullptr) exhausted_addresses->insert(address);
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no former holder of slot {} supplies piece {:#x} of replica {}",
+                      replica->key.slot, piece.Encode(), FormatId(replica->id));
 }
 
 void ReplicaStore::RecordRepairWrite(const Result<>& result) {

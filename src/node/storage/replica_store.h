@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,11 @@ class ReplicaStore {
 
   // Queues the repair of a piece that could not be read or failed its checksum; nullopt selects the manifest.
   void ReportDamage(ReplicaId id, std::optional<PieceId> piece);
+
+  // Reads `piece` from the first running former holder of the slot that has it intact. Adds the addresses of those that
+  // certainly lack it to `exhausted_addresses`, unless that is null.
+  Task<Buffer> ReadFromFormerHolders(ReplicaHandle replica, PieceId piece, std::set<std::string>* exhausted_addresses);
+  [[nodiscard]] bool HasFormerHolder() const { return !membership_.ListFormerHolderAddresses().empty(); }
 
   // The remaining methods are for the components of StorageService.
 

@@ -11,6 +11,10 @@ constexpr size_t kMaxConcurrentIdleReadCount = 2;
 constexpr size_t kMaxConcurrentRebuildReadCount = 4;
 constexpr size_t kMaxConcurrentVerificationCount = 4;
 constexpr Duration kRetryDelay = 2s;
+const std::string kSuspicionPath = "disk.unverified";
+// No more than the failed reads after which a node lags.
+constexpr size_t kSuspectDamageCount = 8;
+constexpr Duration kSuspectDamagePeriod = 1h;
 
 }  // namespace
 
@@ -19,10 +23,59 @@ Scrubber::Scrubber(const StorageContext& context)
       scrubbed_bytes_(
           GetCounter(context.node.runtime.metrics, "scrubbed_bytes_total", "Bytes that scrubs found intact.")),
       repairer_(context, std::bind_front(&Scrubber::QueueVerification, this)),
+      suspicion_lock_(context.loop, 1),
       queue_lock_(context.loop, kMaxConcurrentVerificationCount),
       rebuild_read_limit_(context.loop, kMaxConcurrentRebuildReadCount),
       idle_read_limit_(context.loop, kMaxConcurrentIdleReadCount) {
   context_.store.SetDamageHandler(std::bind_front(&Scrubber::RecordDamage, this));
+  tasks_.AddTask(LoadSuspicion());
+}
+
+Task<> Scrubber::LoadSuspicion() {
+  const auto file = co_await CallAsync<Buffer>(&Disk::ReadFile, context_.node.disk, kSuspicionPath);
+  is_disk_suspect_ = is_disk_suspect() || file || file.error().code != ErrorCode::kNotFound;
+  if (is_disk_suspect()) QueueInitialVerifications();
+  co_return {};
+}
+
+Task<> Scrubber::StoreSuspicion(bool is_suspect) {
+  is_disk_suspect_ = is_suspect;
+  damage_times_.clear();
+  const auto lock = co_await suspicion_lock_.Acquire();
+  if (!is_suspect) co_return co_await CallAsync(&Disk::Remove, context_.node.disk, kSuspicionPath);
+  const Buffer content;
+  co_return co_await CallAsync(ReplaceFile, context_.node.disk, kSuspicionPath, content);
+}
+
+void Scrubber::ClearSuspicionIfVerified() {
+  if (is_disk_suspect() && unverified_replicas_.empty() && context_.membership.GetSlot()) {
+    tasks_.AddTask(StoreSuspicion(false));
+  }
+}
+
+void Scrubber::CountDamage() {
+  if (is_disk_suspect() || context_.NeedsRebuild()) return;
+  const TimePoint now = context_.loop.Now();
+  damage_times_.push_back(now);
+  while (now - damage_times_.front() > kSuspectDamagePeriod) damage_times_.pop_front();
+  if (damage_times_.size() < kSuspectDamageCount) return;
+  spdlog::warn("{} pieces were found damaged within {} s; verifying the whole disk", damage_times_.size(),
+               ToSeconds(kSuspectDamagePeriod));
+  tasks_.AddTask(StoreSuspicion(true));
+  QueueInitialVerifications();
+}
+
+// A new holder may have had the slot before, and lost it because of the very files that it still has.
+void Scrubber::QueueInitialVerifications() {
+  const bool distrusts_all_files = context_.NeedsRebuild() || is_disk_suspect();
+  std::set<ReplicaId> ids;
+  for (const auto& [file, size] : context_.directory.file_sizes()) {
+    if (distrusts_all_files || context_.directory.flags().contains(file)) ids.insert(file.key.id);
+  }
+  for (const ReplicaId id : ids) {
+    if (context_.store.HasReplica(id)) QueueVerification(id);
+  }
+  ClearSuspicionIfVerified();
 }
 
 void Scrubber::RecordDamage(ReplicaId id, std::optional<PieceId> piece) {
@@ -30,7 +83,10 @@ void Scrubber::RecordDamage(ReplicaId id, std::optional<PieceId> piece) {
   if (!key || !context_.store.HasReplica(id) || (piece && repairer_.IsDamaged(id, *piece))) return;
   tasks_.AddTask(context_.store.SetFlag(*key, FileKind::kUnverifiedFlag, true));
   QueueVerification(id);
-  if (piece) repairer_.RepairPiece(id, *piece, nullptr);
+  if (!piece) return;
+  // A rebuild stores zeros for lost pieces, which is no fault of this disk.
+  if (!context_.directory.HasFile({*key, FileKind::kDamageFlag})) CountDamage();
+  repairer_.RepairPiece(id, *piece, nullptr);
 }
 
 void Scrubber::QueueVerification(ReplicaId id) {
@@ -39,9 +95,9 @@ void Scrubber::QueueVerification(ReplicaId id) {
 }
 
 bool Scrubber::HasUnverifiedData() const {
-  return repairer_.HasRecoverableDamage() || std::ranges::any_of(unverified_replicas_, [this](const auto& entry) {
-           return context_.marker_log.IsCommitted(entry.first);
-         });
+  return !is_disk_suspect_.has_value() || repairer_.HasRecoverableDamage() ||
+         std::ranges::any_of(unverified_replicas_,
+                             [this](const auto& entry) { return context_.marker_log.IsCommitted(entry.first); });
 }
 
 Task<> Scrubber::RunVerification(ReplicaId id) {
@@ -56,6 +112,7 @@ Task<> Scrubber::RunVerification(ReplicaId id) {
   }
   unverified_replicas_.erase(id);
   queued_replicas_.erase(id);
+  ClearSuspicionIfVerified();
   co_return {};
 }
 
@@ -75,6 +132,12 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
     const auto evicted = co_await CallAsync(&Disk::EvictFile, context_.node.disk, path);
     if (!evicted && !IndicatesDamage(evicted.error())) co_return ForwardError(evicted);
     const std::vector<PieceId> pieces = (*replica)->map.ListPieces(key.slot, layer);
+    if (!evicted && pieces.empty()) {  // The file of a short title, which no piece's repair would recreate.
+      const ReplicaFile file = GetLayerFile(key, layer);
+      const Buffer content;
+      const auto created = co_await context_.directory.RepairFile(file, 0, content);
+      if (!created) co_return ForwardError(created);
+    }
     for (const PieceId piece : pieces) {
       auto permit = co_await read_limit.Acquire();
       checks.AddTask(ScrubPiece(*replica, piece, priority, std::move(*permit), result));

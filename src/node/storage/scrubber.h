@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -14,6 +15,9 @@ namespace stripecast {
 // inherited its files from an earlier assignment. It stays so until a whole scrub that began after that has ended. A
 // failed read also creates a flag file, so that a restart forgets nothing. Only a whole scrub that leaves no damage
 // removes flags.
+//
+// Many damaged pieces within a short time make the whole disk *suspect*, and all its replicas unverified. A file
+// records that too.
 class Scrubber {
  public:
   explicit Scrubber(const StorageContext& context);
@@ -23,14 +27,22 @@ class Scrubber {
   Task<proto::ScrubResult> ScrubReplica(ReplicaId id, BackgroundClass priority);
   // Makes the replica unverified, and scrubs it in the background.
   void QueueVerification(ReplicaId id);
-  // See Repairer.
-  void RetryRepairs() { repairer_.RetryRepairs(); }
+  // Queues the verifications that are due when the node starts with a slot or gets one.
+  void QueueInitialVerifications();
+
+  [[nodiscard]] Repairer& repairer() { return repairer_; }
+  [[nodiscard]] const Repairer& repairer() const { return repairer_; }
+  [[nodiscard]] bool is_disk_suspect() const { return is_disk_suspect_.value_or(false); }
 
   // Returns whether a committed replica is unverified, or has damage that a repair may yet remove.
   [[nodiscard]] bool HasUnverifiedData() const;
 
  private:
   void RecordDamage(ReplicaId id, std::optional<PieceId> piece);
+  void CountDamage();
+  Task<> LoadSuspicion();
+  Task<> StoreSuspicion(bool is_suspect);
+  void ClearSuspicionIfVerified();
   Task<> RunVerification(ReplicaId id);
   Task<> ScrubManifest(ReplicaKey key, proto::ScrubResult& result);
   Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit,
@@ -43,6 +55,9 @@ class Scrubber {
   std::map<ReplicaId, uint64_t> unverified_replicas_;
   uint64_t last_sequence_ = 0;
   std::set<ReplicaId> queued_replicas_;  // Each has one RunVerification task.
+  std::optional<bool> is_disk_suspect_;  // Absent until it is loaded.
+  std::deque<TimePoint> damage_times_;
+  Semaphore suspicion_lock_;
   Semaphore queue_lock_;
   // One for each class, because idle reads can wait for long.
   Semaphore rebuild_read_limit_;

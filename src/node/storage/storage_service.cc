@@ -47,7 +47,7 @@ class StorageServiceImpl final : public StorageService {
     status.set_total_bytes(directory.space().total_bytes);
     status.set_free_bytes(directory.space().free_bytes);
     status.set_stored_bytes(directory.stored_bytes());
-    status.set_has_known_damage(!directory.flags().empty());
+    status.set_has_known_damage(!directory.flags().empty() || scrubber_.is_disk_suspect());
     if (!slot_state_) return status;
     status.set_has_unverified_data(!slot_state_->file_checker.HasCheckedManifests() || scrubber_.HasUnverifiedData() ||
                                    slot_state_->rebuilder.HasUnconfirmedLoss());
@@ -55,6 +55,12 @@ class StorageServiceImpl final : public StorageService {
       status.set_complete_epoch(slot_state_->assignment.epoch);
     }
     slot_state_->rebuilder.FillStatus(status);
+    // So far these are the rebuilder's lost replicas, for which every former holder is kept.
+    if (status.damaged_replica_ids().empty()) {
+      for (std::string& address : scrubber_.repairer().ListExhaustedFormerHolders()) {
+        status.add_exhausted_former_holders(std::move(address));
+      }
+    }
     if (status.has_unverified_data()) {
       status.set_rebuild_failure_ms(
           std::max<uint64_t>(status.rebuild_failure_ms(), context_.store.GetRepairFailureDuration() / 1ms));
@@ -78,6 +84,10 @@ class StorageServiceImpl final : public StorageService {
     uint64_t epoch = 0;
     bool operator==(const Assignment&) const = default;
   };
+
+  // The latest epoch of any slot, the suspected slots and the running former holders. A change can make lost data
+  // recoverable.
+  using Sources = std::tuple<uint64_t, SlotMask, std::vector<std::string>>;
 
   // The work that ends when the node loses its slot.
   struct SlotState {
@@ -194,25 +204,21 @@ class StorageServiceImpl final : public StorageService {
     if (!slot) return slot_state_.reset();
     const proto::GroupConfig& group = context_.membership.GetGroupConfig();
     const Assignment assignment{group.group(), *slot, group.slots(static_cast<int>(*slot)).epoch()};
-    const std::pair peer_state(GetLastAssignmentEpoch(group), context_.membership.GetSuspectedSlots());
-    if (std::exchange(peer_state_, peer_state) != peer_state && slot_state_) {
-      scrubber_.RetryRepairs();
-      slot_state_->rebuilder.ReconsiderLosses();
-    }
+    ReconsiderLossesIfSourcesChanged();
     if (slot_state_ && slot_state_->assignment == assignment) return;
     slot_state_.emplace(assignment, context_, scrubber_);
     slot_state_->marker_sync.emplace(context_, std::bind_front(&StorageServiceImpl::ApplyAllMarkers, this));
     collector_.CollectAllReplicas();
-    for (const ReplicaId id : ListUnverifiedReplicas()) scrubber_.QueueVerification(id);
+    scrubber_.QueueInitialVerifications();
   }
 
-  // A new holder may have had the slot before, and lost it because of the very files that it still has.
-  [[nodiscard]] std::set<ReplicaId> ListUnverifiedReplicas() const {
-    std::set<ReplicaId> ids;
-    for (const auto& [file, size] : context_.directory.file_sizes()) {
-      if (context_.NeedsRebuild() || context_.directory.flags().contains(file)) ids.insert(file.key.id);
-    }
-    return ids;
+  void ReconsiderLossesIfSourcesChanged() {
+    const Membership& membership = context_.membership;
+    const Sources sources{GetLastAssignmentEpoch(membership.GetGroupConfig()), membership.GetSuspectedSlots(),
+                          membership.ListFormerHolderAddresses()};
+    if (std::exchange(sources_, sources) == sources || !slot_state_) return;
+    scrubber_.repairer().RetryRepairs();
+    slot_state_->rebuilder.ReconsiderLosses();
   }
 
   void ApplyMarker(const proto::ReplicaMarker& marker) {
@@ -297,6 +303,7 @@ class StorageServiceImpl final : public StorageService {
     auto& free_bytes = GetGauge(metrics, "free_bytes", "Bytes that this node can still store.");
     auto& damaged_replica_count = GetGauge(metrics, "damaged_replicas", "Replicas with a lost piece on this node.");
     while (true) {
+      ReconsiderLossesIfSourcesChanged();  // No observer runs when a former holder falls silent.
       const proto::StorageStatus status = GetStatus();
       stored_bytes.Set(static_cast<double>(status.stored_bytes()));
       free_bytes.Set(static_cast<double>(status.free_bytes()));
@@ -322,8 +329,7 @@ class StorageServiceImpl final : public StorageService {
   Scrubber scrubber_;
   ScrubSchedule scrub_schedule_;
   std::optional<SlotState> slot_state_;
-  // The latest epoch of any slot, and the suspected slots. A change can make lost data recoverable.
-  std::pair<uint64_t, SlotMask> peer_state_;
+  Sources sources_;
   // The unanswered requests to this node's slot.
   std::map<uint64_t, std::pair<proto::SlotTarget, RpcResponder>> pending_requests_;
   uint64_t last_request_id_ = 0;

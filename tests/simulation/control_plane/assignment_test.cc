@@ -39,6 +39,14 @@ TEST(AssignmentTest, ASpareTakesOneOfTwoSlotsThatComeToShareAFailureDomain) {
   EXPECT_EQ(plane.GetStatus()["groups"][0]["has_shared_failure_domain"], false);
 }
 
+TEST(AssignmentTest, AGroupWhoseSlotsShareAHostGetsASpareOfThatHost) {
+  ControlPlane plane({.spare_count = 0});
+  plane.KillProcess("node-0-3");
+  plane.configure_node = [](NodeOptions& options) { options.failure_domain = "host"; };
+  for (const char* name : {"node-0-0", "node-0-1", "spare-0"}) plane.StartNode(name);
+  EXPECT_TRUE(WaitForHolder(plane, 20s, 3, "spare-0"));
+}
+
 TEST(AssignmentTest, ACopyOfASparesDiskNeverTakesTheSlotOfItsOriginal) {
   ControlPlane plane({});
   plane.world.GetHost("copy").file_system = plane.world.GetHost("spare-0").file_system.CreateSnapshot();

@@ -88,7 +88,7 @@ TEST(SpareTest, AFormerHolderIsNotGivenToAnotherGroupUntilItsSlotIsRebuilt) {
 
 TEST(SpareTest, ARebuildWithDamageKeepsBothDisksAndOffersTheFormerOneAsASource) {
   ControlPlane plane({});
-  plane.damaged_node_names = {"spare-0"};
+  plane.damaged_node_names = {"spare-0", "node-0-5"};
   ReplaceHolder(plane, 3);
   ASSERT_TRUE(plane.WaitForFullRedundancy(25s));
   plane.world.RunFor(5s);

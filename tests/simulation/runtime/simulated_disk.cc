@@ -30,8 +30,9 @@ class SimulatedDisk final : public Disk {
   }
 
   // The simulated disk has no cache.
-  void EvictFile(const std::string& /*path*/, Completion<> done) override {
-    PostResult(loop_, std::move(done), Result<>());
+  void EvictFile(const std::string& path, Completion<> done) override {
+    const auto data = files_.ReadFile(path);
+    PostResult(loop_, std::move(done), data ? Result<>() : ForwardError(data));
   }
 
   void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {

@@ -6,6 +6,12 @@
 namespace stripecast {
 namespace {
 
+// An ingest avoids a new group until all its nodes have reported, and both titles would then go to the other one.
+SimulatedCluster& WaitForGroups(SimulatedCluster& cluster) {
+  cluster.world().RunFor(2s);
+  return cluster;
+}
+
 // One title in group 0, which is copied with all mirror layers to group 1 while a node of each group is dead.
 class DegradedCopyTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -32,7 +38,7 @@ class DegradedCopyTest : public testing::TestWithParam<uint64_t> {
   SimulatedWorld world{GetParam()};
   uint32_t group_size = world.random().DrawInteger(3, 8);
   SimulatedCluster cluster{world, {.group_count = 2, .headend = {.group_size = group_size}}};
-  IngestWorkload library{cluster};
+  IngestWorkload library{WaitForGroups(cluster)};
   SimulatedServer& dead_source = *cluster.ListSlotHolders(0).at(world.random().DrawInteger(1, group_size - 1));
   SimulatedServer& dead_target = *cluster.ListSlotHolders(1).at(world.random().DrawInteger(1, group_size - 1));
   SimulatedProcess process{world, "client"};

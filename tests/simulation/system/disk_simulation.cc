@@ -50,7 +50,6 @@ class DiskSimulation {
   DiskCluster::Files ReadShare(SlotIndex slot) {
     DiskCluster::Files files = cluster_.ReadFiles(slot, ".manifest");
     files.merge(cluster_.ReadFiles(slot, ".layer0"));
-    std::erase_if(files, [](const auto& file) { return file.second.empty(); });
     return files;
   }
 
@@ -101,7 +100,7 @@ class DiskSimulation {
     if (!is_running) cluster_.GetHolder(slot).CutPower();
     for (const auto& [path, content] : expected_files_[slot]) {
       if (random_.DrawBoolean()) continue;
-      const size_t length = random_.DrawBoolean() ? 0 : random_.DrawInteger(0, content.size() - 1);
+      const size_t length = content.empty() || random_.DrawBoolean() ? 0 : random_.DrawInteger(0, content.size() - 1);
       cluster_.ReplaceFile(slot, path,
                            random_.DrawBoolean(0.3) ? std::nullopt : std::optional(content.substr(0, length)));
     }
@@ -111,7 +110,7 @@ class DiskSimulation {
 
   void InterruptRepair(SlotIndex slot) {
     const auto& [path, content] = *expected_files_[slot].begin();
-    if (!path.ends_with(".layer0")) return;  // The slot has no piece of a short title.
+    if (content.empty()) return;  // The slot has no piece of a short title.
     spdlog::info("fault: {} is corrupt, and its node may lose power during the repair", path);
     cluster_.ReplaceFile(slot, path, std::string(content.size(), '\0'));
     cluster_.StartScrub(slot, path);

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "tests/simulation/system/disk_cluster.h"
 #include "tests/simulation/system/server_faults.h"
 #include "tests/simulation/system/simulated_store.h"
@@ -169,6 +171,54 @@ TEST_F(SlotRecoveryTest, ANodeThatCannotWriteItsRepairsIsReplaced) {
   ASSERT_EQ(cluster->GetRedundancy(), "rebuilding");
   ASSERT_TRUE(cluster->WaitForFullRedundancy(60s));
   EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+}
+
+TEST_F(SlotRecoveryTest, LostPiecesThatReturnAreRepairedBeforeTheGroupIsFull) {
+  StartCluster({.spare_count = 1});
+  const std::array expected_files{cluster->ReadFiles(0, ".layer0"), cluster->ReadFiles(1, ".layer0")};
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  cluster->OverwriteLayers(1);
+  old_holder.Kill();
+  world.RunFor(60s);
+  ASSERT_EQ(cluster->GetRedundancy(), "full");
+  old_holder.host().disk_mib_s = 0.02;
+  old_holder.Start();
+  world.RunFor(2s);
+  cluster->library.CheckDurability();  // The titles are readable before their repair.
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(3min));
+  for (const SlotIndex slot : {0, 1}) EXPECT_TRUE(cluster->ReadFiles(slot, ".layer0") == expected_files.at(slot));
+}
+
+TEST_F(SlotRecoveryTest, AFormerHolderThatLacksTheLostPiecesTooBecomesASpare) {
+  StartCluster({.spare_count = 1});
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  for (const SlotIndex slot : {0, 1}) CorruptFirstStripes(slot);
+  old_holder.Kill();
+  world.RunFor(30s);
+  old_holder.host().has_transient_read_errors = true;
+  old_holder.Start();
+  world.RunFor(30s);
+  EXPECT_THAT(cluster->servers.GetGroupConfig(0).slots(0).former_holders(), testing::SizeIs(1));
+  old_holder.host().has_transient_read_errors = false;
+  world.RunFor(20s);
+  EXPECT_NE(&cluster->GetHolder(0), &old_holder);
+  EXPECT_EQ(cluster->CallApi("GET", "/v1/status").value().at("spare_count"), 1);
+}
+
+TEST_F(SlotRecoveryTest, MuchDamageInSomeReplicasMakesTheNodeVerifyItsDiskAcrossARestart) {
+  StartCluster({});
+  while (cluster->library.saved_titles().size() < 8) cluster->SaveTitle();
+  const DiskCluster::Files expected_files = cluster->ReadFiles(0, ".layer0");
+  SimulatedHost& host = cluster->GetHolder(0).host();
+  cluster->OverwriteLayers(0);
+  host.disk_mib_s = 0.03;
+  for (const auto& [path, content] : expected_files | std::views::take(4)) cluster->StartScrub(0, path);
+  ASSERT_TRUE(world.RunUntil([&] { return host.file_system.ReadFile("disk.unverified").has_value(); }, 1min));
+  RestartHolder(0);
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(3min));
+  EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
+  world.RunFor(1s);
+  EXPECT_FALSE(host.file_system.ReadFile("disk.unverified"));
 }
 
 TEST_F(SlotRecoveryTest, AnIngestDoesNotWaitForAHungDisk) {
