@@ -182,3 +182,38 @@ def test_playback_from_a_unit_with_unaligned_packets_decodes(
     cluster.run("play", "film.ts", "--from", 4.5, "-o", tmp_path / "played.ts")
     played = {digest for digest, _ in read_frame_times((tmp_path / "played.ts").read_bytes(), True)}
     assert played >= {digest for digest, _ in frames[-12:]}
+
+
+def test_one_corrupt_timestamp_moves_no_frame(cluster: LocalCluster, tmp_path: Path) -> None:
+    inputs = "-f lavfi -i testsrc2=d=8:s=160x90 -f lavfi -i anoisesrc=d=8:r=48000:seed=1"
+    content = run_ffmpeg(f"{inputs} {H264} -f mpegts -")
+    video, audio = read_frame_times(content, True), read_frame_times(content, False)
+    corrupt = bytearray(content)
+    video_headers = [match.start() for match in re.finditer(b"\0\0\1\xe0\0\0\x80\xc0", content)]
+    audio_headers = [match.start() for match in re.finditer(b"\0\0\1\xc0..\x80\x80", content, re.DOTALL)]
+    # Bit 24 of a PTS and of a DTS, bit 19 of a DTS, and bit 19 of an audio PTS.
+    for offset, mask in (
+        (video_headers[20] + 10, 0x04),
+        (video_headers[40] + 15, 0x04),
+        (video_headers[60] + 16, 0x20),
+        (audio_headers[5] + 11, 0x20),
+    ):
+        corrupt[offset] ^= mask
+    (tmp_path / "film.ts").write_bytes(corrupt)
+    title, _ = ingest_title(cluster, tmp_path / "film.ts")
+    [offsets] = compute_offsets(read_frame_times(title.fetch_track("0/0/playlist.m3u8"), True), [video])
+    offsets += compute_offsets(read_frame_times(title.fetch_track("0/1/playlist.m3u8"), False), [audio])[0]
+    assert max(offsets) - min(offsets) < 0.002
+
+
+@pytest.mark.parametrize("offset_s", [-0.5, -1.4, -3])
+def test_matroska_frames_before_time_zero_stay_in_sync(cluster: LocalCluster, tmp_path: Path, offset_s: float) -> None:
+    inputs = "-f lavfi -i testsrc2=d=6:s=160x90 -f lavfi -i anoisesrc=d=6:r=48000:seed=1"
+    content = run_ffmpeg(f"{inputs} {H264} -f mpegts -")
+    run_ffmpeg(f"-i - -c copy -avoid_negative_ts disabled -output_ts_offset {offset_s} {tmp_path}/film.mkv", content)
+    title, _ = ingest_title(cluster, tmp_path / "film.mkv")
+    offsets = []
+    for track, is_video in enumerate((True, False)):
+        served = read_frame_times(title.fetch_track(f"0/{track}/playlist.m3u8"), is_video)
+        offsets += compute_offsets(served, [read_frame_times(content, is_video)])[0]
+    assert max(offsets) - min(offsets) < AUDIO_FRAME_S

@@ -26,6 +26,32 @@ Duration ChooseMaxGap(const InputPart& part, const Demuxer& demuxer) {
   return demuxer.HasFormat("mpeg") ? 10min : Duration(4 * kMaxTicks);
 }
 
+// libavformat reads no time for a Matroska block before time 0, and counts such audio frames up from 0. Returns their
+// number for each stream index.
+std::map<int, size_t> CountUntimedAudioFrames(const InputPart& part) {
+  constexpr size_t kMaxPacketCount = 4096;
+  const Result<InputFile> file = InputFile::Concatenate({&part.ranges, 1});
+  const auto demuxer = file ? Demuxer::OpenHeader(*file, "fflags=nofillin+noparse") : ForwardError(file);
+  if (!demuxer) return {};
+  std::map<int, size_t> pending_counts;
+  for (const AVStream* stream : (*demuxer)->streams()) {
+    if (IsAudioStream(*stream)) pending_counts[stream->index] = 0;
+  }
+  std::map<int, size_t> counts;
+  for (size_t count = 0; count < kMaxPacketCount && !pending_counts.empty(); ++count) {
+    const Result<Packet> packet = (*demuxer)->ReadPacket();
+    if (!packet || *packet == nullptr) break;
+    const auto entry = pending_counts.find((*packet)->stream_index);
+    if (entry == pending_counts.end()) continue;
+    if ((*packet)->pts == AV_NOPTS_VALUE) {
+      ++entry->second;
+    } else {
+      counts.insert(pending_counts.extract(entry));
+    }
+  }
+  return counts;
+}
+
 }  // namespace
 
 Duration GetMaxTsGap(const InputPart& part) { return std::max<Duration>(10s, part.duration); }
@@ -38,7 +64,9 @@ Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
 PartDemuxer::PartDemuxer(InputPart part, std::unique_ptr<Demuxer> demuxer)
     : part_(std::move(part)),
       demuxer_(std::move(demuxer)),
-      joiner_(AV_TIME_BASE, ChooseMaxGap(part_, *demuxer_).count()) {}
+      joiner_(AV_TIME_BASE, ChooseMaxGap(part_, *demuxer_).count()) {
+  if (demuxer_->HasFormat("matroska")) untimed_counts_ = CountUntimedAudioFrames(part_);
+}
 
 Result<PartDemuxer> PartDemuxer::Open(const InputPart& part) {
   Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(part);
@@ -52,7 +80,11 @@ Result<Packet> PartDemuxer::ReadUnshiftedPacket() {
   frame_times_.reset();
   Result<Packet> result = demuxer_->ReadPacket();
   if (!result || *result == nullptr) return result;
-  const AVPacket& packet = **result;
+  AVPacket& packet = **result;
+  if (size_t& count = untimed_counts_[packet.stream_index]; count > 0) {
+    --count;
+    packet.pts = packet.dts = AV_NOPTS_VALUE;
+  }
   const AVStream& stream = *demuxer_->streams()[packet.stream_index];
   const bool has_time =
       packet.dts != AV_NOPTS_VALUE || packet.pts != AV_NOPTS_VALUE || next_decode_times_.contains(stream.index);
@@ -70,6 +102,14 @@ Result<Packet> PartDemuxer::ReadUnshiftedPacket() {
   }
   times.presentation_time =
       packet.pts == AV_NOPTS_VALUE ? times.decode_time : ConvertToMicroseconds(packet.pts, stream.time_base);
+  if (IsVideoStream(stream) && demuxer_->HasFormat("matroska,nut")) {
+    // These formats have no decode times, and libavformat's first guesses can go back. Only a keyframe that precedes an
+    // earlier frame shows a discontinuity.
+    FrameTimes& latest = latest_times_.try_emplace(stream.index, times).first->second;
+    if ((packet.flags & AV_PKT_FLAG_KEY) != 0 && times.presentation_time < latest.presentation_time) latest = times;
+    latest.decode_time = times.decode_time = std::max(times.decode_time, latest.decode_time);
+    latest.presentation_time = std::max(times.presentation_time, latest.presentation_time);
+  }
   next_decode_times_[stream.index] = std::min(times.decode_time + times.duration, kMaxTicks);
   frame_times_ = times;
   sequence_ = joiner_.AddFrame(stream.index, times);

@@ -30,6 +30,8 @@ class PartDemuxer {
   std::unique_ptr<Demuxer> demuxer_;
   TimelineJoiner joiner_;
   std::map<int, int64_t> next_decode_times_;  // By stream index.
+  std::map<int, FrameTimes> latest_times_;    // Likewise, for video whose decode times are guessed.
+  std::map<int, size_t> untimed_counts_;      // Likewise: the next packets whose times are guessed wrongly.
   std::optional<FrameTimes> frame_times_;
   size_t sequence_ = 0;
   std::optional<std::vector<int64_t>> offsets_;

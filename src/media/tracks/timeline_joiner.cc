@@ -125,9 +125,9 @@ std::vector<int64_t> TimelineJoiner::ComputeOffsets() const {
                                 : ComputeJoinOffset(joined, sequence.extents)
                                       .value_or(offsets.back() + sequence.previous_time - FindStart(sequence.extents));
     if (index > 0 && IsJumpCovered(index, joined, offsets.back())) offset = offsets.back();
-    // After a corrupt timestamp or a short overlap, a track still has the clock that the others have never left.
+    // After a corrupt timestamp or an overlap, a track still has the clock that the others have never left.
     if (const std::optional<size_t> other = sequence.concurrent_sequence;
-        other && std::abs(offset - offsets[*other]) <= kMaxInterleaveMs * timescale_ / 1000) {
+        other && std::abs(offset - offsets[*other]) <= kMaxLeadMs * timescale_ / 1000) {
       offset = offsets[*other];
     }
     offsets.push_back(offset);
