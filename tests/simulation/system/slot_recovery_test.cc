@@ -16,15 +16,22 @@ class SlotRecoveryTest : public testing::Test {
     spdlog::set_level(spdlog::level::off);
     plan.headend.group_size = 4;
     plan.headend.spare_delay = 5s;
-    cluster = std::make_unique<DiskCluster>(world, plan);
-    cluster->SaveTitle();
+    // The tests need a piece of each title on every slot, which a short random title lacks.
+    do {
+      cluster.reset();
+      world = SimulatedWorld(world.random().Generate());
+      cluster = std::make_unique<DiskCluster>(world, plan);
+      cluster->SaveTitle();
+    } while (std::ranges::any_of(cluster->library.saved_titles(),
+                                 [](const SyntheticTitle* title) { return title->units.size() < 3; }));
     world.RunFor(2s);
   }
 
   // Corrupts the first piece of each replica that is not in `intact_files`.
   void CorruptFirstStripes(SlotIndex slot, const DiskCluster::Files& intact_files = {}) {
     for (const auto& [path, content] : cluster->ReadFiles(slot, ".layer0")) {
-      if (!intact_files.contains(path)) cluster->GetHolder(slot).host().file_system.CorruptByte(path, 0);
+      if (!content.empty() && !intact_files.contains(path))
+        cluster->GetHolder(slot).host().file_system.CorruptByte(path, 0);
     }
   }
 
@@ -135,7 +142,7 @@ TEST_F(SlotRecoveryTest, TitlesThatBecomeRecoverableAgainAreRebuiltBeforeTheGrou
   world.RunFor(30s);
   ASSERT_EQ(CountDamagedTitles(), 2);
 
-  cluster->GetHolder(1).host().disk_mib_s = 0.003;
+  cluster->GetHolder(1).host().disk_mib_s = 0.02;
   old_holder.Start();
   ASSERT_TRUE(world.RunUntil([&] { return !cluster->ReadFiles(1, "").empty(); }, 30s));
   world.RunFor(600ms);
@@ -145,20 +152,22 @@ TEST_F(SlotRecoveryTest, TitlesThatBecomeRecoverableAgainAreRebuiltBeforeTheGrou
 
 TEST_F(SlotRecoveryTest, ASpareWhoseDiskFillsOrThatCannotReachAPeerIsReplaced) {
   for (const bool fills_disk : {true, false}) {
-    SimulatedWorld own_world;
-    DiskCluster disks(own_world, {.spare_count = 2, .headend = {.group_size = 4}});
-    ASSERT_TRUE(disks.ReplaceHolder(0));
-    SimulatedServer& spare = disks.GetHolder(0);
-    disks.servers.ListServers("node-0").front()->Kill();
-    ASSERT_TRUE(own_world.RunUntil([&] { return spare.host().file_system.ReadFile("markers.log").has_value(); }, 5s));
+    StartCluster({.spare_count = 2});
+    SimulatedServer& old_holder = cluster->GetHolder(0);
+    SimulatedHost& peer = cluster->GetHolder(1).host();
+    peer.has_transient_read_errors = true;  // The rebuild must not end before the fault.
+    old_holder.Kill();
+    ASSERT_TRUE(cluster->ReplaceHolder(0));
+    SimulatedServer& spare = cluster->GetHolder(0);
+    world.RunFor(1s);
     if (fills_disk) {
       spare.host().file_system.SetCapacity(0);
     } else {
-      spare.host().blocked_destinations.insert(disks.GetHolder(1).host().name);
+      spare.host().blocked_destinations.insert(peer.name);
     }
-    own_world.RunFor(1s);
-    EXPECT_TRUE(disks.WaitForFullRedundancy(60s)) << "fills_disk=" << fills_disk;
-    EXPECT_NE(&disks.GetHolder(0), &spare) << "fills_disk=" << fills_disk;
+    peer.has_transient_read_errors = false;
+    EXPECT_TRUE(cluster->WaitForFullRedundancy(60s)) << "fills_disk=" << fills_disk;
+    EXPECT_NE(&cluster->GetHolder(0), &spare) << "fills_disk=" << fills_disk;
   }
 }
 
