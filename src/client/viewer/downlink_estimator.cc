@@ -9,7 +9,7 @@ namespace {
 // A TLS record or a shaper's burst arrives at once, so the time of a transfer's first bytes is unknown.
 constexpr double kBurstLength = 16384;
 // Samples of this length exceed the bursts of common shapers.
-constexpr double kConclusiveLength = 1e6;
+constexpr double kConclusiveLength = 750e3;
 // A sample predicts transfers up to this multiple of its length.
 constexpr double kMaxExtrapolation = 2;
 
@@ -22,8 +22,7 @@ bool IsSufficient(double measured_length, double length) {
 void DownlinkEstimator::AddSample(size_t byte_count, Duration receive_time, Duration response_time) {
   const auto length = static_cast<double>(byte_count);
   const bool was_conclusive = is_conclusive_;
-  is_conclusive_ =
-      was_conclusive || ++transfer_count_ >= samples_.size() || kMaxExtrapolation * length >= kConclusiveLength;
+  is_conclusive_ = was_conclusive || ++transfer_count_ >= samples_.size() || length >= kConclusiveLength;
   double seconds = ToSeconds(std::max({response_time, receive_time, 1us}));
   if (length < 2 * kBurstLength) {
     if (sample_count_ > 0) return;
@@ -52,7 +51,8 @@ void DownlinkEstimator::AddSample(size_t byte_count, Duration receive_time, Dura
 }
 
 bool DownlinkEstimator::CanPredict(size_t length) const {
-  return IsSufficient(measured_byte_count_, static_cast<double>(length));
+  // The first transfer may have emptied a shaper's bucket, however short the next unit is.
+  return (is_conclusive_ || transfer_count_ > 1) && IsSufficient(measured_byte_count_, static_cast<double>(length));
 }
 
 }  // namespace stripecast

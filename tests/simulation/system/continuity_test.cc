@@ -80,6 +80,15 @@ TEST_P(FirstUnitTest, AUnitThatFitsInAShapersBurstDoesNotStartPlaybackTooEarly) 
   ExpectContinuity(7);
 }
 
+TEST_F(ContinuityTest, AFirstUnitThatMostlyFitsInABurstPredictsNothing) {
+  std::vector<size_t> lengths(10, 500'000);
+  lengths.front() = 275'000;
+  SaveTitle(lengths, 2s);
+  for (const double burst_length : {256e3, 512e3}) StartPlayer(1.37 * 250e3, burst_length);
+  world_.RunFor(20s);
+  ExpectContinuity(7);
+}
+
 INSTANTIATE_TEST_SUITE_P(Lengths, FirstUnitTest, testing::Values(3000, 12'000, 50'000, kUnitLength));
 
 TEST_F(ContinuityTest, UnitsOfThreeSecondsSurviveAPauseOnTheSlowestSufficientDownlink) {
