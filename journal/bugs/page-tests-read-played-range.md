@@ -13,3 +13,6 @@ which is 0 if the film really started there.
 **Cost.** None.
 
 **Tests.** `PlayerPage.get_start_position_s`, in the unchanged assertions.
+
+**Review.** Another model-run test found the first version weaker: it passed a page that later jumps elsewhere. The time at
+`loadedmetadata` now counts only if no later seek left it.

@@ -20,7 +20,8 @@ TWO_TONES = (
 MONITOR_SCRIPT = """
 window.monitor = {stalls: [], maxBuffer: 0};
 let isPlaying = false;
-video.addEventListener("loadedmetadata", () => { monitor.initialTime = video.currentTime; });
+video.addEventListener("loadedmetadata", () => { monitor.seekTimes = [video.currentTime]; });
+video.addEventListener("seeking", () => { monitor.seekTimes?.push(video.currentTime); });
 video.addEventListener("playing", () => { isPlaying = true; });
 video.addEventListener("seeking", () => { isPlaying = false; });
 video.addEventListener("waiting", () => { if (isPlaying && !video.seeking) monitor.stalls.push(video.currentTime); });
@@ -60,7 +61,9 @@ class PlayerPage:
 
     def get_start_position_s(self) -> float:
         """After a seek that precedes the metadata, Chromium counts the media before its target as played."""
-        return self.evaluate_script("video.played.start(0) || Math.min(monitor.initialTime, video.currentTime)")
+        start_s, seek_times = self.evaluate_script("[video.played.start(0), monitor.seekTimes]")
+        has_only_initial_seek = max(seek_times) - min(seek_times) < 0.5
+        return seek_times[0] if start_s == 0 and has_only_initial_seek else start_s
 
     def select_option(self, menu_id: str, label: str) -> None:
         Select(self.browser.find_element(By.ID, menu_id)).select_by_visible_text(label)
