@@ -14,3 +14,9 @@ and a repeated recovery skips the streams that it has. A read decodes only the r
 
 **Test.** `tests/reproductions/streams/owner_never_recovers_with_full_archive.py` fails on 0.2.0 and passed with the
 fix.
+
+**Other operations.** With 0.9 GB of positions, eight nodes and the client on four shared cores, one run: a revocation
+on nodes that had just started took 4.1 s, and the positions of an account with 1,000 streams 0.8 s. 2,000 keyed
+admissions got no `unavailable`, only refusals that were retried. 2,000 lookups took 1.5 s, 2,000 resumes 2.1 s, 500
+lists 2.1 s and 200 revocations 0.9 s. The first resume came 6 s after a power loss of two hours, since a catch-up now
+skips the files without newer records.
