@@ -12,6 +12,6 @@ read's timeout also grows with its length.
 
 **Cost.** A few round trips of slow start for each rendition.
 
-**Test.** `tests/reproductions/operations/slow_downlink_export_never_completes.py`,
+**Test.** `tests/reproductions/operations/slow/slow_downlink_export_never_completes.py`,
 `tests/reproductions/known/concurrent_exports_block_verify.py` fail on 0.2.0 and passed with the fix. `SlowExportTest`
 covers both on the simulated clock.

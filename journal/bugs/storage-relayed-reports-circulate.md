@@ -12,6 +12,6 @@ reports are relayed, an owner ignores relayed reports of its own term, and none 
 
 **Cost.** One new field in the node's report.
 
-**Tests.** `tests/reproductions/deployment/isolated_headend_keeps_dead_node_active.py` fails on 0.2.0 and passed with
+**Tests.** `tests/reproductions/deployment/slow/isolated_headend_keeps_dead_node_active.py` fails on 0.2.0 and passed with
 the fix. That script depends on timer phases and takes 165 s; `DeposedOwnerTest` steps through ten phases on the
 simulated clock.

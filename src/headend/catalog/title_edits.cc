@@ -256,6 +256,10 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
   }
 
   if (current == nullptr) title.clear_prepared_viewer_count();
+  // The new version continues one that was replaced or lost, but not one that was deleted.
+  const bool is_new_film = GetNamedVersion(title) == 0;
+  const proto::TitleInfo* previous = FindVersion(title, GetNamedVersion(title));
+  const uint64_t previous_first_version = previous == nullptr ? 0 : previous->first_version();
   title.set_last_version(GetNextVersion(title));
   title.set_current_version(title.last_version());
   for (proto::ReplicaRecord* replica : replicas) {
@@ -263,7 +267,7 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
     replica->set_state(proto::REPLICA_STATE_SERVING);
   }
   proto::TitleInfo version = MakeVersionInfo(title, title.current_version(), request);
-  version.set_first_version(current == nullptr ? version.version() : current->first_version());
+  version.set_first_version(is_new_film ? version.version() : previous_first_version);
   return *title.add_versions() = std::move(version);
 }
 
