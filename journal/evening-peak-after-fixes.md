@@ -1,0 +1,16 @@
+# The evening peak after the first fixes
+
+One run of `evening_peak.json --tls`, on an otherwise idle host, had no stall, wrong unit or position violation. It **failed three
+bounds**:
+
+| Key | Result | Bound |
+|---|---|---|
+| `viewers_mean` | 11,840 | At least 11,900 |
+| `start_wait_p99_s` | 1.29 | At most 0.25 |
+| `seek_wait_p99_s` | 0.39 | At most 0.25 |
+
+All 13,575 refusals came in seconds 67 to 91, 101 to 106 and from 119 for a few seconds. Each period began while the hypervisor withheld
+8 to 17 of the 32 cores (`stolen_cpu_cores`), and ended within 6 s after it had stopped. The least slack was 1.55 s.
+
+That explains the refusals, but does not show that the fixes cost nothing. Two of them lengthen a start: a position now waits for
+four nodes, and a first unit under 750 kB waits for the second. Alternating runs with 0.2.0 on a host that keeps its cores would tell.
