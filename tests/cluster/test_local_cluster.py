@@ -128,3 +128,10 @@ def test_up_reports_why_a_daemon_exits(cluster: LocalCluster) -> None:
     assert result.returncode == 1
     assert re.search(rf"{name}\.toml:\d+: link_mbits: unknown key", result.stderr)
     assert [other for other, pid in get_process_ids(cluster).items() if pid is None] == [name]
+
+
+def test_every_headend_knows_the_new_groups_when_the_cluster_is_ready(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(groups=3, group_size=3, spares=0, headends=3, gateways=0)
+    for url in cluster.headend_urls:
+        groups = cluster.request("GET", f"{url}/v1/status").json["groups"]
+        assert [group["redundancy"] for group in groups] == ["full"] * 3

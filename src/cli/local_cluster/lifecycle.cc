@@ -28,9 +28,13 @@ class ClusterStarter {
     StartAndWait(ProcessKind::kHeadend, [&] { return FindUnhealthyServer(ProcessKind::kHeadend, "/healthz"); });
     StartMissingProcesses(ProcessKind::kGateway);
     StartAndWait(ProcessKind::kNode, [&] { return FindUnregisteredNode(); });
+    const bool has_new_groups = directory_.topology().formed_group_count != directory_.topology().group_count;
     FormNewGroups();
     StartAndWait(ProcessKind::kGateway, [&] { return FindUnhealthyServer(ProcessKind::kGateway, "/healthz"); });
-    if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, [&] { return FindUnreadyGroup(); })) {
+    const auto find_blocker = [&] {
+      return has_new_groups ? FindUnreadyHeadend() : FindUnreadyGroup(session_.CallApi({.target = "/v1/status"}));
+    };
+    if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, find_blocker)) {
       spdlog::warn("{}; see `stripecast status`", *blocker);
     }
   }
@@ -97,8 +101,19 @@ class ClusterStarter {
     return std::nullopt;
   }
 
-  Blocker FindUnreadyGroup() {
-    const Json status = session_.CallApi({.target = "/v1/status"});
+  // Each head-end learns by itself that a new group is ready, and a client may choose any of them.
+  Blocker FindUnreadyHeadend() {
+    for (const BackgroundProcess& process : directory_.ListProcesses(ProcessKind::kHeadend)) {
+      const auto response = session_.SendHttpRequest(
+          directory_.ReadUrl(ProcessKind::kHeadend, process.name),
+          {.target = "/v1/status", .headers = {{"authorization", "Bearer " + session_.GetToken()}}}, 2s);
+      if (!response || response->status != 200) return process.name + " gives no status";
+      if (Blocker blocker = FindUnreadyGroup(Json::parse(AsText(response->body.span())))) return blocker;
+    }
+    return std::nullopt;
+  }
+
+  static Blocker FindUnreadyGroup(const Json& status) {
     if (status.at("groups").empty()) return "the cluster has no group";
     for (const Json& group : status.at("groups")) {
       const uint32_t index = group.at("group");
