@@ -1,4 +1,4 @@
-# continuity-3 (open): a paced ingest with many jobs exceeds its own timeouts
+# continuity-3: a paced ingest with many jobs exceeds its own timeouts
 
 **Found by** an independent model-run test of the pacing of uploads.
 
@@ -9,9 +9,15 @@ but unpaced uploads stall viewers, which is worse, so the pacing stays.
 300 s, and the keepalives behind it exceed the upload's 60 s. By calculation, it takes jobs x 40 MiB / (group size - 1)
 above 60 s of the link's rate: 4 jobs and three nodes at 11 Mbit/s, or 64 jobs and eight nodes at 50 Mbit/s.
 
-**Fix.** Not tried yet. Both timeouts should count from the connection's last progress, and the jobs should share one
-window.
+A single job on a client link below about 1.5 Mbit/s failed in the same way, also in 0.2.0.
 
-**Cost.** None yet.
+**Fix.** Both timeouts count from progress. An RPC's timeout restarts when an earlier request with a payload on its
+connection succeeds, and a node expires no upload while pieces of any upload arrive. Keepalives are notifications, which
+a congested connection drops. One window for all jobs was rejected: it bounds the queue of one process, but several
+processes share a node's rate, and no fixed window suits every link.
 
-**Tests.** `tests/reproductions/continuity/slow/paced_ingest_times_out.py` takes 560 s, so the suite does not run it.
+**Cost.** While other uploads run, an abandoned one keeps its partial file until its tombstone arrives, which takes
+`catalog.ingest_timeout_s`.
+
+**Tests.** `SlowIngestTest` uses the simulated clock, and failed in all three cases before the fix.
+`tests/reproductions/continuity/slow/paced_ingest_times_out.py` takes minutes, so it runs only by hand.

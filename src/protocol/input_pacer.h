@@ -21,11 +21,14 @@ class InputPacer {
 
   // Charges `length` bytes that a channel has read, and returns when it may read again.
   TimePoint ChargeTurn(size_t length, TimePoint now) {
+    last_turn_time_ = now;
     if (bytes_per_second_ == 0) return now;
     idle_time_ = std::max(idle_time_, now - FromSeconds(kTurnSeconds)) +
                  FromSeconds(static_cast<double>(length) / bytes_per_second_);
     return idle_time_;
   }
+
+  [[nodiscard]] TimePoint last_turn_time() const { return last_turn_time_; }
 
  private:
   static constexpr size_t kMinTurnLength = 4096;
@@ -33,6 +36,7 @@ class InputPacer {
 
   double bytes_per_second_ = 0;
   TimePoint idle_time_;
+  TimePoint last_turn_time_;
 };
 
 }  // namespace stripecast

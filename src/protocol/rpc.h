@@ -21,7 +21,8 @@ struct RpcReply {
 };
 
 // Calls methods on any number of servers, over one connection to each. A method is named by its request type. Requests
-// to one server arrive in order. Nothing is retried. Destruction drops the pending completions.
+// to one server arrive in order. Nothing is retried. Destruction drops the pending completions. A call's
+// timeout excludes its wait behind payloads: it restarts whenever an earlier request with a payload succeeds.
 class RpcClient {
  public:
   // `get_token` is called for each new connection, and about once a second while one is in use.
@@ -113,6 +114,8 @@ class RpcServer {
 
   // Limits the rate at which all requests together deliver their payloads; 0 removes the limit.
   virtual void SetPayloadRate(double bytes_per_second) = 0;
+  // Returns when payload bytes of a client that is not a server last arrived. Its later requests wait behind them.
+  [[nodiscard]] virtual TimePoint GetLastPayloadTime() const = 0;
 
   [[nodiscard]] virtual std::string GetAddress() const = 0;
 

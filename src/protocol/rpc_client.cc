@@ -35,11 +35,13 @@ class ServerLink final : public Channel::Handler {
   void Call(const google::protobuf::MessageLite& body, Buffer payload, Duration timeout, SerializedCompletion done) {
     const uint64_t id = ++last_call_id_;
     auto timer = loop_.CreateTimer([this, id, timeout, method = body.GetTypeName()] {
+      const PendingCall& call = calls_.at(id);
+      if (loop_.Now() < call.start_time + timeout) return call.timer->StartAt(call.start_time + timeout);
       CompleteCall(
           id, MakeError(ErrorCode::kTimeout, "{} did not answer {} within {} s", address_, method, ToSeconds(timeout)));
     });
-    timer->StartAfter(timeout);
-    calls_.emplace(id, PendingCall{.done = std::move(done), .timer = std::move(timer)});
+    calls_.emplace(id, PendingCall{std::move(done), std::move(timer), loop_.Now(), !payload.empty()})
+        .first->second.timer->StartAfter(timeout);
     SendRequest(id, body, std::move(payload));
   }
 
@@ -51,6 +53,8 @@ class ServerLink final : public Channel::Handler {
   struct PendingCall {
     SerializedCompletion done;
     std::unique_ptr<Timer> timer;
+    TimePoint start_time;  // Of the timeout.
+    bool has_request_payload = false;
     Buffer payload;  // Of the reply; it may arrive in several responses.
   };
 
@@ -113,6 +117,10 @@ class ServerLink final : public Channel::Handler {
           {ErrorCode::kInternal, "a response's remaining_length exceeds its payload's length or the limit"});
     }
     if (response.remaining_length() > 0) return;
+    if (call->second.has_request_payload) {
+      const TimePoint now = loop_.Now();
+      for (auto later = std::next(call); later != calls_.end(); ++later) later->second.start_time = now;
+    }
     CompleteCall(response.id(),
                  RpcReply<std::string>{std::move(*response.mutable_body()), std::move(call->second.payload)});
   }

@@ -37,6 +37,8 @@ class RpcServerImpl final : public RpcServer {
 
   void SetPayloadRate(double bytes_per_second) override { payload_pacer_.set_bytes_per_second(bytes_per_second); }
 
+  [[nodiscard]] TimePoint GetLastPayloadTime() const override { return payload_pacer_.last_turn_time(); }
+
   [[nodiscard]] std::string GetAddress() const override { return listener_->GetAddress(); }
 
  private:

@@ -21,8 +21,11 @@ ReplicaWriter::ReplicaWriter(EventLoop& loop, RpcClient& client, proto::ReplicaL
   keepalive_timer_->StartAfter(kKeepaliveInterval);
 }
 
+// A congested connection drops them. It needs none, because no upload expires while pieces arrive.
 void ReplicaWriter::SendKeepalives() {
-  for (SlotIndex slot = 0; slot < slot_lengths_.size(); ++slot) keepalives_.AddTask(WriteToSlot(slot, {}));
+  for (SlotIndex slot = 0; slot < slot_lengths_.size(); ++slot) {
+    client_.Notify(GetSlotAddress(location_.group(), slot), MakeWriteRequest(slot));
+  }
   keepalive_timer_->StartAfter(kKeepaliveInterval);
 }
 
@@ -50,11 +53,16 @@ Task<> ReplicaWriter::PrepareReplica(const Manifest& manifest) {
   co_return co_await calls.WaitForResult();
 }
 
-Task<> ReplicaWriter::WriteToSlot(SlotIndex slot, const SlotPieces& pieces) {
+proto::WritePiecesRequest ReplicaWriter::MakeWriteRequest(SlotIndex slot) const {
   proto::WritePiecesRequest request;
   *request.mutable_target() = GetSlotTarget(location_.group(), slot);
   request.set_replica_id(replica().replica_id());
   request.set_offset(slot_lengths_[slot]);
+  return request;
+}
+
+Task<> ReplicaWriter::WriteToSlot(SlotIndex slot, const SlotPieces& pieces) {
+  proto::WritePiecesRequest request = MakeWriteRequest(slot);
   request.mutable_piece_lengths()->Add(pieces.lengths.begin(), pieces.lengths.end());
   slot_lengths_[slot] += pieces.bytes.size();
   return CallSlot(slot, request, pieces.bytes);

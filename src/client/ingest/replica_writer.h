@@ -6,6 +6,7 @@
 #include "client/ingest/stripe_encoder.h"
 #include "protocol/catalog_api.pb.h"
 #include "protocol/rpc.h"
+#include "protocol/storage.pb.h"
 
 namespace stripecast {
 
@@ -27,6 +28,7 @@ class ReplicaWriter {
   Task<> PrepareReplica(const Manifest& manifest);
 
  private:
+  [[nodiscard]] proto::WritePiecesRequest MakeWriteRequest(SlotIndex slot) const;
   Task<> WriteToSlot(SlotIndex slot, const SlotPieces& pieces);
   Task<> CallSlot(SlotIndex slot, const google::protobuf::MessageLite& request, const Buffer& payload);
   void SendKeepalives();
@@ -36,7 +38,6 @@ class ReplicaWriter {
   std::vector<uint64_t> slot_lengths_;
   bool has_failed_ = false;
   std::unique_ptr<Timer> keepalive_timer_;
-  TaskGroup keepalives_;
 };
 
 }  // namespace stripecast

@@ -104,9 +104,11 @@ Task<> UploadReceiver::PrepareReplica(ReplicaKey key, proto::PrepareReplicaReque
 }
 
 void UploadReceiver::ExpireUploads() {
-  std::erase_if(uploads_, [this](const auto& entry) {
+  // The next request of an upload may be queued behind the pieces of other uploads.
+  const TimePoint payload_time = context_.node.rpc_server.GetLastPayloadTime();
+  std::erase_if(uploads_, [&](const auto& entry) {
     return !context_.store.CheckKey(entry.first) ||
-           context_.loop.Now() - entry.second->last_request_time > kUploadIdleTimeout;
+           context_.loop.Now() - std::max(entry.second->last_request_time, payload_time) > kUploadIdleTimeout;
   });
 }
 
