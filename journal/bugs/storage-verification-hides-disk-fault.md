@@ -8,9 +8,13 @@ most of its reads fail.
 **Cause.** Eight damaged pieces start a verification of the whole disk, and a scrub of one replica finds several. That
 repaired the files before eight viewers' reads had failed. The data is safe in both orders.
 
-**Fix.** That script and `storage/corrupt_disk_counts_as_rebuilt.py` accept either order in their setup, with unchanged
-faults and final assertions. A delay of the verification would let a failing disk be replaced more often; it was not tried.
+**Fix.** The replicas of a suspect disk count as unverified at once, but their scrubs begin 10 s later. Viewers' reads then
+decide first whether the disk is replaced. Single pieces are still repaired at once.
 
-**Cost.** A disk that loses all of its data once may keep its slot.
+**Failed attempt.** The two scripts below were first changed to accept either order. In the second order they no longer
+exercised their bugs, and a disk that had lost all of its data kept its slot. Both have their strict setup again. Counting the
+scrub's own finds as failed reads was rejected, because one corrupt file would then evict a healthy node.
 
-**Tests.** Those two scripts.
+**Cost.** The verification of a suspect disk ends 10 s later.
+
+**Tests.** That script and `storage/corrupt_disk_counts_as_rebuilt.py`. Both depend on the order, which the delay now fixes.

@@ -15,6 +15,9 @@ const std::string kSuspicionPath = "disk.unverified";
 // No more than the failed reads after which a node lags.
 constexpr size_t kSuspectDamageCount = 8;
 constexpr Duration kSuspectDamagePeriod = 1h;
+// Viewers' reads show within this time whether most of a suspect disk fails, and it is then replaced. Earlier repairs
+// would hide that.
+constexpr Duration kSuspectDiskScrubDelay = 10s;
 
 }  // namespace
 
@@ -61,6 +64,7 @@ void Scrubber::CountDamage() {
   if (damage_times_.size() < kSuspectDamageCount) return;
   spdlog::warn("{} pieces were found damaged within {} s; verifying the whole disk", damage_times_.size(),
                ToSeconds(kSuspectDamagePeriod));
+  verification_start_time_ = now + kSuspectDiskScrubDelay;
   tasks_.AddTask(StoreSuspicion(true));
   QueueInitialVerifications();
 }
@@ -106,6 +110,9 @@ Task<> Scrubber::RunVerification(ReplicaId id) {
   const auto is_pending = [this, id] { return context_.store.HasReplica(id) && unverified_replicas_.contains(id); };
   for (int scrub_count = 0; is_pending(); ++scrub_count) {
     if (scrub_count >= kUndelayedScrubCount) co_await SleepFor(context_.loop, kRetryDelay);
+    if (const Duration delay = verification_start_time_ - context_.loop.Now(); delay > 0s) {
+      co_await SleepFor(context_.loop, delay);
+    }
     const auto lock = co_await queue_lock_.Acquire();
     const auto priority = context_.NeedsRebuild() ? BackgroundClass::kRebuild : BackgroundClass::kIdle;
     if (is_pending()) co_await ScrubReplica(id, priority);

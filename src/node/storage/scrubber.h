@@ -57,6 +57,7 @@ class Scrubber {
   std::set<ReplicaId> queued_replicas_;  // Each has one RunVerification task.
   std::optional<bool> is_disk_suspect_;  // Absent until it is loaded.
   std::deque<TimePoint> damage_times_;
+  TimePoint verification_start_time_;
   Semaphore suspicion_lock_;
   Semaphore queue_lock_;
   // One for each class, because idle reads can wait for long.

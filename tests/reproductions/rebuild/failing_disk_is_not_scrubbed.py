@@ -9,16 +9,7 @@ Expected: a node that has declared its disk faulty verifies it before the group 
 import sys
 import time
 
-from local_cluster import (
-    IS_CONTROL,
-    LocalCluster,
-    Player,
-    check_setup,
-    compute_sha256,
-    exit_with_result,
-    log_message,
-    wait_until,
-)
+from local_cluster import IS_CONTROL, LocalCluster, Player, compute_sha256, exit_with_result, log_message, wait_until
 from storage_support import get_data_directory, log_events, wait_for_state
 
 HAS_SPARE = "--no-spare" not in sys.argv
@@ -35,12 +26,9 @@ with LocalCluster("--gateways", 0, "--link-mbit", 20, "--spares", int(HAS_SPARE)
     for index in range(WATCHED_TITLE_COUNT):
         Player(cluster, f"watched-{index}")
     log_path = cluster.directory / "logs/node-1.log"
-    # A node that verifies its disk can repair it before enough reads have failed. The title must survive both ways.
-    has_disk_fault = wait_until(lambda: "most of its reads fail" in log_path.read_text(), 30)
-    check_setup(has_disk_fault or "verifying the whole disk" in log_path.read_text(), "node-1 has found no damage")
-    if has_disk_fault:
-        wait_for_state(cluster, "node-1", ["suspected"])
-    log_message(f"has_disk_fault={has_disk_fault}")
+    wait_until(lambda: "most of its reads fail" in log_path.read_text(), 30, "the disk fault of node-1")
+    wait_for_state(cluster, "node-1", ["suspected"])
+    log_message("node-1 reports that most of its reads fail")
     if HAS_SPARE and not IS_CONTROL:
         time.sleep(5)
         cluster.kill_processes("node-1")

@@ -12,8 +12,8 @@ import shutil
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, Player, check_setup, compute_sha256, exit_with_result, wait_until
-from storage_support import get_data_directory, get_node, get_redundancy, log_events
+from local_cluster import IS_CONTROL, LocalCluster, Player, compute_sha256, exit_with_result, wait_until
+from storage_support import get_data_directory, get_redundancy, log_events, wait_for_state
 
 SHOULD_RESTART = "--restart" in sys.argv
 WATCHED_TITLE_COUNT = 24
@@ -28,11 +28,7 @@ with LocalCluster("--gateways", 0, "--link-mbit", 20) as cluster:
             layer_file.write(bytes(path.stat().st_size))
     for index in range(WATCHED_TITLE_COUNT):
         Player(cluster, f"watched-{index}")
-    # A node that verifies its disk can repair it before enough reads have failed. The title must survive both ways.
-    is_replaced = wait_until(lambda: get_node(cluster, "node-8").get("state") in ("rebuilding", "active"), 60)
-    node_log = (cluster.directory / "logs/node-1.log").read_text()
-    has_repaired_itself = "verifying the whole disk" in node_log and "most of its reads fail" not in node_log
-    check_setup(is_replaced or has_repaired_itself, "node-1 is neither replaced nor verified")
+    wait_for_state(cluster, "node-8", ["rebuilding", "active"])
 
     if SHOULD_RESTART or IS_CONTROL:
         cluster.kill_processes("node-1")
