@@ -14,4 +14,4 @@ read's timeout also grows with its length.
 
 **Test.** `tests/reproductions/operations/slow/slow_downlink_export_never_completes.py`,
 `tests/reproductions/known/concurrent_exports_block_verify.py` fail on 0.2.0 and passed with the fix. `SlowExportTest`
-covers both on the simulated clock.
+covers both on the simulated clock, and fails with the export code of 0.2.0.

@@ -1,4 +1,4 @@
-# K41: Without a spare, a rebuild has no reservation (open)
+# K41: Without a spare, a rebuild has no reservation (not a bug in any run)
 
 **Found by.** A limit that the journal had recorded, from one rebuild that averaged 3% of the link with three
 interruptions.
@@ -14,4 +14,6 @@ shortfall that these runs did not show.
 
 **Cost.** None.
 
-**Tests.** None was added, since no run failed.
+**Tests.** `scenarios/faults/empty_disk_without_spare.json` fills a group without a spare (457 of 800 viewers admitted, links of
+100 Mbit/s), empties a disk, and bounds the rebuild's rate at 9% of the link's goodput. Its first run, without mirrors, rebuilt
+at 22 Mbit/s with no stall. Admission covers the worst slot's loss and several deviations, which leaves that much on average.

@@ -14,4 +14,4 @@ reports are relayed, an owner ignores relayed reports of its own term, and none 
 
 **Tests.** `tests/reproductions/deployment/slow/isolated_headend_keeps_dead_node_active.py` fails on 0.2.0 and passed with
 the fix. That script depends on timer phases and takes 165 s; `DeposedOwnerTest` steps through ten phases on the
-simulated clock.
+simulated clock; all ten fail on 0.2.0.

@@ -45,7 +45,7 @@ class StreamObserver {
 };
 
 struct SessionOptions {
-  // How long an urgent unit's sender may be silent before a hedged request, in addition to two round trips.
+  // A sender that is silent or late is probed, and measured for half of this and a round trip before a hedged request.
   Duration silence_timeout = 500ms;
   bool needs_media_description = false;
   // For adaptive tickets; see proto::Subscribe.
@@ -59,7 +59,7 @@ enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
 
 // Receives one stream from its group: subscriptions, failover, prefix XOR and verification. The caller owns the
 // playback clock and the buffer; Viewer is the usual caller. Nodes push each unit once it fits in kViewerBuffer ahead
-// of the playhead, and delay a stream that exceeds about 1.25 times real time over half a minute.
+// of the playhead. Units beyond the reserved rate ("Seek rate" in docs/admission.md) get only spare capacity.
 //
 // Destruction without Close() is a crash: the reservation stays for a reconnect. Not thread-safe.
 class StreamSession {
