@@ -10,4 +10,9 @@ add_test(NAME rollback_simulation COMMAND stripecast-simulate --rollbacks --seed
                                           --count $<IF:$<CONFIG:Release>,100,10>)
 add_test(NAME disk_simulation COMMAND stripecast-simulate --disks --seed $<IF:$<CONFIG:Release>,1,1001>
                                       --count $<IF:$<CONFIG:Release>,100,10>)
-set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES RUN_SERIAL ON)
+if(CMAKE_BUILD_TYPE STREQUAL Release)
+  set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES RUN_SERIAL ON)
+else()
+  # Their slowest seeds leave most cores idle, so these start first and run beside the unit tests.
+  set_tests_properties(system_simulation rollback_simulation disk_simulation PROPERTIES PROCESSORS 8 COST 1000)
+endif()
