@@ -208,7 +208,9 @@ paths:
                 is_stopping:
                   type: boolean
                   default: false
-                  description: The viewer only stores a final position and closes the stream, so `max_streams` does not count it.
+                  description: >-
+                    The viewer only stores a final position and closes the stream, so it needs no capacity, and
+                    `max_streams` does not count it.
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,11 +1,28 @@
-# K11: If an owner fails while etcd is down, its group admits and resumes nobody (open)
+# K11: If an owner fails while etcd is down, its group admits and resumes nobody
 
-**Found by** a model-run review of the journal and the manual, and then reproduced:
-`tests/reproductions/known/owner_failure_without_etcd_blocks_group.py`.
+**Found by** a model-run review of the journal and the manual, and then reproduced.
+
+**Symptom.** The other head-end answered 503 until etcd returned.
 
 **Cause.** A new term needs etcd.
 
-**State.** Designed, but not implemented. Nodes that no owner has polled for 5 s could accept a claim within the present
-term, fence writes by (term, claim), and pass operations to the claimant as they already do to the owner. The open
-problems: a claim must survive a node's restart; an owner that wakes must recover its table before it reports pins; and
-a claimant without etcd may have an outdated catalog.
+**Fix.** A head-end without etcd claims the group from its nodes, if a read quorum has had no request from the owner for
+4 s. The fence is now (term, claim number). Nodes sync a claim before they answer, and pass other head-ends' operations to
+its holder. The three problems of the earlier design:
+
+- A claim is in the position log, so it survives a node's restart.
+- An owner that wakes takes the group back with a higher claim and recovers its table. It reports pins, and lets a group
+  be removed, only while enough nodes have answered a poll of the last 3 s that no claim can exist.
+- A deletion waits only for the configured owner to read it. Nodes therefore refuse a claim whose catalog stamp or group
+  configuration is older than theirs. The holder is checked again each second.
+
+**Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
+the last change before it. A draining group stays frozen, since only etcd knows whether it was removed.
+
+**Cost.** One more call a second for each owned group, and for each group during an outage of etcd. Replicas of a group
+whose nodes do not answer polls are not reclaimed until they do. A field in the position log.
+
+**Test.** `known/owner_failure_without_etcd_blocks_group.py` failed before and passes, as do `group_claims_test.cc` and
+`test_another_headend_serves_a_group_whose_owner_fails_while_etcd_is_down`.
+`test_reservation_outlasts_an_outage_of_the_owner_and_etcd` asserted the limit. Its other assertions are now in
+`test_reservation_outlasts_an_outage_of_every_headend_and_etcd`, with the same grace and outage.

@@ -10,8 +10,17 @@ up.
 **Fix.** Groups of five or more store four copies, and a node has caught up once it has copied from all peers but one. A
 read still needs six of eight. Two old disks and a dead node now give the right position instead of an error.
 
-**Rejected or left.** Groups of three and four have no node for another copy. With one node dead, an old disk there
-cannot be told from a current one, so they still answer `unavailable`.
+**Groups of four** now also catch up from all peers but one. Their three copies survive a dead node and one old disk. A
+wrong answer needs two old disks, the dead node, a fourth node that missed the write, and the loss of the owner's hints
+(K1); before, that case gave an error until a spare joined. `GroupOfFourTest` has the idle resume after a power loss that
+`GroupOfThreeTest` lost (K50), with an old disk added.
+
+**Groups of three stay open.** `leads/account_list_answers_from_stale_nodes.py` requires an error or the right position
+after a power loss with one node dead, one that missed a seek, and an old disk from just before that seek. If the third
+node stops when that copy of the disk is taken, the two survivors are byte for byte those of a plain power loss at that
+moment. Only a record outside the group, written before the seek's acknowledgement, could separate the two runs, and seeks
+must succeed while head-ends and etcd are down. Either answer is therefore wrong in one run, and `unavailable` is the safe
+one. `known/dead_node_blocks_resume_in_group_of_three.py` keeps K50's assertion as an expected failure.
 
 **Cost.** A seek, an admission and a resume wait for four disks instead of three. A periodic report goes to four nodes
 also during a fault.

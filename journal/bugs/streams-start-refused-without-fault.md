@@ -1,14 +1,12 @@
-# Recorder (open): one start got 503 "replica takes no new streams" without a fault
+# Recorder: A start gets 503 "replica takes no new streams" without a fault
 
 **Found by** a model-run history of clients' requests, once in eight runs of 300 s.
 
-**Symptom.** The start failed with a retryable error.
+**Cause.** The catalog changed, or differed, between the head-end that chose the replica and the group's owner.
 
-**Cause.** Not examined. The message comes from an owner whose catalog differs from that of the head-end that chose the
-replica.
+**Fix.** The owner reads the catalog before it rejects a replica. The sender then reads it too and chooses again, in the
+new version if the title was replaced.
 
-**Fix.** Not tried yet.
+**Cost.** Up to two reads of etcd in such a start.
 
-**Cost.** None yet.
-
-**Tests.** None; it has not repeated.
+**Test.** `CatalogRaceTest`, which forces each order.

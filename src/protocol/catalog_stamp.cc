@@ -1,6 +1,7 @@
 #include "protocol/catalog_stamp.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace stripecast {
 namespace {
@@ -48,10 +49,13 @@ void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry)
   auto& entries = *stamp.mutable_groups();
   const int index = FindEntryIndex(stamp, entry.group());
   const proto::GroupEntry* present = FindGroupEntry(stamp, entry.group());
+  const auto get_rank = [](const proto::GroupEntry& ranked) {
+    return std::tuple(ranked.epoch(), ranked.is_removed(), ranked.is_abandoned());
+  };
   if (present == nullptr) {
     *entries.Add() = entry;
     std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
-  } else if (std::pair(entry.epoch(), entry.is_removed()) > std::pair(present->epoch(), present->is_removed())) {
+  } else if (get_rank(entry) > get_rank(*present)) {
     entries[index] = entry;
   }
 }

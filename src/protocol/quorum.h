@@ -13,6 +13,11 @@ constexpr uint32_t GetWriteQuorum(uint32_t group_size) { return std::min(3U, gro
 // a record that two disks have lost.
 constexpr uint32_t GetPositionWriteQuorum(uint32_t group_size) { return std::min(4U, group_size - 1); }
 
+// Returns whether the group is too small for that additional copy, so that its owner keeps one (see HintStore).
+constexpr bool UsesPositionHints(uint32_t group_size) {
+  return GetPositionWriteQuorum(group_size) == GetWriteQuorum(group_size);
+}
+
 // The number of nodes that a read needs. A node that lost its disk does not count until it has caught up.
 constexpr uint32_t GetReadQuorum(uint32_t group_size) { return group_size - GetWriteQuorum(group_size) + 1; }
 

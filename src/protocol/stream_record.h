@@ -15,6 +15,8 @@ constexpr Duration kPositionRetention = std::chrono::days(32);
 constexpr Duration kRevocationRetention = kPositionRetention + std::chrono::days(2);
 // An incremental copy of records reaches back this much further, since their update times come from other clocks.
 constexpr Duration kClockSkewMargin = 30min;
+// A node accepts another head-end's claim to its group after this time without a request from the owner.
+constexpr Duration kClaimTimeout = 4s;
 
 using StreamRecordMap = std::map<StreamId, proto::StreamRecord>;
 

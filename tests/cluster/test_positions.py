@@ -54,22 +54,42 @@ def test_position_survives_the_loss_of_each_log_in_turn(cluster: LocalCluster, m
     assert_resumes_at_position(cluster, playback)
 
 
-def test_reservation_outlasts_an_outage_of_the_owner_and_etcd(
+def test_reservation_outlasts_an_outage_of_every_headend_and_etcd(
     start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
 ) -> None:
-    cluster = start_cluster({"headend.admission.reconnect_grace_s": 8}, group_size=4, headends=2, gateways=0)
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 8}, group_size=4, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
-    owner = get_server(cluster, cluster.get_status()["groups"][0]["owner"])
-    other_url = next(url for url in cluster.headend_urls if url != owner["url"])
     backend = Backend(cluster)
     stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
+    cluster.kill_all("headends")
     cluster.kill_all("metadata")
-    kill_process(owner["pid"])
     time.sleep(12)
-    assert cluster.request("POST", f"{other_url}/v1/streams/{stream_id}/resume").json["error"]["code"] == "unavailable"
     cluster.up()
     assert backend.call("GET", stream_id).json["state"] == "playing"
     assert backend.call("POST", stream_id, "resume").json["start_s"] == 10
+
+
+def test_another_headend_serves_a_group_whose_owner_fails_while_etcd_is_down(
+    start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
+) -> None:
+    cluster = start_cluster(group_size=4, headends=3, gateways=0)
+    cluster.run("ingest", make_film(), "--title", "film")
+    owner = get_server(cluster, cluster.get_status()["groups"][0]["owner"])
+    other_urls = [url for url in cluster.headend_urls if url != owner["url"]]
+    backend = Backend(cluster)
+    stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
+    time.sleep(1)  # Every head-end reads the last change of the catalog.
+    cluster.kill_all("metadata")
+    kill_process(owner["pid"])
+    for url in other_urls:
+        stream_url = f"{url}/v1/streams/{stream_id}"
+        wait_until(lambda: cluster.request("GET", stream_url).status == 200, f"{url} finds the stream", 30)
+        assert cluster.request("GET", stream_url).json["state"] == "playing"
+        assert cluster.request("POST", f"{stream_url}/resume").json["start_s"] == 10
+    new_id = cluster.request("POST", f"{other_urls[0]}/v1/streams", {"title": "film", "start_s": 4}).json["stream_id"]
+    cluster.up()
+    assert backend.call("POST", stream_id, "resume").json["start_s"] == 10
+    assert backend.call("POST", new_id, "resume").json["start_s"] == 4
 
 
 def test_position_moves_with_a_drained_group(

@@ -22,11 +22,12 @@ constexpr Duration kFormationTimeout = 5s;
 constexpr Duration kFormationPollInterval = 50ms;
 constexpr size_t kMaxErasedRecordsPerStep = 256;
 
-void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id) {
+void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, bool is_abandoned = false) {
   proto::GroupEntry entry;
   entry.set_group(index);
   entry.set_group_id(group_id);
   entry.set_is_removed(true);
+  entry.set_is_abandoned(is_abandoned);
   entry.set_epoch(state.stamp().epoch());
   MergeGroupEntry(*state.mutable_stamp(), entry);
   state.set_is_complete(false);
@@ -338,7 +339,7 @@ Task<> GroupDirectory::AbandonGroup(std::string index_text) {
     const uint64_t group_id = entry != nullptr ? entry->group_id() : group != nullptr ? group->config.group_id() : 0;
     const CatalogStore::StateEdit abandon = [&store = context_.store, index, group_id,
                                              epoch = context_.store.state().stamp().epoch()](StateDraft& draft) {
-      MarkRemoved(draft.state, index, group_id);
+      MarkRemoved(draft.state, index, group_id, /*is_abandoned=*/true);
       return store.CheckEpoch(epoch);
     };
     if (group != nullptr) result = co_await CheckGroupIsLost(index);

@@ -11,6 +11,10 @@
 
 namespace stripecast {
 
+namespace proto {
+class CatalogStamp;
+}  // namespace proto
+
 struct SlotView {
   proto::NodeProperties properties;
   proto::NodeStatus status;  // The last one received; empty before the first.
@@ -47,6 +51,12 @@ class ClusterView {
 
   // Returns false until the first read from etcd; there are no groups before that.
   [[nodiscard]] virtual bool IsLoaded() const = 0;
+  // Returns whether the last attempt to read and write etcd has succeeded.
+  [[nodiscard]] virtual bool IsMetadataAvailable() const = 0;
+  // Returns the RPC address that this head-end advertises.
+  [[nodiscard]] virtual std::string GetOwnAddress() const = 0;
+  // Returns the stamp of this head-end's copy of the catalog.
+  [[nodiscard]] virtual const proto::CatalogStamp& GetCatalogStamp() const = 0;
   // Indexes have gaps where groups were removed.
   [[nodiscard]] virtual const std::map<GroupIndex, GroupView>& GetGroups() const = 0;
   // Returns nullptr for an unknown group.
@@ -61,7 +71,7 @@ class ClusterView {
   [[nodiscard]] virtual std::vector<proto::HeadendRecord> GetLiveHeadends() const = 0;
 
   // `observer(group, is_owned)` runs after this head-end has gained or lost a group. A new term is a loss followed by a
-  // gain. After a loss, the group may no longer exist.
+  // gain. After a loss, the group may no longer exist. The end of another head-end's term also counts as a loss.
   virtual void AddOwnershipObserver(Callback<GroupIndex, bool> observer) = 0;
 
   // `get_status` is called for each owned group about twice a second; every head-end sees the result in GroupView.

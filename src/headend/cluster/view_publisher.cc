@@ -139,9 +139,10 @@ void ViewPublisher::RefreshView() {
 }
 
 void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, const GroupView& current) {
-  const bool is_same_term =
-      previous.is_owned && current.is_owned && previous.config.owner().term() == current.config.owner().term();
-  if (previous.is_owned && !is_same_term) {
+  const bool is_same_term = previous.is_owned == current.is_owned &&
+                            previous.config.group_id() == current.config.group_id() &&
+                            previous.config.owner().term() == current.config.owner().term();
+  if (!is_same_term) {
     for (auto& observer : ownership_observers_) observer(group, false);
   }
   if (current.is_owned && !is_same_term) {

@@ -17,6 +17,9 @@ class ViewPublisher final : public ClusterView {
   [[nodiscard]] Result<> RunRemovalChecks(GroupIndex group) const;
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
+  [[nodiscard]] bool IsMetadataAvailable() const override { return state_.is_metadata_available; }
+  [[nodiscard]] std::string GetOwnAddress() const override { return state_.self.rpc_address(); }
+  [[nodiscard]] const proto::CatalogStamp& GetCatalogStamp() const override { return state_.get_catalog_stamp(); }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups_; }
   [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override;
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override;

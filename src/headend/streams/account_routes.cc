@@ -95,7 +95,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     if (!HasCurrentVersion(title) || IsOfDeletedFilm(*title, record.ticket()) ||
         !title_ids.insert(record.ticket().title_id()).second)
       continue;
-    record.set_position_us(LimitToCurrentVersion(*title, Duration(record.position_us())).count());
+    record.set_position_us(LimitToCurrentVersion(*title, record).count());
     latest_records.push_back(std::move(record));
   }
   co_return DescribeStreams(latest_records);

@@ -112,7 +112,8 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
   const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.group_size);
-  if (const std::optional<Resource> resource = TryAddStream(reservation, resources)) {
+  // The holder of a stopping ticket only stores a position, which needs no capacity.
+  if (const auto resource = ticket.is_stopping() ? std::nullopt : TryAddStream(reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
     }

@@ -19,6 +19,8 @@ class GroupAdmission {
 
   // Every other method requires it.
   [[nodiscard]] bool IsRecovered() const { return tracker_.is_recovered(); }
+  // Without it, another head-end may have admitted streams that this one does not know.
+  [[nodiscard]] bool HasLease() const { return tracker_.HasLease(); }
 
   // Performs StreamOperation::RESERVE.
   void ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done);

@@ -30,6 +30,12 @@ uint64_t PeerMonitor::ReadStartClock() {
   return reading_unix_us_;
 }
 
+void PeerMonitor::ObserveStartEpoch(uint64_t start_epoch) {
+  if (start_epoch <= ReadStartClock()) return;
+  AdvanceStartClock(start_epoch);
+  ExchangeReadings();
+}
+
 void PeerMonitor::AdvanceStartClock(uint64_t unix_us) {
   const TimePoint now = context_.loop.Now();
   reading_unix_us_ = std::max<uint64_t>(unix_us, reading_unix_us_ + ((now - std::exchange(reading_time_, now)) / 1us));

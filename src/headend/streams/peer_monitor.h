@@ -14,6 +14,8 @@ class PeerMonitor {
 
   // Returns a value for Ticket.start_epoch: the latest wall time of any head-end. It rises with each call.
   uint64_t ReadStartClock();
+  // Makes the clock of every head-end exceed a stored `start_epoch`, which an earlier process may have issued.
+  void ObserveStartEpoch(uint64_t start_epoch);
   // Returns true if the head-end at `rpc_address` is live in etcd, but did not answer the last exchange.
   [[nodiscard]] bool IsUnreachable(const std::string& rpc_address) const {
     return unreachable_addresses_.contains(rpc_address);

@@ -109,6 +109,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
 
   void AddPage(SlotIndex slot, const proto::StreamPage& page) {
     if (!page.is_current()) catching_up_slots_ |= GetSlotBit(slot);
+    result_.max_start_epoch = std::max(result_.max_start_epoch, page.max_start_epoch());
     result_.listed_groups.insert(page.groups().begin(), page.groups().end());
     for (const proto::StreamRecord& record : page.records()) {
       if (record.may_be_stale()) {
@@ -187,14 +188,16 @@ struct PositionQuorum::PendingWrite {
   std::unique_ptr<Timer> hedge_timer;
 };
 
-PositionQuorum::PositionQuorum(StreamContext context, GroupIndex group)
+PositionQuorum::PositionQuorum(StreamContext context, PeerMonitor& peers, GroupIndex group, uint64_t claim_number)
     : context_(context),
+      peers_(peers),
       immediate_batches_(kImmediateBatchesPerSecond, kMaxImmediateBatchCount, context.loop.Now()),
       flush_timer_(context.loop.CreateTimer([this] {
         FlushWrites();
         FlushReads();
       })) {
   fence_.set_group(group);
+  fence_.set_claim_number(claim_number);
   fence_.set_term(context.cluster.FindGroup(group)->config.owner().term());
 }
 
@@ -290,7 +293,8 @@ void PositionQuorum::CallReadQuorum(proto::ReadStreams request, Completion<Strea
   *request.mutable_fence() = fence_;
   const proto::GroupConfig& config = context_.cluster.FindGroup(fence_.group())->config;
   ReadFromQuorum(context_, config, std::move(request),
-                 lifetime_.Bind([done = std::move(done)](Result<QuorumRead> read) mutable {
+                 lifetime_.Bind([this, done = std::move(done)](Result<QuorumRead> read) mutable {
+                   if (read) peers_.ObserveStartEpoch(read->max_start_epoch);
                    done(read ? Result<StreamRecordMap>(std::move(read->records)) : ForwardError(read));
                  }));
 }

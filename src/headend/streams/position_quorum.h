@@ -6,7 +6,7 @@
 
 #include "base/task.h"
 #include "base/token_bucket.h"
-#include "headend/streams/stream_context.h"
+#include "headend/streams/peer_monitor.h"
 
 namespace stripecast {
 
@@ -14,8 +14,9 @@ namespace stripecast {
 // sees every write that was requested before it. Destruction drops the pending completions. Not thread-safe.
 class PositionQuorum {
  public:
-  // This head-end must own `group`, in one term, for the lifetime of the object.
-  PositionQuorum(StreamContext context, GroupIndex group);
+  // This head-end must hold `group` under `claim_number`, in one term, for the lifetime of the object. Each read
+  // advances the start clock of `peers`, which must outlive it too.
+  PositionQuorum(StreamContext context, PeerMonitor& peers, GroupIndex group, uint64_t claim_number);
 
   [[nodiscard]] const proto::OwnerFence& fence() const { return fence_; }
 
@@ -40,6 +41,7 @@ class PositionQuorum {
   void CallReadQuorum(proto::ReadStreams request, Completion<StreamRecordMap> done);
 
   StreamContext context_;
+  PeerMonitor& peers_;
   proto::OwnerFence fence_;
   TokenBucket immediate_batches_;
   std::unique_ptr<Timer> flush_timer_;
@@ -55,6 +57,7 @@ struct QuorumRead {
   StreamRecordMap records;
   bool is_current = false;             // A read quorum has caught up, so no acknowledged record is missing.
   std::set<GroupIndex> listed_groups;  // See StreamPage.groups.
+  uint64_t max_start_epoch = 0;
 };
 
 // Reads all pages of `request` from the nodes of `config`. It needs no owner.

@@ -55,9 +55,10 @@ std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version) {
   return indexes;
 }
 
-Duration LimitToCurrentVersion(const proto::TitleRecord& title, Duration position) {
+Duration LimitToCurrentVersion(const proto::TitleRecord& title, const proto::StreamRecord& record) {
+  Duration position(record.position_us());
   const proto::TitleInfo* version = FindCurrentVersion(title);
-  if (version == nullptr) return position;
+  if (version == nullptr || version->version() < record.ticket().title_version()) return position;
   for (const auto& rendition : version->renditions()) position = std::min(position, Duration(rendition.duration_us()));
   return position;
 }

@@ -5,8 +5,8 @@
 
 #include "base/time.h"
 #include "headend/catalog/title_record.h"
+#include "protocol/position.pb.h"
 #include "protocol/rendition_info.h"
-#include "protocol/ticket.pb.h"
 
 // The order in which a stream tries the replicas of its title: pure functions.
 namespace stripecast {
@@ -14,8 +14,9 @@ namespace stripecast {
 // Returns the indexes of the renditions of `version`, from the highest mean bitrate down.
 std::vector<uint32_t> RankRenditions(const proto::TitleInfo& version);
 
-// Returns `position`, or the end of the shortest rendition of the current version of `title` if that is earlier.
-Duration LimitToCurrentVersion(const proto::TitleRecord& title, Duration position);
+// Returns the position of `record`, or the end of the shortest rendition of the current version of `title` if that is
+// earlier. A record of a later version than `title` has is not limited.
+Duration LimitToCurrentVersion(const proto::TitleRecord& title, const proto::StreamRecord& record);
 
 // Returns true if the title of `ticket` was deleted, and another film was then saved under its name.
 bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticket);

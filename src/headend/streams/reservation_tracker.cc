@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kPollRound = 1s;
 // Covers the table's clock resolution of one round, and the time that a reconnect takes.
 constexpr Duration kExpirySlack = 2s;
+constexpr Duration kLeaseDuration = kClaimTimeout - 1s;
 constexpr Duration kRecoveryRetryDelay = 100ms;
 
 }  // namespace
@@ -63,6 +64,11 @@ ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& qu
       recovery_timer_(context.loop.CreateTimer([this] { StartRecovery(); })),
       poll_timer_(context.loop.CreateTimer([this] { PollNextNode(); })) {
   StartRecovery();
+}
+
+bool ReservationTracker::HasLease() const {
+  const auto is_recent = [this](const auto& entry) { return context_.loop.Now() - entry.second < kLeaseDuration; };
+  return std::cmp_greater(std::ranges::count_if(poll_times_, is_recent), group_size_ - GetReadQuorum(group_size_));
 }
 
 void ReservationTracker::StartRecovery() {
@@ -128,12 +134,14 @@ void ReservationTracker::PollNextNode() {
   proto::PollViewers request;
   *request.mutable_fence() = quorum_.fence();
   const proto::SlotAssignment& node = context_.cluster.FindGroup(group_)->config.slots(static_cast<int>(slot));
-  context_.rpc_client.Call<proto::ViewerList>(node.internal_address(), request, kPollRound,
-                                              lifetime_.Bind([this, slot](const Result<proto::ViewerList>& viewers) {
-                                                if (!viewers) return;
-                                                answered_slots_ |= GetSlotBit(slot);
-                                                HandleViewers(*viewers);
-                                              }));
+  context_.rpc_client.Call<proto::ViewerList>(
+      node.internal_address(), request, kPollRound,
+      lifetime_.Bind([this, slot, time = context_.loop.Now()](const Result<proto::ViewerList>& viewers) {
+        if (!viewers) return;
+        poll_times_[slot] = time;
+        answered_slots_ |= GetSlotBit(slot);
+        HandleViewers(*viewers);
+      }));
 }
 
 void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {

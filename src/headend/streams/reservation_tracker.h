@@ -25,6 +25,8 @@ class ReservationTracker {
   ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table);
 
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+  // Returns true if so many nodes have answered a recent poll that no other head-end can have claimed the group.
+  [[nodiscard]] bool HasLease() const;
 
   // Ends the stream's reservation, if it has one with at most `resume_epoch`, and makes the nodes reject its tickets.
   void ReleaseStream(StreamId id, uint64_t resume_epoch);
@@ -55,9 +57,10 @@ class ReservationTracker {
 
   std::unique_ptr<Timer> poll_timer_;
   SlotIndex next_slot_ = 0;
-  SlotMask answered_slots_ = 0;      // In this round.
-  std::set<StreamId> unknown_ids_;   // Connected in this round, but not in the table.
-  std::set<StreamId> unpaused_ids_;  // The next round releases those that have not been renewed by then.
+  std::map<SlotIndex, TimePoint> poll_times_;  // When the last poll that each slot answered was sent.
+  SlotMask answered_slots_ = 0;                // In this round.
+  std::set<StreamId> unknown_ids_;             // Connected in this round, but not in the table.
+  std::set<StreamId> unpaused_ids_;            // The next round releases those that have not been renewed by then.
   Lifetime lifetime_;
   TaskGroup pause_reads_;
 };

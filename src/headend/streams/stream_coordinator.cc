@@ -68,14 +68,8 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
 }
 
 // The head-end that chose the replicas may have an older catalog than the owner, which deletes those without pins.
-Result<> CheckCoveredReplicas(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
-  for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
-    const ReplicaId id{covered.replica_id()};
-    if (covered.group() == group && !IsReplicaServing(catalog, id)) {
-      return MakeError(ErrorCode::kUnavailable, "replica {} takes no new streams", FormatId(id));
-    }
-  }
-  return {};
+std::unexpected<Error> MakeWithdrawnReplicaError(GroupIndex group) {
+  return MakeError(ErrorCode::kFailedPrecondition, "a replica in group {} takes no new streams", group);
 }
 
 }  // namespace
@@ -107,6 +101,15 @@ void StreamCoordinator::ExecuteOperation(Operation operation, RecordCompletion d
 // It does not wait in the stream's queue, where its sender's operation may be.
 void StreamCoordinator::AcceptReservation(Operation operation, RecordCompletion done) {
   proto::Ticket& ticket = *operation.mutable_record()->mutable_ticket();
+  if (!AreReplicasServing(context_.catalog, ticket, group_)) {
+    // The sender's catalog may also be the later one.
+    return context_.catalog.Refresh(
+        lifetime_.Bind([this, operation, done = std::move(done)](const Result<>& /*refreshed*/) mutable {
+          if (!AreReplicasServing(context_.catalog, operation.record().ticket(), group_))
+            return done(MakeWithdrawnReplicaError(group_));
+          AcceptReservation(std::move(operation), std::move(done));
+        }));
+  }
   if (ticket.issue_unix_ms() == 0 && !ticket.account().empty()) {
     ticket.set_issue_unix_ms(revocations_.GetAdmissionIssueTime(ticket.account()));
   }
@@ -116,8 +119,6 @@ void StreamCoordinator::AcceptReservation(Operation operation, RecordCompletion 
   if (reservation != nullptr && reservation->resume_epoch >= ticket.resume_epoch()) {
     return done(MakeError(ErrorCode::kUnavailable, "stream {} has a later reservation; retry", FormatId(id)));
   }
-  const Result<> checked = CheckCoveredReplicas(context_.catalog, ticket, group_);
-  if (!checked) return done(ForwardError(checked));
   admission_.ReserveStream(std::move(*operation.mutable_record()), operation.is_last_replica(),
                            RejectIfRevoked(std::move(done)));
 }
@@ -304,8 +305,10 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
                                   (request.admission_id() == 0 || request.admission_id() != ticket.admission_id());
   const bool needs_other_rendition =
       is_other_admission && (request.is_adaptive() ? !ticket.is_adaptive() : request.rendition() != ticket.rendition());
+  // A stopping ticket's reservation may exceed the group's capacity.
+  const bool needs_capacity = ticket.is_stopping() && !request.is_stopping();
   // The polls may not have reported a close yet.
-  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_other_rendition) {
+  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_other_rendition || needs_capacity) {
     admission_.ReleaseStream(id, ticket.resume_epoch());
   }
   const Reservation* reservation = admission_.FindReservation(id);
@@ -353,8 +356,7 @@ void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, pro
       reservation->replica.id == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
     return admission_.AdoptTicket(std::move(record), RejectIfRevoked(std::move(done)));
   }
-  const Result<> checked = CheckCoveredReplicas(context_.catalog, record.ticket(), group_);
-  if (!checked) return done(MakeError(ErrorCode::kFailedPrecondition, "{}", checked.error().message));
+  if (!AreReplicasServing(context_.catalog, record.ticket(), group_)) return done(MakeWithdrawnReplicaError(group_));
   admission_.ReserveStream(std::move(record), /*is_last_replica=*/true, RejectIfRevoked(std::move(done)));
 }
 
@@ -405,8 +407,14 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
     return done(MakeError(ErrorCode::kNotFound, "the film of stream {} was deleted, and \"{}\" is now another one",
                           FormatId(GetStreamId(record)), title->name()));
   }
-  if (is_new_viewer && title != nullptr) SelectCurrentVersion(*title, ticket);
-  ReserveStream(std::move(record), is_new_viewer, std::move(done));
+  if (!is_new_viewer || title == nullptr) return ReserveStream(std::move(record), is_new_viewer, std::move(done));
+  SelectCurrentVersion(*title, ticket);
+  ReserveStream(record, is_new_viewer,
+                [this, record, done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
+                  if (reserved || !IsReplacedSince(context_.catalog, record.ticket(), reserved.error()))
+                    return done(std::move(reserved));
+                  IssueTicket(std::move(record), /*is_new_viewer=*/true, std::move(done));
+                });
 }
 
 void StreamCoordinator::ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {

@@ -1,6 +1,7 @@
 #include "headend/streams/stream_id.h"
 
 #include "base/sha256.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 namespace {
@@ -39,7 +40,10 @@ const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group) {
 }
 
 bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record) {
-  return record.is_pointer() && cluster.IsGroupRemoved(record.ticket().group());
+  if (!cluster.IsGroupRemoved(record.ticket().group())) return false;
+  // The pointers of 0.2.0 lack is_pointer.
+  const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
+  return record.is_pointer() || (entry != nullptr && entry->is_abandoned());
 }
 
 void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record) {

@@ -17,10 +17,10 @@ bool MayExceedLimit(const RecordList& streams) {
 
 }  // namespace
 
-StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory)
-    : context_(context), directory_(directory), full_check_timer_(context.loop.CreateTimer([this] {
+StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory, const GroupClaims& claims)
+    : context_(context), directory_(directory), full_check_timer_(context.loop.CreateTimer([this, &claims] {
         for (const auto& [index, group] : context_.cluster.GetGroups()) {
-          if (group.is_owned) followups_.AddTask(QueueAccountsOfGroup(group.config));
+          if (claims.IsHeld(index)) followups_.AddTask(QueueAccountsOfGroup(group.config));
         }
       })) {}
 

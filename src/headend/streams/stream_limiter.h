@@ -14,12 +14,13 @@ namespace stripecast {
 // number of requests is therefore independent of the rate of admissions. Not thread-safe.
 class StreamLimiter {
  public:
-  // `directory` must outlive this object.
-  StreamLimiter(StreamContext context, AccountDirectory& directory);
+  // The referents must outlive this object.
+  StreamLimiter(StreamContext context, AccountDirectory& directory, const GroupClaims& claims);
 
   // Call it once `ticket` is stored, so that the last search after several concurrent admissions finds them all.
   void EnforceLimit(const proto::Ticket& ticket);
-  // Soon checks every account that has a limited stream in an owned group, and repeats that until it succeeds.
+  // Soon checks every account that has a limited stream in an owned or claimed group, and repeats that until it
+  // succeeds.
   void ScheduleFullCheck();
 
  private:

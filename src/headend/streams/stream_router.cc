@@ -22,12 +22,6 @@ constexpr Duration kOutageSampleInterval = 500ms;
 constexpr Duration kSynchronizationTimeout = 6s;
 constexpr Duration kSynchronizationRetryDelay = 100ms;
 
-bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
-  return std::ranges::all_of(ticket.lower_renditions(), [&](const proto::CoveredRendition& covered) {
-    return covered.group() != group || IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
-  });
-}
-
 bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
   return title != nullptr && FindCurrentVersion(*title) != nullptr &&
@@ -42,6 +36,18 @@ bool IsReplicaServing(const CatalogView& catalog, ReplicaId id) {
   return replica != nullptr && IsServing(*replica);
 }
 
+bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group) {
+  const auto is_usable = [&](const auto& covered) {
+    return covered.group() != group || IsReplicaServing(catalog, ReplicaId{covered.replica_id()});
+  };
+  return is_usable(ticket) && std::ranges::all_of(ticket.lower_renditions(), is_usable);
+}
+
+bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
+  return error.code == ErrorCode::kNotFound && title != nullptr && title->current_version() > ticket.title_version();
+}
+
 uint64_t GetNextEpoch(uint64_t epoch, WallTime now) {
   return std::max<uint64_t>(epoch + 1, now.time_since_epoch().count());
 }
@@ -53,12 +59,15 @@ struct StreamRouter::ReplicaSearch {
   std::optional<Error> refusal;      // The answer for an earlier one.
   EpochGuard guard;
   RecordCompletion done;
+  proto::Ticket requested_ticket;
+  bool may_downgrade = false;
 };
 
-StreamRouter::StreamRouter(StreamContext context, const PeerMonitor& peers, proto::Topology topology,
-                           Executor execute_locally)
+StreamRouter::StreamRouter(StreamContext context, const PeerMonitor& peers, const GroupClaims& claims,
+                           proto::Topology topology, Executor execute_locally)
     : context_(context),
       peers_(peers),
+      claims_(claims),
       topology_(topology),
       execute_locally_(std::move(execute_locally)),
       outage_timer_(context.loop.CreateTimer([this] { CountOutageDurations(); })) {
@@ -112,11 +121,12 @@ void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operatio
     return done(MakeError(ErrorCode::kUnavailable, "group {} has no known owner", group));
   }
   operation.set_group(view->config.group());
-  if (view->is_owned) return execute_locally_(std::move(operation), std::move(done));
+  if (view->is_owned || claims_.IsHeld(operation.group()))
+    return execute_locally_(std::move(operation), std::move(done));
   const bool has_alternative = operation.kind() == proto::StreamOperation::SYNCHRONIZE ||
                                (operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica());
   std::string address = view->config.owner().rpc_address();
-  if (peers_.IsUnreachable(address)) {
+  if (peers_.IsUnreachable(address) || claims_.IsClaimed(operation.group())) {
     const int slot_count = view->config.slots_size();
     auto slot = static_cast<int>(context_.loop.GenerateRandom() % slot_count);
     for (int step = 1; step < slot_count && HasSlot(view->suspected_slots, slot); ++step)
@@ -160,8 +170,10 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,
   if (candidates.empty())
     return done(MakeError(ErrorCode::kUnavailable, "\"{}\" has no serving replica", title->name()));
   const uint32_t requested_rendition = candidates.front().rendition();
+  proto::Ticket requested_ticket = ticket;
   TryCandidates(std::make_unique<ReplicaSearch>(std::move(candidates), requested_rendition, std::move(record),
-                                                std::nullopt, std::move(guard), std::move(done)));
+                                                std::nullopt, std::move(guard), std::move(done),
+                                                std::move(requested_ticket), may_downgrade));
 }
 
 void StreamRouter::TryCandidates(std::unique_ptr<ReplicaSearch> search) {
@@ -191,7 +203,20 @@ void StreamRouter::SendReservation(std::unique_ptr<ReplicaSearch> search) {
       });
 }
 
+void StreamRouter::RestartSearch(std::unique_ptr<ReplicaSearch> search, const Error& error) {
+  context_.catalog.Refresh(lifetime_.Bind([this, search = std::move(search), error](const Result<>&) mutable {
+    proto::Ticket& ticket = *search->record.mutable_ticket();
+    if (AreReplicasServing(context_.catalog, ticket, ticket.group())) {
+      return HandleReservationError(std::move(search), {ErrorCode::kUnavailable, error.message});
+    }
+    search->requested_ticket.set_resume_epoch(ticket.resume_epoch());
+    ticket = std::move(search->requested_ticket);
+    ReserveStream(std::move(search->record), search->may_downgrade, std::move(search->guard), std::move(search->done));
+  }));
+}
+
 void StreamRouter::HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error) {
+  if (error.code == ErrorCode::kFailedPrecondition) return RestartSearch(std::move(search), error);
   if (error.code == ErrorCode::kPermissionDenied) return search->done(std::unexpected(error));
   const GroupIndex group = search->record.ticket().group();
   if (error.code == ErrorCode::kResourceExhausted) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/task.h"
+#include "headend/streams/group_claims.h"
 #include "headend/streams/peer_monitor.h"
 #include "protocol/stream_operation.pb.h"
 
@@ -17,8 +18,10 @@ class StreamRouter {
   // Runs before a ticket with a new resume epoch is sent to its group, which waits for its success.
   using EpochGuard = std::function<void(const proto::Ticket&, Completion<>)>;
 
-  // `execute_locally` gets the operations for groups that this head-end owns. `peers` must outlive the router.
-  StreamRouter(StreamContext context, const PeerMonitor& peers, proto::Topology topology, Executor execute_locally);
+  // `execute_locally` gets the operations for groups that this head-end owns or has claimed. `peers` and `claims` must
+  // outlive the router.
+  StreamRouter(StreamContext context, const PeerMonitor& peers, const GroupClaims& claims, proto::Topology topology,
+               Executor execute_locally);
 
   // Sends `operation` to `group`, or to its successor if it was removed.
   void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
@@ -56,10 +59,13 @@ class StreamRouter {
   // Tries the first of the remaining candidates, and then the others.
   void TryCandidates(std::unique_ptr<ReplicaSearch> search);
   void SendReservation(std::unique_ptr<ReplicaSearch> search);
+  // Chooses again after an owner has found a replica withdrawn, unless a refreshed catalog still has it serving.
+  void RestartSearch(std::unique_ptr<ReplicaSearch> search, const Error& error);
   void HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error);
 
   StreamContext context_;
   const PeerMonitor& peers_;
+  const GroupClaims& claims_;
   proto::Topology topology_;
   Executor execute_locally_;
   std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
@@ -69,6 +75,11 @@ class StreamRouter {
 };
 
 bool IsReplicaServing(const CatalogView& catalog, ReplicaId id);
+// Returns whether every replica that `ticket` names in `group` takes new streams.
+bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group);
+
+// Returns whether `error` of ReserveStream is due to a version of the title that is later than that of `ticket`.
+bool IsReplacedSince(const CatalogView& catalog, const proto::Ticket& ticket, const Error& error);
 
 // Returns the resume epoch that follows `epoch`. It follows the wall clock where it can, so that it also exceeds the
 // epoch of an earlier write that reached too few nodes to be read.

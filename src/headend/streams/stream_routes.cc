@@ -109,7 +109,7 @@ SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int6
 Duration GetResumePosition(const CatalogView& catalog, const proto::StreamRecord& record) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{record.ticket().title_id()});
   if (title != nullptr && title->current_version() != record.ticket().title_version() && !IsStreamActive(record)) {
-    return LimitToCurrentVersion(*title, Duration(record.position_us()));
+    return LimitToCurrentVersion(*title, record);
   }
   const proto::RenditionInfo* rendition = FindRendition(catalog, record.ticket());
   return Duration(rendition == nullptr ? record.position_us()
@@ -168,7 +168,15 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
 }
 
 void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
-  RecordCompletion done = ReplyWithGrant(call, admission_count_);
+  RecordCompletion done = [this, call, ticket = record.ticket()](Result<proto::StreamRecord> admitted) {
+    if (admitted || admitted.error().code != ErrorCode::kNotFound)
+      return ReplyWithGrant(call, admission_count_)(std::move(admitted));
+    // The owner of a keyed stream may have read a replacement before this head-end.
+    context_.catalog.Refresh(lifetime_.Bind([this, call, ticket, admitted](const Result<>& /*refreshed*/) {
+      IsReplacedSince(context_.catalog, ticket, admitted.error()) ? HandleAdmission(call)
+                                                                  : call.Fail(ForwardError(admitted));
+    }));
+  };
   record.mutable_ticket()->set_start_epoch(peers_.ReadStartClock() - (request.age_ms() * 1ms / 1us));
   if (request.idempotency_key().empty()) {
     // A replica that answers too late leaves a second stream, as does a repetition by the client.

@@ -2,6 +2,7 @@
 
 #include "headend/streams/account_routes.h"
 #include "headend/streams/experience_collector.h"
+#include "headend/streams/hint_store.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_limiter.h"
@@ -24,16 +25,19 @@ std::unexpected<Error> MakeNoOwnerError(GroupIndex group) {
   return MakeError(ErrorCode::kUnavailable, "the streams of group {} are being recovered or moved; retry", group);
 }
 
-// The state of one group for one term of ownership.
+// The state of one group for one term of ownership, or one claim.
 struct OwnedGroup {
-  OwnedGroup(StreamContext context, StreamRouter& router, GroupIndex group)
-      : quorum(context, group),
+  OwnedGroup(StreamContext context, PeerMonitor& peers, StreamRouter& router, GroupIndex group, uint64_t claim_number)
+      : quorum(context, peers, group, claim_number),
         admission(context, quorum),
         revocations(context, quorum),
         coordinator(context, router, quorum, admission, revocations),
         experience(context, group),
-        exporter(context, group,
-                 [this] { return completions.empty() && admission.GetStatus().admitted_viewers() == 0; }) {}
+        exporter(context, group, [this] { return IsIdle(); }) {}
+
+  [[nodiscard]] bool IsIdle() const {
+    return completions.empty() && admission.HasLease() && admission.GetStatus().admitted_viewers() == 0;
+  }
 
   PositionQuorum quorum;
   GroupAdmission admission;
@@ -51,7 +55,9 @@ class StreamServiceImpl final : public StreamService {
       : options_(std::move(options)),
         context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
         peers_(context_, headend.rpc_server),
-        router_(context_, peers_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
+        hints_(context_.loop, headend.rpc_server),
+        claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
+        router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_, peers_),
         accounts_(context_, router_),
         account_routes_(headend, context_, router_, accounts_) {
@@ -61,7 +67,7 @@ class StreamServiceImpl final : public StreamService {
             record ? responder.Reply(*record) : responder.Fail(ForwardError(record));
           });
         });
-    cluster.AddOwnershipObserver(std::bind_front(&StreamServiceImpl::HandleOwnership, this));
+    cluster.AddOwnershipObserver(std::bind_front(&GroupClaims::HandleOwnership, &claims_));
     cluster.SetAdmissionSource([this](GroupIndex index) {
       const OwnedGroup* group = FindRecoveredGroup(index);
       if (group == nullptr) return proto::AdmissionStatus();
@@ -82,7 +88,8 @@ class StreamServiceImpl final : public StreamService {
 
   std::optional<ReplicaPins> GetReplicaPins(GroupIndex index, ReplicaId replica) override {
     const OwnedGroup* group = FindRecoveredGroup(index);
-    return group == nullptr ? std::nullopt : std::optional(group->admission.GetReplicaPins(replica));
+    if (group == nullptr || !group->admission.HasLease()) return std::nullopt;
+    return group->admission.GetReplicaPins(replica);
   }
 
  private:
@@ -92,14 +99,13 @@ class StreamServiceImpl final : public StreamService {
     return group->second.admission.IsRecovered() && group->second.revocations.is_loaded() ? &group->second : nullptr;
   }
 
-  void HandleOwnership(GroupIndex index, bool is_owned) {
-    if (is_owned) {
-      groups_.try_emplace(index, context_, router_, index);
-      return limiter_.ScheduleFullCheck();  // The previous owner's checks may be unfinished.
-    }
-    auto completions = std::move(groups_.at(index).completions);
-    groups_.erase(index);
+  void HandleClaim(GroupIndex index, std::optional<uint64_t> claim_number) {
+    std::list<RecordCompletion> completions;
+    if (auto ended = groups_.extract(index)) completions = std::move(ended.mapped().completions);
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
+    if (!claim_number) return;
+    groups_.try_emplace(index, context_, peers_, router_, index, *claim_number);
+    limiter_.ScheduleFullCheck();  // The previous owner's checks may be unfinished.
   }
 
   void ExecuteOperation(proto::StreamOperation operation, RecordCompletion done) {
@@ -121,10 +127,12 @@ class StreamServiceImpl final : public StreamService {
   AdmissionOptions options_;
   StreamContext context_;
   PeerMonitor peers_;
+  HintStore hints_;
+  GroupClaims claims_;
   StreamRouter router_;
   StreamRoutes routes_;
   AccountDirectory accounts_;
-  StreamLimiter limiter_{context_, accounts_};
+  StreamLimiter limiter_{context_, accounts_, claims_};
   AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
 };

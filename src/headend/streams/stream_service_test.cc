@@ -1,3 +1,4 @@
+#include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/quorum.h"
 
@@ -213,6 +214,19 @@ TEST_F(GroupOfThreeTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDea
   EXPECT_EQ(ResumeStream(admitted).value().start_time, admitted.start_time);
 }
 
+TEST_F(GroupOfFourTest, ResumesAnIdleStreamAfterAPowerLossWithOneNodeDeadAndOneDiskStale) {
+  const Admission admission = AdmitStream().value();
+  world.RunFor(1s);
+  const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
+  headends[0]->process.SetPaused(true);  // Keeps the hints out of it.
+  ReportPosition(admission, {.media_time = 500s, .is_closed = true}, 0b0111);
+  nodes[0][1].reset();
+  RestartNodes(0b1100);
+  RestartNodes(0b0001, [&](SlotIndex) { return stale_disk; });
+  SetOwner(0, 1, /*informs_other=*/false);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
+}
+
 TEST_F(GroupOfThreeTest, ResumesWhileARestartedNodeCannotReachOnePeer) {
   const Admission admission = AdmitStream().value();
   world.GetHost("node-0-0").blocked_destinations.insert("node-0-1");
@@ -226,6 +240,19 @@ TEST_F(StreamServiceTest, CloseFreesCapacityPromptly) {
   FillGroup();
   ReportPosition(admission, {.is_closed = true});
   EXPECT_TRUE(AdmitStream());
+  EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(StreamServiceTest, AFullGroupGrantsAStoppingTicketButKeepsNoCapacityForIt) {
+  const Admission admission = AdmitStream().value();
+  FillGroup();
+  ReportPosition(admission, {.is_closed = true});
+  ASSERT_TRUE(AdmitStream());
+  const uint64_t epoch = ReadTicket(admission).resume_epoch();
+  const auto stopping = world.Await<Admission>(
+      [&](auto done) { api.TakeOverStream(admission.stream_id, epoch, {.is_stopping = true}, done); });
+  ReportPosition(stopping.value(), {.generation = 1, .media_time = 90s});
+  EXPECT_EQ(LookUpStream(admission).value().position_s(), 90);
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kResourceExhausted);
 }
 
@@ -280,6 +307,54 @@ TEST_F(StreamServiceTest, OwnerRefreshesItsCatalogBeforeItReportsAMissingTitle) 
   ReportPosition(admission, {.is_closed = true});
   catalog.title.clear_current_version();
   EXPECT_TRUE(RenewTicket(admission));
+}
+
+// Changes the catalog while a request is on its way from the head-end that chose a replica to that replica's owner.
+class CatalogRaceTest : public StreamServiceTest {
+ protected:
+  // Returns the status of one attempt.
+  unsigned PostDuringChange(const std::string& target, const std::string& body, const std::function<void()>& change) {
+    headends[0]->process.SetPaused(true);
+    const auto timer = client_process.loop().CreateTimer([&] {
+      change();
+      headends[0]->process.SetPaused(false);
+    });
+    timer->StartAfter(200ms);
+    const auto http_client = HttpClient::Create(client_process.runtime());
+    const HttpRequest request{"POST", target, {{"authorization", "Bearer " + IssueToken(keys, Role::kBackend)}}, body};
+    return world.Await<HttpResponse>([&](auto done) { http_client->Send("headend-1:2", request, 5s, done); })->status;
+  }
+
+  void ReplaceTitle() {
+    (*catalog.title.add_versions() = catalog.title.versions(0)).set_version(2);
+    catalog.title.set_current_version(2);
+    catalog.title.mutable_replicas(1)->set_version(2);
+    SetServingGroup(1);
+  }
+};
+
+TEST_F(CatalogRaceTest, AnAdmissionFollowsAMove) {
+  EXPECT_EQ(PostDuringChange("/v1/streams", R"({"title": "film"})", [this] { SetServingGroup(1); }), 200);
+}
+
+TEST_F(CatalogRaceTest, AnAdmissionFollowsAReplacement) {
+  EXPECT_EQ(PostDuringChange("/v1/streams", R"({"title": "film"})", [this] { ReplaceTitle(); }), 200);
+}
+
+TEST_F(CatalogRaceTest, AResumeFollowsAReplacement) {
+  SetServingGroup(1);
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  SetServingGroup(0);
+  EXPECT_EQ(PostDuringChange(MakeResumeRequest(admission).target, "{}", [this] { ReplaceTitle(); }), 200);
+}
+
+TEST_F(CatalogRaceTest, AnOwnerReadsTheCatalogBeforeItRejectsAReplica) {
+  const auto outdate_catalog = [this] {
+    catalog.restored_title = catalog.title;
+    catalog.title.mutable_replicas(0)->set_state(proto::REPLICA_STATE_RETIRING);
+  };
+  EXPECT_EQ(PostDuringChange("/v1/streams", R"({"title": "film"})", outdate_catalog), 200);
 }
 
 TEST_F(StreamServiceTest, TitleIsNotFoundOnlyAfterEveryGroupIsRestored) {
@@ -523,6 +598,29 @@ TEST_F(StreamServiceTest, APointerToAnAbandonedGroupIsNoPosition) {
   RemoveGroup(1);
   SetServingGroup(0);
   EXPECT_EQ(ResumeStream(admission).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(StreamServiceTest, AnUnmarkedPointerToAnAbandonedGroupIsNoPosition) {
+  proto::StreamRecord pointer;  // As 0.2.0 wrote it.
+  *pointer.mutable_ticket() = ReadTicket(AdmitStream().value());
+  pointer.mutable_ticket()->set_stream_id(1 << 20);
+  pointer.mutable_ticket()->set_group(1);
+  pointer.set_viewer_epoch(1);
+  SetUpdateTime(client_process.loop().GetWallTime(), pointer);
+  proto::WriteStreams request;
+  request.mutable_fence()->set_term(configs[0].owner().term());
+  *request.add_records() = pointer;
+  ASSERT_TRUE(
+      world.Await<void>([&](auto done) { CallWriteQuorum(*headends[0]->rpc_client, configs[0], request, 1s, done); }));
+  for (auto& headend : headends) {
+    proto::GroupEntry& entry = *headend->stamp.add_groups();
+    entry.set_group(1);
+    entry.set_is_abandoned(true);
+  }
+  RemoveGroup(1);
+  const auto resumed = world.Await<Admission>([&](auto done) { api.ResumeStream(GetStreamId(pointer), done); });
+  ASSERT_FALSE(resumed);
+  EXPECT_EQ(resumed.error().code, ErrorCode::kNotFound);
 }
 
 TEST_F(StreamServiceTest, AnArchivedRevocationFencesATicketBeforeAnyMediaIsSent) {

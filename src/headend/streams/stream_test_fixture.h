@@ -158,4 +158,9 @@ class GroupOfThreeTest : public StreamServiceTest {
   GroupOfThreeTest() { group_size = 3; }
 };
 
+class GroupOfFourTest : public StreamServiceTest {
+ protected:
+  GroupOfFourTest() { group_size = 4; }
+};
+
 }  // namespace stripecast

@@ -82,7 +82,7 @@ struct TestHeadend : TestServer, ClusterView {
   // A configuration without slots removes the group.
   void InstallConfig(const proto::GroupConfig& config) {
     GroupView& view = groups[config.group()];
-    if (view.is_owned) on_ownership(config.group(), false);
+    on_ownership(config.group(), false);
     view = {.config = config, .is_owned = config.owner().name() == process.host().name};
     SlotView slot;
     slot.properties.set_link_mbit(20);
@@ -95,6 +95,9 @@ struct TestHeadend : TestServer, ClusterView {
   }
 
   [[nodiscard]] bool IsLoaded() const override { return true; }
+  [[nodiscard]] bool IsMetadataAvailable() const override { return is_metadata_available; }
+  [[nodiscard]] std::string GetOwnAddress() const override { return rpc_server->GetAddress(); }
+  [[nodiscard]] const proto::CatalogStamp& GetCatalogStamp() const override { return stamp; }
   [[nodiscard]] const std::map<GroupIndex, GroupView>& GetGroups() const override { return groups; }
   [[nodiscard]] bool IsGroupRemoved(GroupIndex group) const override { return removed_groups.contains(group); }
   [[nodiscard]] std::vector<proto::HeadendRecord> GetLiveHeadends() const override {
@@ -110,6 +113,8 @@ struct TestHeadend : TestServer, ClusterView {
 
   std::map<GroupIndex, GroupView> groups;
   std::set<GroupIndex> removed_groups;
+  bool is_metadata_available = true;
+  proto::CatalogStamp stamp;
   Callback<GroupIndex, bool> on_ownership;
   std::function<proto::AdmissionStatus(GroupIndex)> get_status;
   std::function<Result<>(GroupIndex)> check_removal;

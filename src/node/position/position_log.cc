@@ -67,6 +67,8 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
       if (const EntryHandle entry = FindEntry(StreamId{update.stream_id()})) ApplyPositionUpdate(update, entry->record);
     }
     catch_up_mark_ = frame->catch_up_mark();
+    claim_ = frame->claim();
+    max_start_epoch_ = frame->max_start_epoch();
   }
   return {};
 }
@@ -78,6 +80,7 @@ PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
 
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
   const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
+  max_start_epoch_ = std::max(max_start_epoch_, record.ticket().start_epoch());
   if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
   return entry;
 }
@@ -114,6 +117,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   proto::PositionFrame frame;
   frame.set_checkpoint_number(checkpoint_number);
   *frame.mutable_catch_up_mark() = catch_up_mark_;
+  frame.set_max_start_epoch(max_start_epoch_);
+  if (claim_.number() != 0) *frame.mutable_claim() = claim_;
   return frame;
 }
 

@@ -47,6 +47,10 @@ class PositionLog {
 
   [[nodiscard]] const proto::CatchUpMark& catch_up_mark() const { return catch_up_mark_; }
   void SetCatchUpMark(const proto::CatchUpMark& mark);
+  [[nodiscard]] uint64_t max_start_epoch() const { return max_start_epoch_; }
+  [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
+  // The next commit stores it.
+  void SetClaim(const proto::OwnerClaim& claim) { claim_ = claim; }
 
   // Completes when all earlier changes are on disk.
   void Sync(Completion<> done);
@@ -70,6 +74,8 @@ class PositionLog {
   Disk& disk_;
   EntryMap entries_;
   proto::CatchUpMark catch_up_mark_;
+  proto::OwnerClaim claim_;
+  uint64_t max_start_epoch_ = 0;
 
   std::vector<EntryHandle> changed_entries_;
   std::vector<Completion<>> sync_completions_;

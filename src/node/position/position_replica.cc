@@ -27,6 +27,8 @@ PositionReplica::PositionReplica(NodeContext context, Membership& membership, co
       stamp_(stamp),
       on_written_(std::move(on_written)),
       store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
+      claims_(context.runtime.loop, membership, stamp, store_.log()),
+      hints_(context, membership, claims_, store_, [this] { HandleCatchUpProgress(); }),
       mark_timer_(context.runtime.loop.CreateTimer([this] { AdvanceCatchUpMark(); })) {}
 
 void PositionReplica::Open(Completion<> done) {
@@ -47,25 +49,17 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
   server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
+  server.AddMethod<proto::ClaimGroup>(Role::kServer, std::bind_front(&ClaimAcceptor::HandleClaim, &claims_));
   server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
 }
 
-Result<> PositionReplica::CheckOwner(const proto::OwnerFence& fence) const {
-  if (!membership_.GetSlot() || membership_.GetGroupConfig().group() != fence.group()) {
-    return MakeError(ErrorCode::kUnavailable, "the node holds no slot of group {}", fence.group());
-  }
-  const uint64_t term = membership_.GetGroupConfig().owner().term();
-  if (fence.term() >= term) return {};
-  return MakeError(ErrorCode::kUnavailable, "term {} of group {} was succeeded by term {}", fence.term(), fence.group(),
-                   term);
-}
-
 void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
-  if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   for (const proto::StreamRecord& record : request.records()) {
     store_.log().MergeRecord(record);
     // The owner issues a ticket only for a new stream, or from a record that is current.
     if (HasReservation(record, request.fence().group())) ConfirmRecord(GetStreamId(record));
+    hints_.AddRecord(GetStreamId(record), /*is_urgent=*/request.needs_sync());
     on_written_(GetStreamId(record));
   }
   if (!request.needs_sync()) return responder.Reply(proto::Empty());
@@ -76,14 +70,15 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
 }
 
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
-  if (const auto checked = CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
-  // Until the node has the reader's term, it could still accept a write of the previous owner after this read.
-  if (!CanAnswerReads() || request.fence().term() != membership_.GetGroupConfig().owner().term()) {
+  if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  // Until the node has the reader's fence, it could still accept a write of the previous owner after this read.
+  if (!CanAnswerReads() || !claims_.IsCurrentFence(request.fence())) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
   }
   std::vector<StreamId> ids;
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
   proto::StreamPage additions;
+  additions.set_max_start_epoch(store_.log().max_start_epoch());
   if (request.includes_reserved()) {
     for (const auto& [id, entry] : store_.log().entries()) {
       if (HasReservation(entry->record, request.fence().group())) *additions.add_records() = entry->record;
@@ -143,11 +138,10 @@ void PositionReplica::RelayOperation(const proto::StreamOperation& operation, co
   if (!membership_.GetSlot() || membership_.GetGroupConfig().group() != operation.group()) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of group {}", operation.group()));
   }
-  context_.rpc_client.Call<proto::StreamRecord>(membership_.GetGroupConfig().owner().rpc_address(), operation,
-                                                kRelayTimeout, [responder](const Result<proto::StreamRecord>& record) {
-                                                  record ? responder.Reply(*record)
-                                                         : responder.Fail(ForwardError(record));
-                                                });
+  context_.rpc_client.Call<proto::StreamRecord>(
+      claims_.GetHolderAddress(), operation, kRelayTimeout, [responder](const Result<proto::StreamRecord>& record) {
+        record ? responder.Reply(*record) : responder.Fail(ForwardError(record));
+      });
 }
 
 void PositionReplica::HandleMembershipChange() {
@@ -170,6 +164,7 @@ void PositionReplica::StartCatchUp() {
   catch_up_.reset();
   has_caught_up_ = false;
   confirmed_ids_.clear();
+  hints_.Restart();
   if (!assignment_) return;
   // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
   // intersect.
@@ -184,11 +179,13 @@ void PositionReplica::StartCatchUp() {
 }
 
 void PositionReplica::HandleCatchUpProgress() {
-  if (has_caught_up_) return;
+  if (has_caught_up_ || !catch_up_) return;
   const uint32_t group_size = membership_.GetGroupConfig().slots_size();
-  const bool has_spare_copy = GetPositionWriteQuorum(group_size) > GetWriteQuorum(group_size) && HasCopiedRecords() &&
-                              store_.log().catch_up_mark().has_spare_copies();
-  has_caught_up_ = catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
+  const bool has_spare_copy =
+      GetPositionWriteQuorum(group_size) >= 3 && HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies();
+  const bool has_copied_peers =
+      catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
+  has_caught_up_ = has_copied_peers && hints_.IsSettled();
   if (has_caught_up_) {
     confirmed_ids_.clear();
     AdvanceCatchUpMark();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/membership/membership.h"
+#include "node/position/hint_client.h"
 #include "node/position/position_importer.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/stream_operation.pb.h"
@@ -15,10 +16,9 @@ namespace stripecast {
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
 // archived records, it therefore copies from its peers before it answers a quorum read.
 //
-// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty
-// or of 0.2.0. A smaller group needs every peer when several nodes start together, and a group of three always. It must
-// admit viewers with one of them dead, so a node answers once it has copied from all peers but one, and marks the
-// records that may be stale. Not thread-safe.
+// All peers but one suffice where a position is on at least three disks, unless this one is empty or of 0.2.0. A group
+// of three needs every peer. It must admit viewers with one of them dead, so a node answers once it has copied from all
+// peers but one, and marks the records that may be stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
@@ -30,6 +30,8 @@ class PositionReplica {
   void Open(Completion<> done);
 
   [[nodiscard]] PositionStore& store() { return store_; }
+  [[nodiscard]] ClaimAcceptor& claims() { return claims_; }
+  [[nodiscard]] HintClient& hints() { return hints_; }
 
   // Returns whether the disk has had a copy of its peers' records since the node was given its slot.
   [[nodiscard]] bool HasCopiedRecords() const;
@@ -38,9 +40,6 @@ class PositionReplica {
   void ConfirmRecord(StreamId id) {
     if (!has_caught_up_) confirmed_ids_.insert(id);
   }
-
-  // Fails unless this node holds a slot of the fence's group and knows of no later term.
-  [[nodiscard]] Result<> CheckOwner(const proto::OwnerFence& fence) const;
 
  private:
   void AddMethods();
@@ -64,6 +63,8 @@ class PositionReplica {
   const proto::CatalogStamp& stamp_;
   Callback<StreamId> on_written_;
   PositionStore store_;
+  ClaimAcceptor claims_;
+  HintClient hints_;
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;

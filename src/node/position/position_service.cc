@@ -119,9 +119,10 @@ class PositionServiceImpl final : public PositionService {
     attachment.state = EncodeViewerState(record, report.uses_look_ahead);
     if (report.new_phase && checked) {
       attachment.phase = report.new_phase;
-      attachment.reported_term.reset();
+      attachment.reported_fence.reset();
     }
     if (report.is_closed && checked) RecordClose(attachment);
+    replica_.hints().AddRecord(attachment.stream_id, /*is_urgent=*/static_cast<bool>(on_durable));
 
     if (!on_durable) return;
     if (!checked) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(on_durable))), checked);
@@ -143,7 +144,7 @@ class PositionServiceImpl final : public PositionService {
     PositionLog::EntryHandle entry;  // It may be null before the first report.
     char state = 0;                  // As of the last report, so that a poll reads no record.
     std::optional<TimePoint> phase;
-    std::optional<uint64_t> reported_term;  // Of the owner that has `phase`.
+    std::optional<std::pair<uint64_t, uint64_t>> reported_fence;  // Of the owner that has `phase`.
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
@@ -180,16 +181,16 @@ class PositionServiceImpl final : public PositionService {
   }
 
   void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
-    const Result<> checked = replica_.CheckOwner(request.fence());
+    const Result<> checked = replica_.claims().CheckOwner(request.fence());
     if (!checked) return responder.Fail(ForwardError(checked));
     proto::ViewerList viewers;
     const TimePoint now = loop_.Now();
+    const std::pair fence(request.fence().term(), request.fence().claim_number());
     for (Attachment& attachment : attachments_) {
       if (attachment.stream_id == StreamId{}) continue;
       viewers.add_stream_ids(std::to_underlying(attachment.stream_id));
       viewers.mutable_states()->push_back(attachment.state);
-      const bool is_reported =
-          std::exchange(attachment.reported_term, request.fence().term()) == request.fence().term();
+      const bool is_reported = std::exchange(attachment.reported_fence, fence) == fence;
       viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
     }
     ExpireCloses();

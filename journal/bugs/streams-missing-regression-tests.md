@@ -1,0 +1,6 @@
+# K54: The stopped owner and the 30-day retention had no test on real processes
+
+**Found by** a model-run review of the journal.
+
+**Fix.** `streams/stopped_owner_keeps_paused_reservation.py` and `streams/positions_last_thirty_days.py`. Both passed at
+once, so they show no new bug.

@@ -1,0 +1,94 @@
+#include "headend/streams/position_quorum.h"
+#include "headend/streams/stream_test_fixture.h"
+#include "protocol/catalog_stamp.h"
+
+namespace stripecast {
+namespace {
+
+// Head-end 0 owns group 0, and head-end 1, which the client uses, has no etcd.
+class GroupClaimsTest : public StreamServiceTest {
+ protected:
+  void SetUp() override {
+    StreamServiceTest::SetUp();
+    headends[1]->is_metadata_available = false;
+  }
+
+  void PauseOwner() {
+    headends[0]->process.SetPaused(true);
+    world.RunFor(8s);
+  }
+  [[nodiscard]] bool IsServedBy(size_t headend) { return headends[headend]->get_status(0).is_admitting(); }
+};
+
+TEST_F(GroupClaimsTest, AWorkingOwnerKeepsItsGroup) {
+  world.RunFor(1min);
+  EXPECT_FALSE(IsServedBy(1));
+  EXPECT_TRUE(AdmitStream());
+}
+
+TEST_F(GroupClaimsTest, AClaimantHasThePositionsAndReservationsOfAFullGroup) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 500s});
+  const size_t stream_count = FillGroup() + 1;
+  nodes[0][3].reset();
+  PauseOwner();
+  EXPECT_EQ(CountReservations(/*headend=*/1), stream_count);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(GroupClaimsTest, AnOwnerThatWakesReportsNoPinsUntilItHasTheClaimantsStreams) {
+  PauseOwner();
+  AttachViewer(AdmitStream().value()).value();
+  headends[0]->process.SetPaused(false);
+  const auto get_pins = [this] { return headends[0]->streams->GetReplicaPins(0, ReplicaId{1}); };
+  ASSERT_TRUE(world.RunUntil([&] { return get_pins().has_value(); }));
+  EXPECT_EQ(get_pins()->reservation_count, 1);
+  world.RunFor(2s);
+  EXPECT_FALSE(IsServedBy(1));
+  EXPECT_TRUE(AdmitStream());
+  EXPECT_EQ(CountReservations(), 2);
+}
+
+TEST_F(GroupClaimsTest, NodesRejectTheOwnersWritesAfterAPowerLoss) {
+  PauseOwner();
+  headends[1]->process.SetPaused(true);
+  RestartNodes(kAllSlots);
+  world.RunFor(1s);
+  proto::WriteStreams request;
+  request.mutable_fence()->set_term(configs[0].owner().term());
+  TestServer sender(world, "sender", keys);
+  EXPECT_FALSE(
+      world.Await<void>([&](auto done) { CallWriteQuorum(*sender.rpc_client, configs[0], request, 1s, done); }));
+}
+
+TEST_F(GroupClaimsTest, AHeadendWithAnOutdatedCatalogHoldsNoClaim) {
+  PauseOwner();
+  ASSERT_TRUE(IsServedBy(1));
+  for (auto& node : nodes[0]) AdvanceStamp(node->stamp, /*writer_id=*/1, /*sequence=*/1);
+  world.RunFor(20s);
+  EXPECT_FALSE(IsServedBy(1));
+  headends[1]->stamp = nodes[0][0]->stamp;
+  world.RunFor(3s);
+  EXPECT_TRUE(IsServedBy(1));
+}
+
+TEST_F(GroupClaimsTest, ANewTermEndsAClaim) {
+  PauseOwner();
+  const Admission admission = AdmitStream().value();
+  headends[0]->process.SetPaused(false);
+  SetOwner(0, 0, /*informs_other=*/false);
+  world.RunFor(2s);
+  EXPECT_FALSE(IsServedBy(1));
+  EXPECT_EQ(ResumeStream(admission).value().start_time, admission.start_time);
+}
+
+TEST_F(GroupClaimsTest, TheRemovalOfAGroupEndsItsClaim) {
+  PauseOwner();
+  RemoveGroup(0);
+  world.RunFor(5s);
+  EXPECT_FALSE(IsServedBy(1));
+}
+
+}  // namespace
+}  // namespace stripecast
