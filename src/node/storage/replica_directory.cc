@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/task_completion.h"
+
 namespace stripecast {
 namespace {
 
@@ -68,11 +70,20 @@ Task<> ReplicaDirectory::WriteFile(ReplicaFile file, uint64_t offset, Buffer dat
 }
 
 Task<> ReplicaDirectory::RepairFile(ReplicaFile file, uint64_t offset, Buffer data) {
+  return ShieldFromCancellation(RunRepair(file, offset, std::move(data)));
+}
+
+Task<> ReplicaDirectory::RunRepair(ReplicaFile file, uint64_t offset, Buffer data) {
   const auto written = co_await CallAsync(&Disk::Write, disk_, file.GetPath(), offset, data);
   if (!written) co_return ClassifyWriteResult(written);
   if (!HasFile(file)) co_return co_await RemoveFile(file);  // The write has undone a concurrent removal.
   SetFileSize(file, std::max(file_sizes_[file], offset + data.size()));
   co_return co_await SyncFileAndName(file);
+}
+
+Task<> ReplicaDirectory::ShieldFromCancellation(Task<> operation) {
+  return CallAsync(
+      [&](Completion<> done) { operations_.AddTask(ReportCompletion(std::move(operation), std::move(done))); });
 }
 
 Task<> ReplicaDirectory::SyncFileAndName(ReplicaFile file) {
@@ -88,6 +99,10 @@ Task<> ReplicaDirectory::CreateEmptyFile(ReplicaFile file) {
 }
 
 Task<> ReplicaDirectory::ReplaceFile(ReplicaFile file, Buffer data) {
+  return ShieldFromCancellation(RunReplacement(file, std::move(data)));
+}
+
+Task<> ReplicaDirectory::RunReplacement(ReplicaFile file, Buffer data) {
   auto replaced = co_await CallAsync(stripecast::ReplaceFile, disk_, file.GetPath(), data);
   if (replaced) {
     SetFileSize(file, data.size());
@@ -100,6 +115,10 @@ Task<> ReplicaDirectory::ReplaceFile(ReplicaFile file, Buffer data) {
 }
 
 Task<> ReplicaDirectory::RenameFile(ReplicaFile old_file, ReplicaFile new_file) {
+  return ShieldFromCancellation(RunRename(old_file, new_file));
+}
+
+Task<> ReplicaDirectory::RunRename(ReplicaFile old_file, ReplicaFile new_file) {
   const auto renamed = co_await CallAsync(&Disk::Rename, disk_, old_file.GetPath(), new_file.GetPath());
   if (!renamed) co_return ClassifyWriteResult(renamed);
   const auto synced = co_await CallAsync(&Disk::SyncDirectory, disk_, kReplicaDirectory);

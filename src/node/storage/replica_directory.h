@@ -50,6 +50,12 @@ class ReplicaDirectory {
   Task<> RemoveFile(ReplicaFile file);
 
  private:
+  // The disk completes an operation whose caller is cancelled, so the update of the index must not be cancelled with
+  // it.
+  Task<> ShieldFromCancellation(Task<> operation);
+  Task<> RunRepair(ReplicaFile file, uint64_t offset, Buffer data);
+  Task<> RunReplacement(ReplicaFile file, Buffer data);
+  Task<> RunRename(ReplicaFile old_file, ReplicaFile new_file);
   Task<> SyncFileAndName(ReplicaFile file);
   void SetFileSize(const ReplicaFile& file, uint64_t size);
   // Returns the size that the file had.
@@ -60,6 +66,7 @@ class ReplicaDirectory {
   std::set<ReplicaFile> flags_;
   uint64_t stored_bytes_ = 0;
   DiskSpace space_;
+  TaskGroup operations_;
 };
 
 }  // namespace stripecast
