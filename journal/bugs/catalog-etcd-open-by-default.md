@@ -11,7 +11,6 @@
 **Rejected.** A password derived from a signing key would change with each rotation and lock the head-ends out of older
 snapshots. Refusing to start would stop clusters that rely on client certificates.
 
-**Cost.** One optional field in the key file. An earlier key file has none, so such a cluster must set `etcd.password`;
-its head-ends log a warning until then.
+**Cost.** One optional field in the key file. Earlier key files got [a later fix](catalog-etcd-open-with-old-keys.md).
 
 **Test.** `tests/reproductions/known/example_configuration_leaves_etcd_open.py` fails on 0.2.0 and passed with the fix.

@@ -1,5 +1,6 @@
 #include "metadata/etcd_session.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 namespace stripecast {
@@ -21,7 +22,8 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
   if (AsText(response->body.span()).starts_with("CommonName of client")) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "etcd at {} has --client-cert-auth and refuses a client certificate with a common name; replace "
-                     "tls.certificate_file with one from \"stripecast certificates issue\", which has none",
+                     "tls.certificate_file with one from \"stripecast certificates issue\", which has none, or set "
+                     "etcd.user to \"\" and run etcdctl auth disable",
                      endpoint);
   }
   if (!body.is_object() || !body["message"].is_string()) {
@@ -31,8 +33,9 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
   }
   const std::string message = body["message"];
   if (message.contains("user name is empty") || message.contains("authentication failed")) {
-    return MakeError(ErrorCode::kPermissionDenied, "etcd at {}: {}; check etcd.user and etcd.password", endpoint,
-                     message);
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "etcd at {}: {}; check etcd.user and etcd.password, which clusters that share an etcd must set",
+                     endpoint, message);
   }
   if (body["code"] == kGrpcResourceExhausted) {
     const bool has_alarm = message.ends_with("database space exceeded");
@@ -74,17 +77,42 @@ void EtcdSession::Authenticate(bool may_enable_authentication) {
   const json credentials = {{"name", options_.user}, {"password", options_.password}};
   SendRequest({"/v3/auth/authenticate", credentials}, [this, may_enable_authentication](Result<json> response) {
     if (!response && response.error().code == ErrorCode::kFailedPrecondition && may_enable_authentication) {
-      return EnableAuthentication();
+      return options_.is_default_password ? EnableAuthenticationUnlessShared() : EnableAuthentication();
     }
     if (response && (*response)["token"].is_string()) token_ = (*response)["token"];
-    const Error error = response ? Error{ErrorCode::kUnavailable, "etcd returned no token"} : response.error();
-    for (PendingCall& call : std::exchange(unauthenticated_calls_, {})) {
-      if (token_.empty()) {
-        FailAttempt(std::move(call), error, true);
-      } else {
-        StartAttempt(std::move(call));
-      }
+    FinishAuthentication(response ? Error{ErrorCode::kUnavailable, "etcd returned no token"} : response.error());
+  });
+}
+
+void EtcdSession::FinishAuthentication(const Error& error) {
+  for (PendingCall& call : std::exchange(unauthenticated_calls_, {})) {
+    if (token_.empty()) {
+      FailAttempt(std::move(call), error, true);
+    } else {
+      StartAttempt(std::move(call));
     }
+  }
+}
+
+void EtcdSession::EnableAuthenticationUnlessShared() {
+  const auto make_read = [](const std::string& start_key, const std::string& end_key) -> json {
+    const json range = {{"key", absl::Base64Escape(start_key)},
+                        {"range_end", absl::Base64Escape(end_key)},
+                        {"limit", 1},
+                        {"keys_only", true}};
+    return {{"request_range", range}};
+  };
+  const std::string unbounded(1, '\0');
+  const json reads = {make_read(unbounded, key_prefix_), make_read(MakePrefixRange(key_prefix_).end_key, unbounded)};
+  SendRequest({"/v3/kv/txn", {{"success", reads}}, /*is_read_only=*/true}, [this](Result<json> response) {
+    if (!response) return Authenticate(false);  // Another head-end may have enabled it meanwhile.
+    const auto has_key = [](const json& read) { return read.contains("/response_range/kvs"_json_pointer); };
+    if (std::ranges::none_of((*response)["responses"], has_key)) return EnableAuthentication();
+    FinishAuthentication(
+        {ErrorCode::kPermissionDenied,
+         fmt::format("etcd has keys outside {}, whose owners this cluster's default password would lock "
+                     "out; use a dedicated etcd, or set the same etcd.password for all of its users",
+                     key_prefix_)});
   });
 }
 

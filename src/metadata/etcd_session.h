@@ -16,8 +16,8 @@ struct EtcdRequest {
 // Sends requests to one etcd member at a time, and authenticates when needed. Destruction drops pending completions.
 class EtcdSession {
  public:
-  EtcdSession(Runtime runtime, EtcdOptions options)
-      : http_(HttpClient::Create(runtime)), options_(std::move(options)) {}
+  EtcdSession(Runtime runtime, EtcdOptions options, std::string key_prefix)
+      : http_(HttpClient::Create(runtime)), options_(std::move(options)), key_prefix_(std::move(key_prefix)) {}
 
   // Fails with kFailedPrecondition for a compacted or future revision, and otherwise with kUnavailable.
   void Call(EtcdRequest request, Completion<nlohmann::json> done) {
@@ -34,11 +34,14 @@ class EtcdSession {
   void StartAttempt(PendingCall call);
   void FailAttempt(PendingCall call, const Error& error, bool may_retry);
   void Authenticate(bool may_enable_authentication);
+  void FinishAuthentication(const Error& error);
+  void EnableAuthenticationUnlessShared();
   void EnableAuthentication();
   void SendRequest(const EtcdRequest& request, Completion<nlohmann::json> done);
 
   std::unique_ptr<HttpClient> http_;
   EtcdOptions options_;
+  std::string key_prefix_;
   size_t endpoint_index_ = 0;
   std::string token_;
   std::vector<PendingCall> unauthenticated_calls_;

@@ -26,8 +26,8 @@ class EtcdStore final : public KeyValueStore {
  public:
   EtcdStore(Runtime runtime, EtcdOptions options, const std::string& cluster_id)
       : loop_(runtime.loop),
-        session_(runtime, std::move(options)),
         key_prefix_(fmt::format("/stripecast/{}/", cluster_id)),
+        session_(runtime, std::move(options), key_prefix_),
         compaction_timer_(loop_.CreateTimer([this] { CompactHistory(); })) {}
 
   void ReadRange(RangeRequest request, Completion<RangeResult> done) override {
@@ -116,8 +116,8 @@ class EtcdStore final : public KeyValueStore {
   }
 
   EventLoop& loop_;
-  EtcdSession session_;
   std::string key_prefix_;
+  EtcdSession session_;
   Revision last_revision_ = 0;  // Of the most recent response.
   Revision next_compaction_revision_ = 0;
   std::unique_ptr<Timer> compaction_timer_;

@@ -15,6 +15,9 @@ struct EtcdOptions {
   // it. An empty password sends no credentials.
   std::string user = "root";
   std::string password;
+  // No operator has chosen `password`, so no other user of the etcd knows it. An etcd that has other keys than this
+  // cluster's is then neither made to require it nor used.
+  bool is_default_password = false;
 
   void VisitFields(auto&& visit) {
     visit("endpoints", endpoints);

@@ -25,7 +25,7 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
     directory_ = testing::TempDir() + "etcd-" + endpoint_;
     std::filesystem::create_directories(directory_);
     for (int index = 0; index < member_count_; ++index) StartMember(index, index == 0 ? endpoint_ : FindFreeAddress());
-    store_ = ConnectToEtcd("secret");
+    store_ = ConnectToEtcd(initial_password_);
     const auto deadline = std::chrono::steady_clock::now() + 30s;
     while (!ReadRange(MakePrefixRange("a/"))) {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline);
@@ -55,10 +55,11 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   }
 
   // The first endpoint refuses connections.
-  std::unique_ptr<KeyValueStore> ConnectToEtcd(const std::string& password) {
-    return CreateEtcdStore(system_->GetRuntime(), {.endpoints = {FindFreeAddress(), endpoint_}, .password = password},
-                           "test")
-        .value();
+  std::unique_ptr<KeyValueStore> ConnectToEtcd(const std::string& password, const std::string& cluster_id = "test",
+                                               bool is_default_password = false) {
+    const EtcdOptions options{
+        .endpoints = {FindFreeAddress(), endpoint_}, .password = password, .is_default_password = is_default_password};
+    return CreateEtcdStore(system_->GetRuntime(), options, cluster_id).value();
   }
 
   template <typename T>
@@ -88,6 +89,7 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   MemoryDatabase database_;
   std::string endpoint_;
   std::string directory_;
+  std::string initial_password_ = "secret";
   int member_count_ = 1;
   std::string flags_ = "--heartbeat-interval 10 --election-timeout 50";
   std::vector<process::child> members_;
@@ -154,6 +156,29 @@ TEST_P(EtcdStoreTest, RefusesClientsWithoutThePassword) {
   }
   store_ = ConnectToEtcd("secret");
   EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::IsEmpty());
+}
+
+class OpenEtcdTest : public KeyValueStoreTest {
+ protected:
+  OpenEtcdTest() { initial_password_.clear(); }
+};
+INSTANTIATE_TEST_SUITE_P(Stores, OpenEtcdTest, testing::Values("etcd"));
+
+TEST_P(OpenEtcdTest, ADefaultPasswordLocksOutNoOtherCluster) {
+  ASSERT_TRUE(CommitTransaction({.mutations = {{"a/1", "one"}}}));
+  for (const char* cluster_id : {"earlier", "tes", "test2", "zulu"}) {
+    store_ = ConnectToEtcd("default", cluster_id, /*is_default_password=*/true);
+    const auto refused = ReadRange(MakePrefixRange("a/"));
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message, testing::HasSubstr("dedicated etcd"));
+  }
+  store_ = ConnectToEtcd("");
+  EXPECT_TRUE(ReadRange(MakePrefixRange("a/")));
+
+  store_ = ConnectToEtcd("default", "test", /*is_default_password=*/true);
+  EXPECT_TRUE(ReadRange(MakePrefixRange("a/")));
+  store_ = ConnectToEtcd("");
+  EXPECT_FALSE(ReadRange(MakePrefixRange("a/")));
 }
 
 class TwoMemberEtcdTest : public KeyValueStoreTest {

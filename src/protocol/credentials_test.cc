@@ -31,6 +31,23 @@ TEST(KeyRingTest, OldTokenIsValidUntilItsKeyIsRemoved) {
   EXPECT_EQ(VerifyToken(keys, new_token).value(), Role::kIngest);
 }
 
+TEST(KeyRingTest, AFileWithoutAPasswordForEtcdHasOneThatOutlastsARotation) {
+  const auto generate_old_file = [] {
+    KeyRing keys = KeyRing::Generate();
+    keys.etcd_password.clear();
+    return keys.Serialize();
+  };
+  const std::string file = generate_old_file();
+  KeyRing keys = KeyRing::Parse(file).value();
+  const std::string password = keys.etcd_password;
+  EXPECT_GE(password.size(), 32);
+  EXPECT_EQ(KeyRing::Parse(file)->etcd_password, password);
+  EXPECT_NE(KeyRing::Parse(generate_old_file())->etcd_password, password);
+  EXPECT_EQ(KeyRing::Parse(keys.DeriveGatewayRing().Serialize())->etcd_password, "");
+  keys.keys.erase(std::exchange(keys.active_key_id, keys.AddKey()));
+  EXPECT_EQ(KeyRing::Parse(keys.Serialize())->etcd_password, password);
+}
+
 TEST(KeyRingTest, ParseNamesTheDefect) {
   const auto get_error = [](const std::string& text) { return KeyRing::Parse(text).error().message; };
   EXPECT_THAT(get_error("{"), testing::HasSubstr("not valid JSON"));

@@ -93,6 +93,10 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
     if (!ring.keys.contains(ring.active_key_id)) {
       return MakeError(ErrorCode::kInvalidArgument, "the key file lacks its active key {}", ring.active_key_id);
     }
+    if (ring.etcd_password.empty() && ring.scope == KeyScope::kCluster) {
+      const auto& [key_id, key] = *ring.keys.begin();
+      ring.etcd_password = SignWithKey(key_id, key.secret, "etcd password", "");
+    }
     return ring;
   } catch (const nlohmann::json::exception& error) {
     return MakeError(ErrorCode::kInvalidArgument, "invalid key file: {}", error.what());

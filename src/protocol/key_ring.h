@@ -52,7 +52,7 @@ struct KeyRing {
   std::map<uint32_t, Key> keys;
   KeyScope scope = KeyScope::kCluster;
   // The default of the head-ends' etcd.password. It is not rotated, since snapshots of etcd contain its hash. Empty in
-  // the gateways' ring and in files of version 0.2.0 and earlier.
+  // the gateways' ring. For a file of version 0.2.0 or earlier, it is derived from the oldest key; Serialize keeps it.
   std::string etcd_password;
 };
 

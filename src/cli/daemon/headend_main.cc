@@ -21,12 +21,9 @@ void ServeHeadend(Daemon& daemon, HeadendOptions options) {
   options.process_id = getpid();
   options.url_scheme =
       daemon.GetUrlScheme(options.advertise_host.empty() ? options.http_listen : options.advertise_host);
-  if (options.etcd.password.empty() && options.etcd.user == "root") {
-    options.etcd.password = daemon.GetKeys().etcd_password;
-  }
-  if (options.etcd.password.empty()) {
-    spdlog::warn("neither etcd.password nor the key file has a password, so etcd does not authenticate its clients");
-  }
+  options.etcd.is_default_password = options.etcd.password.empty() && options.etcd.user == "root";
+  if (options.etcd.is_default_password) options.etcd.password = daemon.GetKeys().etcd_password;
+  if (options.etcd.password.empty()) spdlog::warn("etcd.password is empty, so etcd gets no credentials");
   const auto store = GetValueOrThrow(CreateEtcdStore(daemon.GetRuntime(), options.etcd, daemon.GetKeys().cluster_id));
   const auto headend =
       GetValueOrThrow(Headend::Start(daemon.GetRuntime(), *store, daemon.GetKeys(), std::move(options)));
