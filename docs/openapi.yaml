@@ -229,9 +229,11 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/groups:
+    parameters: [{$ref: "#/components/parameters/Command"}]
     post:
       summary: Form groups from spares until the cluster has `count` in total
-      description: Forms none, and fails with 409, if the spares or their failure domains do not suffice for all.
+      description: Forms none, and fails with 409, if the spares or their failure domains do not suffice for all,
+        or if a later command has removed a group.
       requestBody:
         required: true
         content:
@@ -243,7 +245,7 @@ paths:
           content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}:
-    parameters: [{$ref: "#/components/parameters/Group"}]
+    parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     delete:
       summary: Remove a drained group and make its nodes spares
       description: Fails with 409, and names what remains, until the drain has finished. Repeat it after a 503.
@@ -251,10 +253,23 @@ paths:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}/abandon:
-    parameters: [{$ref: "#/components/parameters/Group"}]
+    parameters: [{$ref: "#/components/parameters/Group"}, {$ref: "#/components/parameters/Command"}]
     post:
       summary: Remove a group whose disks are lost, with its replicas and positions
-      description: Fails with 409 unless at least two of its nodes are unreachable.
+      description: >-
+        Fails with 409 unless at least two of its nodes are unreachable, and with 503 while any of its nodes tells a head-end
+        that it reaches the others.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                readable_slots:
+                  type: integer
+                  description: >-
+                    A bit for each slot whose node has told the client that it reaches the others. The request fails with 409
+                    if no head-end reaches one of those nodes.
       responses:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
@@ -279,7 +294,7 @@ paths:
         "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}:
-    parameters: [{$ref: "#/components/parameters/ServerName"}]
+    parameters: [{$ref: "#/components/parameters/ServerName"}, {$ref: "#/components/parameters/Command"}]
     delete:
       summary: Retire a node
       description: Fails with 409 while a group needs its disk. The node can rejoin only with an empty data directory.
@@ -472,6 +487,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/CatalogSummary"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/catalog/rebalance:
+    parameters: [{$ref: "#/components/parameters/Command"}]
     post:
       summary: Start moving replicas until the groups are equally filled
       responses:
@@ -496,7 +512,8 @@ components:
       in: query
       description: >-
         From `POST /v1/commands`, and the same in each attempt. The request fails with `failed_precondition` if a later
-        command has changed the same setting. Without it, the request is ordered when a head-end executes it.
+        command has changed the same setting. Without it, the request is ordered when a head-end executes it. A request
+        whose connection has closed by then is dropped.
       schema: {type: integer}
     TitleName:
       name: name
@@ -573,6 +590,11 @@ components:
       properties:
         titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
         next_after: {type: string}
+        may_be_incomplete:
+          type: boolean
+          description: >-
+            Only with `damaged`. If etcd was restored from a snapshot, the page may lack later titles of groups that do not
+            answer. Other listings fail with 503 in that state.
     Replica:
       type: object
       properties:

@@ -8,7 +8,7 @@
 variable gives, as true.
 
 **Fix.** The value is checked. Every other flag was already bound to a variable. `--name=` is refused for every flag and
-option.
+option. So is `--flag={}`, which CLI11 also reads as true and which the first fix missed.
 
 **Cost.** None.
 

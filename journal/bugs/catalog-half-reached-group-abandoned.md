@@ -10,7 +10,5 @@
 
 **Cost.** An abandonment right after nodes die is retried for about a second.
 
-**What remains.** If no head-end reaches any node of the group, nothing distinguishes it from a lost one.
-
 **Test.** `AbandonmentGuardTest` cuts off 2, 4 and 7 nodes. `cut_off_headend_abandons_healthy_group.py` passed with the
 fix.

@@ -12,8 +12,7 @@ each only ever rises, so stamps merge in any order.
 
 **Cost.** Additive fields, and 8 bytes of the stamp for each retired node.
 
-**What remains.** A retirement reaches the nodes about 0.2 s after its acknowledgement, and a preparation only when its
-group answers. A loss of etcd before that still drops it.
+**What remains.** A preparation reaches the nodes only when its group answers. A loss of etcd before that still drops it.
 
 **Test.** `tests/reproductions/known/etcd_wipe_drops_operator_state.py`,
 `tests/reproductions/known/etcd_wipe_ends_rebalance.py` fail on 0.2.0 and passed with the fix.

@@ -13,8 +13,5 @@ once since its start.
 **Cost.** Availability: a head-end that starts while three nodes of one group are down saves no new name until they
 return or the group is abandoned. Head-ends that were running are not affected.
 
-**What remains.** In the same state, with a restored snapshot, listings omit the title of the unreachable group.
-Refusing them too would stop `titles --damaged` after every power loss with a lost group.
-
 **Test.** `tests/reproductions/known/snapshot_restore_renames_acknowledged_title.py` fails on 0.2.0 and passed with the
 fix.

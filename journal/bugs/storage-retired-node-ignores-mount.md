@@ -7,8 +7,7 @@ there.
 
 **Cause.** The check of the mount point skipped retired records.
 
-**Fix.** It uses them too. One case remains: after a loss of etcd, nothing records the mount point of a node without a
-slot.
+**Fix.** It uses them too.
 
 **Cost.** A retired name that is reused on purpose without that mount needs a `data_directory` outside it, as the error
 says.

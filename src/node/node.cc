@@ -51,6 +51,10 @@ class NodeImpl final : public Node {
         }));
   }
 
+  [[nodiscard]] const Membership* GetMembership() const override {
+    return viewer_service_ ? membership_.get() : nullptr;
+  }
+
  private:
   void OpenPositions() {
     positions_ =

@@ -10,6 +10,8 @@
 
 namespace stripecast {
 
+class Membership;
+
 // A whole storage node. Destruction stops it at once, like a crash.
 class Node {
  public:
@@ -18,6 +20,9 @@ class Node {
   static Result<std::unique_ptr<Node>> Start(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter,
                                              const KeyRing& keys, NodeOptions options, Callback<Error> on_fatal_error);
   virtual ~Node() = default;
+
+  // Returns null during recovery.
+  [[nodiscard]] virtual const Membership* GetMembership() const = 0;
 };
 
 }  // namespace stripecast

@@ -20,6 +20,18 @@ int FindEntryIndex(const proto::CatalogStamp& stamp, GroupIndex group) {
   return static_cast<int>(std::partition_point(entries.begin(), entries.end(), is_lower) - entries.begin());
 }
 
+int FindEntryIndex(const proto::CatalogStamp& stamp, const std::string& node_name) {
+  const auto& entries = stamp.nodes();
+  const auto is_lower = [&node_name](const proto::NodeEntry& entry) { return entry.name() < node_name; };
+  return static_cast<int>(std::partition_point(entries.begin(), entries.end(), is_lower) - entries.begin());
+}
+
+template <typename Entry>
+void InsertEntry(google::protobuf::RepeatedPtrField<Entry>& entries, int index, const Entry& entry) {
+  *entries.Add() = entry;
+  std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+}
+
 }  // namespace
 
 bool IncludesStamp(const proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
@@ -53,8 +65,7 @@ void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry)
     return std::tuple(ranked.epoch(), ranked.is_removed(), ranked.is_abandoned());
   };
   if (present == nullptr) {
-    *entries.Add() = entry;
-    std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+    InsertEntry(entries, index, entry);
   } else if (get_rank(entry) > get_rank(*present)) {
     entries[index] = entry;
   }
@@ -64,6 +75,8 @@ void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& ot
   for (const proto::GroupEntry& entry : other.groups()) MergeGroupEntry(stamp, entry);
   stamp.set_rebalance_generation(std::max(stamp.rebalance_generation(), other.rebalance_generation()));
   for (const uint64_t node_id : other.retired_node_ids()) AddRetiredNode(stamp, node_id);
+  stamp.set_rebalance_command(std::max(stamp.rebalance_command(), other.rebalance_command()));
+  for (const proto::NodeEntry& entry : other.nodes()) MergeNodeEntry(stamp, entry);
 }
 
 bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id) {
@@ -74,6 +87,28 @@ void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id) {
   if (IsNodeRetired(stamp, node_id)) return;
   stamp.add_retired_node_ids(node_id);
   std::sort(stamp.mutable_retired_node_ids()->begin(), stamp.mutable_retired_node_ids()->end());
+}
+
+const proto::NodeEntry* FindNodeEntry(const proto::CatalogStamp& stamp, const std::string& name) {
+  const int index = FindEntryIndex(stamp, name);
+  return index < stamp.nodes_size() && stamp.nodes(index).name() == name ? &stamp.nodes(index) : nullptr;
+}
+
+void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry) {
+  const int index = FindEntryIndex(stamp, entry.name());
+  const proto::NodeEntry* present = FindNodeEntry(stamp, entry.name());
+  if (present == nullptr) {
+    InsertEntry(*stamp.mutable_nodes(), index, entry);
+  } else if (std::pair(entry.epoch(), entry.sequence()) >= std::pair(present->epoch(), present->sequence())) {
+    *stamp.mutable_nodes(index) = entry;
+  }
+}
+
+uint64_t GetLastCommand(const proto::CatalogStamp& stamp) {
+  uint64_t command = stamp.rebalance_command();
+  for (const proto::GroupEntry& entry : stamp.groups()) command = std::max(command, entry.removal_command());
+  for (const proto::NodeEntry& entry : stamp.nodes()) command = std::max(command, entry.retirement_command());
+  return command;
 }
 
 }  // namespace stripecast

@@ -17,10 +17,18 @@ const proto::GroupEntry* FindGroupEntry(const proto::CatalogStamp& stamp, GroupI
 
 // Stores `entry` unless the one with its index is of a later epoch, or of the same epoch and at least as final.
 void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry);
-// Merges all that outlives an epoch: the group directory, the rebalance and the retired nodes.
+// Merges all that outlives an epoch: the group directory, the rebalance, the retired nodes and the node entries.
 void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other);
 
 bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id);
 void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id);
+
+// Returns null if `stamp` does not list `name`.
+const proto::NodeEntry* FindNodeEntry(const proto::CatalogStamp& stamp, const std::string& name);
+// Stores `entry` unless the one with its name is later.
+void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry);
+
+// Returns the highest command number in `stamp`.
+uint64_t GetLastCommand(const proto::CatalogStamp& stamp);
 
 }  // namespace stripecast

@@ -41,6 +41,8 @@ def assert_fails_with(result: subprocess.CompletedProcess[str], expected_message
         ("export film -o .", "is not a file name"),
         ("groups abandon 1 --accept-data-loss=no", "it is false"),
         ("groups abandon 1 --accept-data-loss=", "the value is empty"),
+        ("groups abandon 1 --accept-data-loss={}", "the value is empty"),
+        ("nodes replace node-1 --force={}", "the value is empty"),
         ("nodes replace node-1 --force=", "the value is empty"),
         ("groups drain 010", "without leading zeros"),
         ("size --viewers 012000", "without leading zeros"),

@@ -78,6 +78,13 @@ MUTATIONS = [
         "if (!is_accepted || (slot_ && !FindSlot(config, GetNodeId()))) return;",
     ),
     Mutation(
+        "no fencing of a copied disk",
+        "One sender",
+        "src/node/membership/membership.cc",
+        r"return !rival_address_\.empty\(\);",
+        "return false;",
+    ),
+    Mutation(
         "no fencing of a delayed resume",
         "Continuity|Position",
         "src/headend/streams/stream_coordinator.cc",

@@ -46,7 +46,12 @@ struct TitlesCommand {
     auto list = &CatalogApi::ListAllTitles;
     if (is_damaged_only) list = &CatalogApi::ListDamagedTitles;
     if (is_prepared_only) list = &CatalogApi::ListPreparedTitles;
-    const TitleList titles = ListTitles(context.OpenSession(Role::kBackend), list);
+    ClientSession& session = context.OpenSession(Role::kBackend);
+    if (is_damaged_only && session.CallApi({.target = "/v1/titles?damaged=true&limit=1"}).at("may_be_incomplete")) {
+      PrintDiagnostic(
+          "stripecast: if etcd was restored, this list lacks later titles of the groups that do not answer");
+    }
+    const TitleList titles = ListTitles(session, list);
     PrintLine(context.is_json() ? FormatTitlesAsJson(titles) : FormatTitlesAsTable(titles));
   }
 

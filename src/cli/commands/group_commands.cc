@@ -1,6 +1,8 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
 #include "client/api/catalog_api.h"
+#include "protocol/membership.pb.h"
+#include "protocol/rpc.h"
 
 namespace stripecast {
 namespace {
@@ -10,6 +12,8 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kBlockedTimeout = 30s;
 // Outlasts the delay with which another head-end learns of a drain.
 constexpr Duration kDrainFlagTimeout = 10s;
+constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kProbePollInterval = 10ms;
 
 proto::CatalogSummary FetchSummary(ClientSession& session) {
   return session.Await<proto::CatalogSummary>(
@@ -25,7 +29,9 @@ struct AddGroupsCommand {
     ClientSession& session = context.OpenSession(Role::kAdmin);
     // The request names the total, so that a retry forms no extra group.
     const size_t total_count = session.CallApi({.target = "/v1/status?current=true"}).at("groups").size() + count;
-    context.PrintResult(session.CallApi({.method = "POST", .target = "/v1/groups", .body = {{"count", total_count}}}),
+    const ApiRequest request{
+        .method = "POST", .target = "/v1/groups", .body = {{"count", total_count}}, .is_command = true};
+    context.PrintResult(session.CallApi(request),
                         fmt::format("The cluster has {} group{}", total_count, total_count == 1 ? "" : "s"));
   }
 
@@ -106,7 +112,8 @@ struct RemoveCommand {
   void AddOptions(CLI::App& app) { app.add_option("GROUP", group, "The group's index")->required(); }
 
   void Run(CommandContext& context) const {
-    context.OpenSession(Role::kAdmin).CallApi({.method = "DELETE", .target = fmt::format("/v1/groups/{}", group)});
+    context.OpenSession(Role::kAdmin)
+        .CallApi({.method = "DELETE", .target = fmt::format("/v1/groups/{}", group), .is_command = true});
     context.PrintResult({{"group", group}}, fmt::format("Removed group {}", group));
   }
 
@@ -122,9 +129,32 @@ struct AbandonCommand {
 
   void Run(CommandContext& context) const {
     if (!is_confirmed) throw CLI::ValidationError("--accept-data-loss", "it is false, so no group is abandoned");
-    context.OpenSession(Role::kAdmin)
-        .CallApi({.method = "POST", .target = fmt::format("/v1/groups/{}/abandon", group)});
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    session.CallApi({.method = "POST",
+                     .target = fmt::format("/v1/groups/{}/abandon", group),
+                     .body = {{"readable_slots", ProbeNodes(session)}},
+                     .is_command = true});
     context.PrintResult({{"group", group}}, fmt::format("Abandoned group {}", group));
+  }
+
+  // Returns the slots whose holders report the group as readable. This machine may reach nodes that no head-end does.
+  [[nodiscard]] SlotMask ProbeNodes(ClientSession& session) const {
+    const Json status = session.CallApi({.target = "/v1/status"});
+    const auto client = RpcClient::Create(session.GetRuntime(), [&session] { return session.GetToken(); });
+    SlotMask readable_slots = 0;
+    size_t pending_count = 0;
+    for (const Json& node : status.at("nodes")) {
+      if (node.at("group") != group) continue;
+      ++pending_count;
+      client->Call<proto::GroupHealth>(
+          node.at("internal_address"), proto::GetGroupHealth(), kProbeTimeout,
+          [&, slot = node.at("slot").get<SlotIndex>()](const Result<proto::GroupHealth>& health) {
+            if (health && health->group() == group && health->is_readable()) readable_slots |= GetSlotBit(slot);
+            --pending_count;
+          });
+    }
+    while (pending_count > 0) session.Sleep(kProbePollInterval);
+    return readable_slots;
   }
 
   GroupIndex group = 0;

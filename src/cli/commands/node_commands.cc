@@ -9,7 +9,7 @@ struct NodeCommand {
 
   // `request.target` is relative to the node's resource.
   void SendRequest(CommandContext& context, ApiRequest request, const std::string& outcome) const {
-    request.is_command = !request.target.empty();  // Maintenance and replacement change a slot.
+    request.is_command = true;
     request.target = "/v1/nodes/" + EncodeUrlComponent(name) + request.target;
     context.PrintResult(context.OpenSession(Role::kAdmin).CallApi(std::move(request)),
                         fmt::format("Node {} {}", QuoteText(name), outcome));

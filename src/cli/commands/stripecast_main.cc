@@ -35,12 +35,22 @@ void AddValueChecks(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) AddValueChecks(*command);
 }
 
-// CLI11 reads "--name=" as "--name", which sets a flag or takes the next argument as the value.
-void RejectEmptyAssignments(std::span<char*> arguments) {
-  for (const std::string_view argument : arguments) {
+bool HasFlag(CLI::App& app, const std::string& name) {
+  const CLI::Option* option = app.get_option_no_throw(name);
+  return (option != nullptr && option->get_items_expected_max() == 0) ||
+         std::ranges::any_of(app.get_subcommands({}), [&name](CLI::App* command) { return HasFlag(*command, name); });
+}
+
+// CLI11 reads "--name=" as "--name", which sets a flag or takes the next argument as the value. It also sets a flag for
+// "--name={}", which an unexpanded placeholder of xargs or find gives.
+void RejectEmptyAssignments(CLI::App& app, std::span<char*> arguments) {
+  for (const std::string argument : arguments) {
     if (argument == "--") return;
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      throw CLI::ValidationError(std::string(argument), "the value is empty");
+    const size_t separator = argument.find('=');
+    if (!argument.starts_with("--") || separator == std::string::npos) continue;
+    const std::string value = argument.substr(separator + 1);
+    if (value.empty() || (value == "{}" && HasFlag(app, argument.substr(0, separator)))) {
+      throw CLI::ValidationError(argument, "the value is empty");
     }
   }
 }
@@ -63,7 +73,7 @@ int RunCli(int argc, char** argv) {
 
   // A failure ends the process without destroying `context`, which would wait for a worker that is blocked on a pipe.
   try {
-    RejectEmptyAssignments({argv, static_cast<size_t>(argc)});
+    RejectEmptyAssignments(app, {argv, static_cast<size_t>(argc)});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;

@@ -109,7 +109,7 @@ void CatalogApi::SetGroupDraining(GroupIndex group, bool is_draining, Completion
 }
 
 void CatalogApi::StartRebalance(Completion<> done) {
-  CallApi(client_, {"POST", "/v1/catalog/rebalance"}, std::move(done));
+  CallApi(client_, {.method = "POST", .target = "/v1/catalog/rebalance", .is_command = true}, std::move(done));
 }
 
 void CatalogApi::GetSummary(Completion<proto::CatalogSummary> done) {

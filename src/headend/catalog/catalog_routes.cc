@@ -28,6 +28,11 @@ Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
   const ReplicaPredicate is_intact = context.GetIntactPredicate();
   const auto& entries = context.store.index().entries();
   proto::TitlePage page;
+  if (const auto known = context.store.CheckAllTitlesAreKnown(); !known) {
+    // An operator needs the damaged titles in order to abandon the very group that does not answer.
+    if (!is_damaged_only) return ForwardError(known);
+    page.set_may_be_incomplete(true);
+  }
   for (auto entry = entries.upper_bound(call.GetParameter("after")); entry != entries.end(); ++entry) {
     const proto::TitleInfo* version = FindCurrentVersion(entry->second.title);
     if (version == nullptr || (is_damaged_only && !IsTitleDamaged(entry->second.title, is_intact))) continue;
@@ -64,6 +69,7 @@ Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*
 }
 
 Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*/) {
+  if (const auto known = context.store.CheckAllTitlesAreKnown(); !known) return ForwardError(known);
   proto::RestoreReport report;
   report.set_restored_title_count(context.store.index().totals().title_count);
   for (const auto& [name, entry] : context.store.index().entries()) {
@@ -90,7 +96,7 @@ size_t CountDamagedTitles(const CatalogContext& context, const ReplicaPredicate&
 
 }  // namespace
 
-CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector)
+CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& detector, CommandOrder& commands)
     : context_(context), detector_(detector) {
   JsonApi& api = context.headend.api;
   api.AddRoute("GET", {"/v1/titles", {}, {"after", "limit", "damaged", "prepared"}}, Role::kAny,
@@ -107,13 +113,21 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
   });
   api.AddRoute("GET", "/v1/catalog", Role::kAny, MakeReadRoute(HandleSummary, Requirement::kNodeReports));
   api.AddRoute("POST", "/v1/catalog/restore", Role::kAdmin, MakeReadRoute(HandleRestore, Requirement::kWitnessQuorum));
-  api.AddRoute("POST", "/v1/catalog/rebalance", Role::kAdmin,
-               [this](const ApiCall& call) { calls_.AddTask(StartRebalance(call)); });
+  api.AddRoute("POST", {"/v1/catalog/rebalance", {}, {kCommandParameter}}, Role::kAdmin,
+               [this, &commands](const ApiCall& call) {
+                 commands.RunCommand(call, [this](const ApiCall& numbered, uint64_t command) {
+                   calls_.AddTask(StartRebalance(numbered, command));
+                 });
+               });
 }
 
-Task<> CatalogRoutes::StartRebalance(ApiCall call) {
-  const CatalogStore::StateEdit start_rebalance = [this](CatalogStore::StateDraft& draft) {
-    SetRebalancing(true, draft.state);
+Task<> CatalogRoutes::StartRebalance(ApiCall call, uint64_t command) {
+  const CatalogStore::StateEdit start_rebalance = [this, command](CatalogStore::StateDraft& draft) {
+    // Otherwise, a rebalance has started since the client took its number.
+    if (command > draft.state.stamp().rebalance_command()) {
+      SetRebalancing(true, draft.state);
+      draft.state.mutable_stamp()->set_rebalance_command(command);
+    }
     return context_.CheckComplete();
   };
   Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, start_rebalance);
@@ -153,10 +167,16 @@ std::function<void(const ApiCall&)> CatalogRoutes::MakeReadRoute(Handler handler
 }
 
 Task<> CatalogRoutes::AnswerCall(ApiCall call, Handler handler, Requirement requirement) {
-  const Result<> prepared = co_await PrepareRead(requirement);
+  Result<> prepared = co_await PrepareRead(requirement);
+  // A lookup of a known title needs no majority, and must not wait for nodes that do not answer.
+  const proto::TitleRecord* title = context_.store.FindByName(call.GetParameter("name"));
+  if (prepared && title == nullptr && context_.CheckComplete() && !context_.store.CheckAllTitlesAreKnown()) {
+    prepared = co_await detector_.CompareWithMajority();
+  }
   Result<Json> response = prepared ? handler(context_, call) : ForwardError(prepared);
   if (!response && response.error().code == ErrorCode::kNotFound) {
-    if (const auto complete = context_.CheckComplete(); !complete) response = ForwardError(complete);
+    if (const auto known = context_.store.CheckTitleIsKnown(call.GetParameter("name")); !known)
+      response = ForwardError(known);
   }
   response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
   co_return {};

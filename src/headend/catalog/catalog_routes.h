@@ -1,13 +1,14 @@
 #pragma once
 
 #include "headend/catalog/rollback_detector.h"
+#include "headend/cluster/command_order.h"
 
 namespace stripecast {
 
 // The HTTP routes that read the catalog, and the one that starts a rebalance.
 class CatalogRoutes {
  public:
-  CatalogRoutes(const CatalogContext& context, RollbackDetector& detector);
+  CatalogRoutes(const CatalogContext& context, RollbackDetector& detector, CommandOrder& commands);
 
  private:
   // What an answer needs. With each, it reflects every change that etcd had before the request.
@@ -23,7 +24,7 @@ class CatalogRoutes {
   Task<> AnswerCall(ApiCall call, Handler handler, Requirement requirement);
   Task<> PrepareRead(Requirement requirement);
   Task<> AwaitLateReports();
-  Task<> StartRebalance(ApiCall call);
+  Task<> StartRebalance(ApiCall call, uint64_t command);
 
   const CatalogContext& context_;
   RollbackDetector& detector_;

@@ -1,9 +1,11 @@
 #include "headend/catalog/catalog_service.h"
 
+#include "headend/catalog/abandonment_route.h"
 #include "headend/catalog/catalog_restorer.h"
 #include "headend/catalog/catalog_routes.h"
 #include "headend/catalog/group_directory.h"
 #include "headend/catalog/ingest_routes.h"
+#include "headend/catalog/node_directory.h"
 #include "headend/catalog/orphan_collector.h"
 #include "headend/catalog/preparation_routes.h"
 #include "headend/catalog/repair_service.h"
@@ -22,7 +24,10 @@ class CatalogServiceImpl final : public CatalogService {
       : context_(std::move(context)),
         detector_(context_, controller.state()),
         directory_(context_, controller, detector_),
+        node_directory_(context_, controller, detector_),
+        abandonment_route_(context_, controller, detector_),
         planner_(context_, viewer_xor),
+        catalog_routes_(context_, detector_, controller.commands()),
         preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
@@ -36,6 +41,7 @@ class CatalogServiceImpl final : public CatalogService {
     work_timer_->StartAfter(kWorkInterval);
     if (!context_.store.IsLoaded()) return;
     directory_.StartStep();
+    node_directory_.StartStep();
     restorer_.RestoreUnknownGroups();
     reconciler_.StartSteps();
     marker_sender_.SendPendingMarkers();
@@ -76,13 +82,15 @@ class CatalogServiceImpl final : public CatalogService {
   CatalogContext context_;
   RollbackDetector detector_;
   GroupDirectory directory_;
+  NodeDirectory node_directory_;
+  AbandonmentRoute abandonment_route_;
   ReplicaPlanner planner_;
   CatalogRestorer restorer_{context_, detector_};
   MarkerSender marker_sender_{context_, detector_};
   ReplicaReconciler reconciler_{context_, marker_sender_};
   RepairService repair_service_{context_, detector_, marker_sender_};
   OrphanCollector orphan_collector_{context_, detector_};
-  CatalogRoutes catalog_routes_{context_, detector_};
+  CatalogRoutes catalog_routes_;
   IngestRoutes ingest_routes_{context_, detector_, marker_sender_};
   PreparationRoutes preparation_routes_;
   bool is_confirming_ = false;

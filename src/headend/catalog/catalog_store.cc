@@ -90,6 +90,13 @@ Result<> CatalogStore::CheckComplete() const {
                    "the catalog is being compared with the nodes, which needs a majority of each group");
 }
 
+Result<> CatalogStore::CheckAllTitlesAreKnown() const {
+  if (auto complete = CheckComplete(); !complete || is_compared_with_majority_) return complete;
+  return MakeError(ErrorCode::kUnavailable,
+                   "etcd may lack titles, because only half of the nodes of the lowest groups have answered since this "
+                   "head-end started; start one more, or run `stripecast groups abandon` if a group's disks are lost");
+}
+
 Result<> CatalogStore::CheckEpoch(uint64_t epoch) const {
   if (is_loaded_ && state_.stamp().epoch() == epoch) return {};
   return MakeError(ErrorCode::kUnavailable, "etcd was rolled back, so the catalog is being restored from the nodes");

@@ -55,6 +55,9 @@ class CatalogStore final : public CatalogView {
   // A process that has just started may have read a restored snapshot. The catalog is not complete until the witnesses
   // have accepted its stamp, and until then a group counts as restored only if a read quorum of it has.
   void MarkComparedWithWitnesses() { is_compared_with_witnesses_ = true; }
+  // A first version is acknowledged by half of the witnesses, so only more than half can show that none is missing.
+  void MarkComparedWithMajority() { is_compared_with_majority_ = true; }
+  [[nodiscard]] bool IsComparedWithMajority() const { return is_compared_with_majority_; }
   // It takes effect when a read has explained the stamps that were observed before.
   void MarkComparedWithGroup(uint64_t group_id) {
     (HasUnexplainedStamp() ? pending_group_ids_ : compared_group_ids_).insert(group_id);
@@ -82,6 +85,7 @@ class CatalogStore final : public CatalogView {
     return index_.FindByReplica(id);
   }
   [[nodiscard]] Result<> CheckComplete() const override;
+  [[nodiscard]] Result<> CheckAllTitlesAreKnown() const override;
   void Refresh(Completion<> done) override;
   void SettleUpdates(Completion<> done) override;
 
@@ -130,6 +134,7 @@ class CatalogStore final : public CatalogView {
   uint64_t writer_id_;
   std::vector<proto::CatalogStamp> unexplained_stamps_;  // Observed, and not included in that of `state_`.
   bool is_compared_with_witnesses_ = false;
+  bool is_compared_with_majority_ = false;
   std::set<uint64_t> compared_group_ids_;
   std::set<uint64_t> pending_group_ids_;  // They are compared once the next read has succeeded.
   std::function<Result<>()> check_groups_ = [] { return Result<>(); };

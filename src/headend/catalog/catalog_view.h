@@ -30,9 +30,15 @@ class CatalogView {
   // Like Refresh. In addition, no earlier update of this head-end whose outcome is unknown can take effect afterwards.
   virtual void SettleUpdates(Completion<> done) { Refresh(std::move(done)); }
 
-  // Fails with kUnavailable while titles may be missing because they are being restored after a loss of etcd. Check it
-  // before reporting that a title does not exist.
+  // Fails with kUnavailable while titles may be missing because they are being restored after a loss of etcd.
   [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }
+  // Also fails while etcd may have lost the first version of a title, which only unreachable nodes would show.
+  [[nodiscard]] virtual Result<> CheckAllTitlesAreKnown() const { return CheckComplete(); }
+  // Check it before reporting that the title `name` does not exist.
+  [[nodiscard]] Result<> CheckTitleIsKnown(std::string_view name) const {
+    const proto::TitleRecord* title = FindByName(name);
+    return title != nullptr && title->last_version() != 0 ? CheckComplete() : CheckAllTitlesAreKnown();
+  }
 };
 
 }  // namespace stripecast

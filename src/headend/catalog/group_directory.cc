@@ -1,7 +1,5 @@
 #include "headend/catalog/group_directory.h"
 
-#include <absl/strings/numbers.h>
-
 #include <bit>
 #include <ranges>
 
@@ -10,28 +8,15 @@
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
-#include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
 using StateDraft = CatalogStore::StateDraft;
 
-constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kFormationTimeout = 5s;
 constexpr Duration kFormationPollInterval = 50ms;
 constexpr size_t kMaxErasedRecordsPerStep = 256;
-
-void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, bool is_abandoned = false) {
-  proto::GroupEntry entry;
-  entry.set_group(index);
-  entry.set_group_id(group_id);
-  entry.set_is_removed(true);
-  entry.set_is_abandoned(is_abandoned);
-  entry.set_epoch(state.stamp().epoch());
-  MergeGroupEntry(*state.mutable_stamp(), entry);
-  state.set_is_complete(false);
-}
 
 bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& second) {
   const auto serialize = [](const proto::GroupEntry& entry) { return entry.SerializeAsString(); };
@@ -41,18 +26,24 @@ bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& 
 
 }  // namespace
 
+void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command, bool is_abandoned) {
+  proto::GroupEntry entry;
+  entry.set_group(index);
+  entry.set_group_id(group_id);
+  entry.set_is_removed(true);
+  entry.set_is_abandoned(is_abandoned);
+  entry.set_removal_command(command);
+  entry.set_epoch(state.stamp().epoch());
+  MergeGroupEntry(*state.mutable_stamp(), entry);
+  state.set_is_complete(false);
+}
+
 GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController& controller, RollbackDetector& detector)
     : context_(context), controller_(controller), detector_(detector) {
   controller.SetGroupGuards({[this](Completion<> done) { formations_.AddTask(GuardFormation(std::move(done))); },
                              std::bind_front(&GroupDirectory::StartRemoval, this)});
   controller.SetStampSource([&store = context.store]() -> const auto& { return store.state().stamp(); });
   context.store.SetGroupCheck(std::bind_front(&CatalogContext::CheckGroupsAreRestored, &context));
-  context.headend.api.AddRoute("POST", "/v1/groups/{group}/abandon", Role::kAdmin,
-                               [this](const ApiCall& call) { calls_.AddTask(AnswerAbandonment(call)); });
-  context.headend.rpc_server.AddMethod<proto::ProbeGroupRequest>(
-      Role::kServer, [this](const auto& request, RpcResponder responder) {
-        calls_.AddTask(RespondWithResult(std::move(responder), ProbeGroup(request.group())));
-      });
 }
 
 void GroupDirectory::StartStep() {
@@ -182,33 +173,7 @@ Task<> GroupDirectory::ApplyRemovals() {
     commits.AddTask(CallAsync(&CatalogContext::UpdateReplica, context_, id, erase_record));
   }
   CopyTombstones(commits);
-  commits.AddTask(SyncRetiredNodes());
   co_return co_await commits.WaitForResult();
-}
-
-Task<> GroupDirectory::SyncRetiredNodes() {
-  const ClusterState& state = controller_.state();
-  std::vector<uint64_t> unlisted_ids;
-  for (const auto& [name, record] : state.records.nodes) {
-    const NodeId id{record.value.properties().node_id()};
-    const bool is_listed = IsNodeRetired(context_.store.state().stamp(), std::to_underlying(id));
-    if (!is_listed && record.value.is_retired() && !record.value.has_moved() && state.records.FindNode(id) == nullptr) {
-      unlisted_ids.push_back(std::to_underlying(id));
-    }
-    const auto needs_node = [id](const proto::GroupConfig* config) { return IsGroupMember(*config, id); };
-    if (!is_listed || record.value.is_retired() || std::ranges::any_of(state.GetGroupConfigs(), needs_node)) continue;
-    ClusterUpdate update{.nodes = {record.value}};
-    update.nodes.front().set_is_retired(true);
-    co_return co_await CallAsync(&ClusterController::CommitUpdate, controller_, update);
-  }
-  if (unlisted_ids.empty()) co_return {};
-  const CatalogStore::StateEdit add_ids = [unlisted_ids](StateDraft& draft) {
-    for (const uint64_t id : unlisted_ids) AddRetiredNode(*draft.state.mutable_stamp(), id);
-    return Result<>();
-  };
-  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, add_ids);
-  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-  co_return result;
 }
 
 const GroupView* GroupDirectory::FindTombstoneTarget() const {
@@ -280,7 +245,7 @@ Task<> GroupDirectory::GuardFormation(Completion<> done) {
   }
 }
 
-Result<> GroupDirectory::StartRemoval(GroupIndex index) {
+Result<> GroupDirectory::StartRemoval(GroupIndex index, uint64_t command) {
   const auto check_group = [this, index]() -> Result<> {
     if (auto complete = context_.CheckComplete(); !complete) return complete;
     for (const auto& [other_index, other] : context_.cluster.GetGroups()) {
@@ -306,125 +271,13 @@ Result<> GroupDirectory::StartRemoval(GroupIndex index) {
   };
   if (auto removable = check_group(); !removable) return removable;
   context_.store.UpdateState(
-      [check_group, config = context_.cluster.FindGroup(index)->config](StateDraft& draft) {
+      [check_group, command, config = context_.cluster.FindGroup(index)->config](StateDraft& draft) {
         draft.conditions.push_back(MakeOwnerCondition(config));
-        MarkRemoved(draft.state, config.group(), config.group_id());
+        MarkRemoved(draft.state, config.group(), config.group_id(), command);
         return check_group();
       },
       [](const Result<>&) {});
   return MakeError(ErrorCode::kUnavailable, "the removal of group {} is being recorded on the nodes; retry", index);
-}
-
-Task<> GroupDirectory::AnswerAbandonment(ApiCall call) {
-  const std::string text = call.GetParameter("group");
-  const Result<> result = co_await AbandonGroup(text);
-  result ? call.Reply({{"message", fmt::format("group {} is abandoned", text)}}) : call.Fail(ForwardError(result));
-  co_return {};
-}
-
-Task<> GroupDirectory::AbandonGroup(std::string index_text) {
-  Result<> result = co_await CallAsync(&ClusterController::AwaitCurrentState, controller_);
-  if (result) result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
-  if (!result) co_return result;
-  controller_.view().RefreshView();
-  GroupIndex index = 0;
-  const bool is_number = absl::SimpleAtoi(index_text, &index);
-  const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), index);
-  const GroupView* group = context_.cluster.FindGroup(index);
-  const bool may_be_registering = context_.loop.Now() - context_.store.load_time() < kRegistrationWindow;
-  if (!is_number || (entry == nullptr && group == nullptr && !may_be_registering)) {
-    co_return MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", index_text);
-  }
-  if (entry == nullptr || !entry->is_removed()) {
-    const uint64_t group_id = entry != nullptr ? entry->group_id() : group != nullptr ? group->config.group_id() : 0;
-    const CatalogStore::StateEdit abandon = [&store = context_.store, index, group_id,
-                                             epoch = context_.store.state().stamp().epoch()](StateDraft& draft) {
-      MarkRemoved(draft.state, index, group_id, /*is_abandoned=*/true);
-      return store.CheckEpoch(epoch);
-    };
-    if (group != nullptr) result = co_await CheckGroupIsLost(index);
-    if (result && may_be_registering) {
-      result = MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
-    }
-    if (result) result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, abandon);
-    if (!result) co_return result;
-  }
-  // Every node that answers stores the removal. Another lost group must not prevent this one's abandonment.
-  const auto indexes = context_.cluster.GetGroups() | std::views::keys;
-  const std::set<GroupIndex> groups(indexes.begin(), indexes.end());
-  const auto stored = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/true);
-  co_return stored ? Result<>() : ForwardError(stored);
-}
-
-Task<> GroupDirectory::CheckGroupIsLost(GroupIndex index) {
-  proto::ProbeGroupRequest request;
-  request.set_group(index);
-  std::vector<Task<proto::GroupProbe>> probes;
-  for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
-    probes.push_back(
-        CallRpc<proto::GroupProbe>(context_.headend.rpc_client, headend.rpc_address(), request, kProbeTimeout));
-  }
-  SlotMask live_slots = 0;
-  SlotMask connected_slots = 0;
-  SlotMask empty_slots = ~SlotMask{0};
-  Result<> probed;
-  for (const Task<proto::GroupProbe>& call : probes) {
-    const auto probe = co_await call;
-    if (probe) {
-      live_slots |= probe->answering_slots();
-      connected_slots |= probe->connected_slots();
-      empty_slots &= probe->empty_slots();
-    } else {
-      empty_slots = 0;
-      probed = ForwardError(probe);
-    }
-  }
-  const GroupView* group = context_.cluster.FindGroup(index);
-  if (group == nullptr) co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
-  const int slot_count = group->config.slots_size();
-  if (std::popcount(live_slots & ~empty_slots) + 1 >= slot_count) {
-    co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
-  }
-  if (!probed) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "cannot abandon group {}: a running head-end, which may reach its nodes, does not answer: {}",
-                        index, probed.error().message);
-  }
-  // A node with a failed disk sends heartbeats too, but a majority suspects it.
-  const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
-  if (std::popcount(running_slots & ~empty_slots) + 1 >= slot_count ||
-      (std::popcount(live_slots) >= GetMajority(slot_count) &&
-       std::popcount(group->suspected_slots | empty_slots) <= 1)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
-                        index, std::popcount(live_slots));
-  }
-  co_return {};
-}
-
-Task<proto::GroupProbe> GroupDirectory::ProbeGroup(GroupIndex index) {
-  const std::set<GroupIndex> groups{index};
-  auto accepting_slots = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/false);
-  if (!accepting_slots) co_return ForwardError(accepting_slots);
-  proto::GroupProbe probe;
-  probe.set_answering_slots((*accepting_slots)[index]);
-  if (const GroupView* group = context_.cluster.FindGroup(index)) {
-    for (const proto::NodeReport* report : controller_.state().GetGroupReports(group->config, context_.loop.Now())) {
-      probe.set_connected_slots(probe.connected_slots() | report->connected_slots());
-    }
-    const auto is_running = [this](const proto::FormerHolder& former) {
-      return controller_.state().FindReport(NodeId{former.node_id()}, context_.loop.Now()) != nullptr;
-    };
-    for (int slot = 0; slot < group->config.slots_size(); ++slot) {
-      const proto::SlotAssignment& assignment = group->config.slots(slot);
-      if (assignment.needs_rebuild() && HasSlot(group->unrebuilt_slots & ~group->unreachable_slots, slot) &&
-          std::ranges::none_of(assignment.former_holders(), is_running)) {
-        probe.set_empty_slots(probe.empty_slots() | GetSlotBit(slot));
-      }
-    }
-  }
-  co_return probe;
 }
 
 }  // namespace stripecast

@@ -1,10 +1,13 @@
 #pragma once
 
-#include "headend/catalog/refresh.pb.h"
 #include "headend/catalog/rollback_detector.h"
 #include "headend/cluster/cluster_controller.h"
 
 namespace stripecast {
+
+// Lists the group as removed by `command`, which is 0 if unknown.
+void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command = 0,
+                 bool is_abandoned = false);
 
 // Maintains the list of present and removed groups in the catalog's stamp, and thereby on the nodes.
 //
@@ -28,25 +31,17 @@ class GroupDirectory {
   // Returns the groups whose removal a former node reports, but the stamp lacks. Version 0.1.0 wrote no stamps.
   [[nodiscard]] std::map<GroupIndex, uint64_t> ListUnrecordedRemovals() const;
   Task<> RecordRemovals();
-  // Copies retirements from the cluster's records to the stamp, and back after a loss of etcd.
-  Task<> SyncRetiredNodes();
   // Returns the removed entries that the cluster's records do not show as removed.
   [[nodiscard]] std::vector<proto::GroupEntry> ListUnappliedRemovals() const;
 
   // Waits until the cluster's records have every index that was ever used, and the nodes know every group.
   Task<> GuardFormation(Completion<> done);
-  Result<> StartRemoval(GroupIndex index);
+  Result<> StartRemoval(GroupIndex index, uint64_t command);
   // Returns the group that gets the tombstones of draining and removed groups, or null if there is none.
   [[nodiscard]] const GroupView* FindTombstoneTarget() const;
   // Returns whether a title whose only tombstone is in `group`, or in an unknown one, needs another.
   [[nodiscard]] bool IsTombstoneAtRisk(std::optional<GroupIndex> group) const;
   void CopyTombstones(TaskGroup& commits);
-
-  Task<> AnswerAbandonment(ApiCall call);
-  Task<> AbandonGroup(std::string index_text);
-  // Fails unless two slots of the group are empty, or out of reach of every live head-end and of their peers.
-  Task<> CheckGroupIsLost(GroupIndex index);
-  Task<proto::GroupProbe> ProbeGroup(GroupIndex index);
 
   const CatalogContext& context_;
   ClusterController& controller_;
@@ -55,7 +50,6 @@ class GroupDirectory {
   TimePoint last_adoption_time_;
   TaskGroup step_;
   TaskGroup formations_;
-  TaskGroup calls_;
 };
 
 }  // namespace stripecast

@@ -6,6 +6,7 @@
 
 #include "headend/catalog/placement.h"
 #include "headend/catalog/refresh.pb.h"
+#include "headend/cluster/command_order.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/proto_json.h"
@@ -143,8 +144,11 @@ Result<> IngestRoutes::CheckOrderIsKnown(const proto::TitleRecord& title) const 
   return MakeError(ErrorCode::kUnavailable, "cannot change \"{}\": {}", title.name(), confirmed.error().message);
 }
 
-// A first version is acknowledged without the witnesses, so only its own group exposes a snapshot that lacks it.
+// A first version is acknowledged without a quorum of the witnesses, so its own group must be asked too.
 Result<> IngestRoutes::CheckNameIsUnused(const proto::TitleRecord& title) const {
+  if (const auto witnessed = detector_.CheckHalfOfWitnesses(); !witnessed) {
+    return MakeError(ErrorCode::kUnavailable, "cannot save \"{}\": {}", title.name(), witnessed.error().message);
+  }
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (title.last_version() != 0 || context_.store.IsComparedWithGroup(group.config.group_id())) continue;
     detector_.ConfirmState([](const Result<>&) {});  // The group may be new.
@@ -175,10 +179,13 @@ Result<> IngestRoutes::CheckWithdrawalIsPossible(const proto::TitleRecord& title
 // With the `version` parameter, a repeated request succeeds and leaves a later version in place.
 Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
   uint64_t version = draft.title.current_version();
-  if (const std::string text = call.GetParameter("version"); !text.empty() && !absl::SimpleAtoi(text, &version)) {
+  const std::string text = call.GetParameter("version");
+  if (const auto awaited = CheckClientWaits(call); text.empty() && !awaited) return ForwardError(awaited);
+  if (!text.empty() && !absl::SimpleAtoi(text, &version)) {
     return MakeError(ErrorCode::kInvalidArgument, "the parameter \"version\" must be a positive integer");
   }
   if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
+  if (const auto known = context_.store.CheckTitleIsKnown(draft.title.name()); !known) return ForwardError(known);
   if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
   if (version == GetNamedVersion(draft.title)) {
     draft.title.clear_current_version();

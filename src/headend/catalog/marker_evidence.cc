@@ -97,11 +97,12 @@ Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::Tit
                                  const proto::ReplicaRecord& replica) {
   std::vector<Task<>> checks;
   for (const proto::ReplicaRecord* other : ListServingReplicas(title, replica.info().rendition())) {
-    if (!context.IsIntact(*other)) continue;
+    // A slot that has yet to verify or repair its files may have only the names of this replica's.
+    if (!context.IsIntact(*other) || context.cluster.FindGroup(other->info().group())->unverified_slots != 0) continue;
     const proto::GroupConfig& group = context.cluster.FindGroup(other->info().group())->config;
     checks.push_back(CheckReplicaIsDurable(context.headend.rpc_client, group, GetReplicaId(*other)));
   }
-  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact replica");
+  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact and verified replica");
   for (const Task<>& check : checks) {
     if (!result) result = co_await check;
   }

@@ -135,9 +135,11 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
   // A first version has a new title id and withdraws nothing, so its order among other changes does not matter.
   const Result<> confirmed = detector_.CheckQuorum();
   if (!confirmed && (title.current_version() != 1 || title.last_version() != 1)) co_return confirmed;
+  const Result<> witnessed = detector_.CheckHalfOfWitnesses();
 
   result = co_await SendToAllGroups(title, stamp, /*is_serving=*/true);
   if (!IsCurrentVersionDurable(title)) co_return result;
+  if (!witnessed) co_return witnessed;
   if (AwaitsReadableSuccessor(title)) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "version {} of \"{}\" is in the catalog but not readable, so the previous one is kept; start "

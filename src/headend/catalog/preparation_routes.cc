@@ -1,5 +1,6 @@
 #include "headend/catalog/preparation_routes.h"
 
+#include "base/task_completion.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
@@ -10,7 +11,7 @@ constexpr uint32_t kMaxViewerCount = 10'000'000;
 
 Result<> CheckTitle(const CatalogContext& context, const std::string& name, const proto::TitleRecord* title) {
   if (auto valid = ValidateTitleName(name); !valid) return valid;
-  if (auto complete = context.CheckComplete(); !complete) return complete;
+  if (auto known = context.store.CheckTitleIsKnown(name); !known) return known;
   if (title != nullptr && title->current_version() != 0) return {};
   if (title != nullptr && IsReinstatementPending(*title)) return CheckCurrentVersionIsKnown(*title);
   return MakeTitleNotFoundError(name);
@@ -53,11 +54,6 @@ Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender
   const proto::TitleRecord* title = context.store.FindByName(name);
   if (updated && title != nullptr) co_await marker_sender.SendTitleMarkers(*title);
   co_return updated;
-}
-
-Task<> ReportCompletion(Task<> task, Completion<> done) {
-  done(co_await task);
-  co_return {};
 }
 
 }  // namespace

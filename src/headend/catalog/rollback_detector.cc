@@ -70,6 +70,17 @@ Result<> RollbackDetector::CheckQuorum() const {
                    fmt::join(ListWitnessGroups(), ", "));
 }
 
+Result<> RollbackDetector::CheckHalfOfWitnesses() const { return has_half_of_witnesses_ ? Result<>() : CheckQuorum(); }
+
+Task<> RollbackDetector::CompareWithMajority() {
+  const std::set<GroupIndex> groups = ListWitnessGroups();
+  const std::function<bool(const AcceptingSlots&)> is_majority = [this, groups](const AcceptingSlots& slots) {
+    return std::is_gt(CompareVotes(groups, slots));
+  };
+  const auto accepting_slots = co_await ExchangeStamp(groups, /*includes_spares=*/false, is_majority);
+  co_return accepting_slots ? Result<>() : ForwardError(accepting_slots);
+}
+
 Task<> RollbackDetector::RunRound() {
   is_round_running_ = true;
   auto confirmations = std::exchange(queued_confirmations_, {});
@@ -88,7 +99,12 @@ Task<> RollbackDetector::RunRound() {
   }
   const auto accepting_slots = co_await ExchangeStamp(groups, is_full_round, is_quorum);
   has_quorum_ = accepting_slots && is_quorum(*accepting_slots);
+  has_half_of_witnesses_ = accepting_slots && std::is_gteq(CompareVotes(witness_groups, *accepting_slots));
   if (has_quorum_) {
+    // The round has ended with a tie, and further witnesses may answer.
+    if (!context_.store.IsComparedWithMajority() && comparison_.running_count() == 0) {
+      comparison_.AddTask(CompareWithMajority());
+    }
     confirmed_catalog_id_ = catalog_id;
     confirmed_sequence_ = sequence;
   }
@@ -113,6 +129,7 @@ Task<RollbackDetector::AcceptingSlots> RollbackDetector::ExchangeStamp(
   }
   if (const auto same = store.CheckEpoch(epoch); !same) co_return ForwardError(same);
   if (IsQuorum(ListWitnessGroups(), *accepting_slots)) store.MarkComparedWithWitnesses();
+  if (std::is_gt(CompareVotes(ListWitnessGroups(), *accepting_slots))) store.MarkComparedWithMajority();
   co_return accepting_slots;
 }
 
@@ -186,22 +203,33 @@ bool RollbackDetector::HaveSparesAccepted() const {
          context_.loop.Now() - context_.store.load_time() >= kRegistrationWindow;
 }
 
-// The first slot of the first group breaks a tie. After the removal of the last group, the spares are the witnesses.
-bool RollbackDetector::IsQuorum(const std::set<GroupIndex>& witness_groups,
-                                const AcceptingSlots& accepting_slots) const {
-  if (witness_groups.empty()) return !context_.store.state().stamp().groups().empty() && HaveSparesAccepted();
+// After the removal of the last group, the spares are the witnesses.
+std::strong_ordering RollbackDetector::CompareVotes(const std::set<GroupIndex>& witness_groups,
+                                                    const AcceptingSlots& accepting_slots) const {
+  if (witness_groups.empty()) {
+    const bool is_accepted = !context_.store.state().stamp().groups().empty() && HaveSparesAccepted();
+    return is_accepted ? std::strong_ordering::greater : std::strong_ordering::less;
+  }
   size_t slot_count = 0;
   size_t vote_count = 0;
   for (const GroupIndex index : witness_groups) {
     const GroupView* group = context_.cluster.FindGroup(index);
-    if (group == nullptr) return false;
+    if (group == nullptr) return std::strong_ordering::less;
     slot_count += group->slots.size();
-    const auto slots = accepting_slots.find(index);
-    if (slots == accepting_slots.end()) continue;
-    vote_count += 2 * static_cast<size_t>(std::popcount(slots->second));
-    if (index == *witness_groups.begin() && HasSlot(slots->second, 0)) ++vote_count;
+    if (const auto slots = accepting_slots.find(index); slots != accepting_slots.end()) {
+      vote_count += std::popcount(slots->second);
+    }
   }
-  return vote_count > slot_count;
+  return vote_count <=> slot_count - vote_count;
+}
+
+// The first slot of the first group breaks a tie.
+bool RollbackDetector::IsQuorum(const std::set<GroupIndex>& witness_groups,
+                                const AcceptingSlots& accepting_slots) const {
+  const std::strong_ordering order = CompareVotes(witness_groups, accepting_slots);
+  if (std::is_neq(order)) return std::is_gt(order);
+  const auto slots = accepting_slots.find(*witness_groups.begin());
+  return slots != accepting_slots.end() && HasSlot(slots->second, 0);
 }
 
 }  // namespace stripecast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <map>
 #include <vector>
 
@@ -33,6 +34,10 @@ class RollbackDetector {
   [[nodiscard]] bool IsConfirmed(uint64_t sequence) const;
   // Fails if the last round reached no quorum.
   [[nodiscard]] Result<> CheckQuorum() const;
+  // Fails if it reached fewer than half of the witnesses, which is what a title's first version needs.
+  [[nodiscard]] Result<> CheckHalfOfWitnesses() const;
+  // Tries to compare the catalog with more than half of the witnesses. It succeeds also if fewer answer.
+  Task<> CompareWithMajority();
 
   // Sends the present stamp to the nodes of `groups`, and with `includes_spares` to every node without a known slot.
   // Waits for all answers, or until `is_sufficient` holds. Fails if the catalog is discarded meanwhile.
@@ -46,6 +51,9 @@ class RollbackDetector {
   [[nodiscard]] std::set<GroupIndex> ListWitnessGroups() const;
   void RecordComparison(GroupIndex index, SlotMask accepting_slots);
   [[nodiscard]] bool HaveSparesAccepted() const;
+  // Compares the number of witnesses that have accepted the stamp with the number of those that have not.
+  [[nodiscard]] std::strong_ordering CompareVotes(const std::set<GroupIndex>& witness_groups,
+                                                  const AcceptingSlots& accepting_slots) const;
   [[nodiscard]] bool IsQuorum(const std::set<GroupIndex>& witness_groups, const AcceptingSlots& accepting_slots) const;
 
   const CatalogContext& context_;
@@ -53,6 +61,7 @@ class RollbackDetector {
   std::vector<Completion<>> queued_confirmations_;
   bool is_round_running_ = false;
   bool has_quorum_ = false;
+  bool has_half_of_witnesses_ = false;
   // The addresses of the nodes without a slot that have stored a stamp of this process.
   std::set<std::string> accepting_spares_;
   uint64_t confirmed_catalog_id_ = 0;
@@ -62,6 +71,7 @@ class RollbackDetector {
   std::unique_ptr<Timer> timer_;
   Lifetime lifetime_;
   TaskGroup rounds_;
+  TaskGroup comparison_;
 };
 
 }  // namespace stripecast

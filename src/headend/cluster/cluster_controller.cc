@@ -102,6 +102,10 @@ void ClusterController::ApplyPolicies() {
 }
 
 void ClusterController::RegisterNode(const proto::RegisterNode& request, const RpcResponder& responder) {
+  if (request.group_health().is_readable() &&
+      state_.FindReport(NodeId{request.properties().node_id()}, loop_.Now()) == nullptr) {
+    state_.readable_report_times[request.group_health().group()] = loop_.Now();
+  }
   if (!state_.is_metadata_available) return responder.Fail(MakeError(ErrorCode::kUnavailable, "etcd is unavailable"));
   if (const auto mounted = CheckMountPoint(state_, request); !mounted) {
     proto::RegistrationResult result;

@@ -15,8 +15,22 @@ struct GroupGuards {
   // Runs before groups are formed, and again before their formation is acknowledged.
   std::function<void(Completion<>)> guard_formation = [](Completion<> done) { done({}); };
   // Runs after every removal check has succeeded.
-  std::function<Result<>(GroupIndex)> guard_removal = [](GroupIndex) { return Result<>(); };
+  std::function<Result<>(GroupIndex, uint64_t command)> guard_removal = [](GroupIndex, uint64_t) { return Result<>(); };
 };
+
+// Makes the retirements of nodes independent of etcd.
+struct RetirementGuards {
+  // Completes when ClusterState::get_catalog_stamp has every change that was committed before this call.
+  std::function<void(Completion<>)> refresh_stamp = [](Completion<> done) { done({}); };
+  // Fails with kUnavailable unless the nodes have stored the retirement, which the cluster's records already have.
+  std::function<void(const proto::NodeProperties&, uint64_t command, Completion<>)> store_retirement =
+      [](const proto::NodeProperties&, uint64_t, Completion<> done) { done({}); };
+};
+
+// Turns a lost compare-and-swap, like any other failure of a commit, into kUnavailable, which clients retry.
+inline std::unexpected<Error> MakeCommitError(const Error& error) {
+  return MakeError(ErrorCode::kUnavailable, "cannot commit the change: {}; retry", error.message);
+}
 
 // One head-end's control loop. In each kControlInterval it reads etcd, writes its heartbeat and commits what the
 // ownership and spare policies decide. Every write is a compare-and-swap, so a decision on stale records has no effect.
@@ -31,6 +45,8 @@ class ClusterController {
 
   [[nodiscard]] const GroupGuards& group_guards() const { return group_guards_; }
   void SetGroupGuards(GroupGuards guards) { group_guards_ = std::move(guards); }
+  [[nodiscard]] const RetirementGuards& retirement_guards() const { return retirement_guards_; }
+  void SetRetirementGuards(RetirementGuards guards) { retirement_guards_ = std::move(guards); }
   void SetStampSource(std::function<const proto::CatalogStamp&()> get_stamp) {
     state_.get_catalog_stamp = std::move(get_stamp);
   }
@@ -61,6 +77,7 @@ class ClusterController {
   NodePoller node_poller_;
   HeadendPoller headend_poller_;
   GroupGuards group_guards_;
+  RetirementGuards retirement_guards_;
   CommandOrder commands_{context_, state_};
 
   std::unique_ptr<Timer> round_timer_;

@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 
 #include "headend/cluster/cluster_status.h"
-#include "headend/cluster/group_formation.h"
 #include "headend/cluster/node_registry.h"
 #include "headend/cluster/operator_requests.h"
 
@@ -12,14 +11,9 @@ namespace {
 
 constexpr Duration kMaxMaintenanceDuration = 7 * 24h;
 
-// A lost compare-and-swap becomes kUnavailable, which clients retry.
-void FailCommit(const ApiCall& call, const Error& error) {
-  call.Fail(MakeError(ErrorCode::kUnavailable, "cannot commit the change: {}; retry", error.message));
-}
-
 Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message) {
   return [call, message](const Result<>& committed) {
-    if (!committed) return FailCommit(call, committed.error());
+    if (!committed) return call.Fail(MakeCommitError(committed.error()));
     call.Reply({{"message", message}});
   };
 }
@@ -27,7 +21,10 @@ Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message
 }  // namespace
 
 ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controller, uint32_t group_size)
-    : context_(context), loop_(context.runtime.loop), controller_(controller), group_size_(group_size) {
+    : context_(context),
+      loop_(context.runtime.loop),
+      controller_(controller),
+      group_former_(context, controller, group_size) {
   AddRoute("GET", {"/v1/status", {}, {"current"}}, [this](const ApiCall& call) {
     if (call.GetParameter("current") != "true") return ReplyWithStatus(call);
     RunWithCurrentState(call, [this, call] {
@@ -35,14 +32,15 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
       is_current ? ReplyWithStatus(call) : call.Fail(ForwardError(is_current));
     });
   });
-  AddRoute("POST", {"/v1/groups", {"count"}}, std::bind_front(&ClusterRoutes::FormGroups, this));
-  AddRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
+  AddCommandRoute("POST", {"/v1/groups", {"count"}}, std::bind_front(&ClusterRoutes::FormGroups, this));
+  AddCommandRoute("DELETE", "/v1/nodes/{name}", std::bind_front(&ClusterRoutes::RetireNode, this));
   AddRoute("DELETE", "/v1/headends/{name}", std::bind_front(&ClusterRoutes::RetireHeadend, this));
 
   AddDrainRoute("PUT", /*is_draining=*/true);
   AddDrainRoute("DELETE", /*is_draining=*/false);
-  AddRoute("DELETE", "/v1/groups/{group}",
-           [this](const ApiCall& call) { RunWithCurrentState(call, [this, call] { RemoveGroup(call); }); });
+  AddCommandRoute("DELETE", "/v1/groups/{group}", [this](const ApiCall& call, uint64_t command) {
+    RunWithCurrentState(call, [this, call, command] { RemoveGroup(call, command); });
+  });
 
   AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}},
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
@@ -125,17 +123,19 @@ void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& pl
 }
 
 // A removal takes several requests, and the last one finds it complete.
-void ClusterRoutes::RemoveGroup(const ApiCall& call) {
+void ClusterRoutes::RemoveGroup(const ApiCall& call, uint64_t command) {
   GroupIndex index = 0;
   if (absl::SimpleAtoi(call.GetParameter("group"), &index) && controller_.view().IsGroupRemoved(index)) {
     return call.Reply({{"message", fmt::format("group {}: removed; its nodes are spares", index)}});
   }
-  ChangeNamedGroup(call, [this, index](const GroupView& group) -> Result<GroupChange> {
+  ChangeNamedGroup(call, [this, index, command](const GroupView& group) -> Result<GroupChange> {
+    if (auto ordered = CheckCommandOrder(command, group.config.drain_command()); !ordered) return ForwardError(ordered);
     if (!group.config.is_draining()) {
       return MakeError(ErrorCode::kFailedPrecondition, "cannot remove group {}: drain it first", index);
     }
     if (const auto empty = controller_.view().RunRemovalChecks(index); !empty) return ForwardError(empty);
-    if (const auto recorded = controller_.group_guards().guard_removal(index); !recorded) return ForwardError(recorded);
+    if (const auto recorded = controller_.group_guards().guard_removal(index, command); !recorded)
+      return ForwardError(recorded);
     return PlanGroupRemoval(index, group.config.group_id());
   });
 }
@@ -178,44 +178,54 @@ void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {
   call.Reply(std::move(status));
 }
 
-void ClusterRoutes::FormGroups(const ApiCall& call) {
+void ClusterRoutes::FormGroups(const ApiCall& call, uint64_t command) {
   const auto target_count = call.GetField<uint32_t>("count");
   if (!target_count) return call.Fail(ForwardError(target_count));
-  RunWithCurrentState(call, [this, call, target_count] {
-    controller_.group_guards().guard_formation([this, call, target_count](const Result<>& allowed) {
-      if (!allowed) return call.Fail(ForwardError(allowed));
-      FormMissingGroups(call, *target_count);
+  RunWithCurrentState(call, [this, call, target_count, command] {
+    group_former_.FormGroups(*target_count, command, [call](const Result<size_t>& group_count) {
+      group_count ? call.Reply({{"count", *group_count}}) : call.Fail(ForwardError(group_count));
     });
   });
 }
 
-void ClusterRoutes::FormMissingGroups(const ApiCall& call, uint32_t target_count) {
-  const size_t group_count = controller_.state().GetGroupConfigs().size();
-  if (group_count >= target_count) {
-    return controller_.group_guards().guard_formation([call, group_count](const Result<>& recorded) {
-      recorded ? call.Reply({{"count", group_count}}) : call.Fail(ForwardError(recorded));
-    });
-  }
-  // The other nodes of a group that etcd has lost may still look like spares.
-  if (const auto complete = controller_.state().CheckNoGroupIsMissing(loop_.Now()); !complete) {
-    return call.Fail(ForwardError(complete));
-  }
-  const auto change = PlanNextGroup(controller_.state(), loop_.Now(), target_count - group_count, group_size_,
-                                    std::max<uint64_t>(loop_.GenerateRandom(), 1));
-  if (!change) return call.Fail(ForwardError(change));
-  controller_.CommitChange(*change, [this, call, target_count](const Result<>& committed) {
-    if (!committed) return FailCommit(call, committed.error());
-    FormMissingGroups(call, target_count);
-  });
+void ClusterRoutes::RetireNode(const ApiCall& call, uint64_t command) {
+  RunWithCurrentState(call, [this, call, command] { retirements_.AddTask(AnswerRetirement(call, command)); });
 }
 
-void ClusterRoutes::RetireNode(const ApiCall& call) {
-  RunWithCurrentState(call, [this, call] {
-    const std::string name = call.GetParameter("name");
-    const auto update = PlanNodeRetirement(controller_.state(), name, loop_.Now());
-    if (!update) return call.Fail(ForwardError(update));
-    controller_.CommitUpdate(*update, MakeCommitResponder(call, name + " is retired"));
-  });
+Task<> ClusterRoutes::AnswerRetirement(ApiCall call, uint64_t command) {
+  const std::string name = call.GetParameter("name");
+  const Result<> retired = co_await CommitRetirement(name, command);
+  retired ? call.Reply({{"message", name + " is retired"}}) : call.Fail(ForwardError(retired));
+  co_return {};
+}
+
+Task<> ClusterRoutes::CommitRetirement(std::string name, uint64_t command) {
+  const ClusterState& state = controller_.state();
+  const auto get_revision = [&] {
+    const auto record = state.records.nodes.find(name);
+    return record == state.records.nodes.end() ? Revision{0} : record->second.revision;
+  };
+  // The stamp must be at least as recent as the node's record.
+  const Revision revision = get_revision();
+  Result<> result = co_await CallAsync(controller_.retirement_guards().refresh_stamp);
+  if (!result) co_return result;
+  if (get_revision() != revision) co_return MakeError(ErrorCode::kUnavailable, "{} has just changed; retry", name);
+
+  // A node that has joined under the name since then is not the one that the command meant.
+  const proto::NodeEntry* entry = FindNodeEntry(state.get_catalog_stamp(), name);
+  if (entry != nullptr && command <= entry->retirement_command()) {
+    const auto record = state.records.nodes.find(name);
+    if (record != state.records.nodes.end() && !record->second.value.is_retired() &&
+        !IsNodeRetired(state.get_catalog_stamp(), record->second.value.properties().node_id())) {
+      co_return CheckCommandOrder(command, entry->retirement_command());
+    }
+  }
+  const auto update = PlanNodeRetirement(state, name, loop_.Now());
+  if (!update) co_return ForwardError(update);
+  result = co_await CallAsync(&ClusterController::CommitUpdate, controller_, *update);
+  if (!result) co_return MakeCommitError(result.error());
+  co_return co_await CallAsync(controller_.retirement_guards().store_retirement, update->nodes.front().properties(),
+                               command);
 }
 
 void ClusterRoutes::RetireHeadend(const ApiCall& call) {

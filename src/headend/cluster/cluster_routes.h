@@ -2,6 +2,7 @@
 
 #include "headend/cluster/cluster_controller.h"
 #include "headend/cluster/gateway_registry.h"
+#include "headend/cluster/group_former.h"
 
 namespace stripecast {
 
@@ -26,17 +27,19 @@ class ClusterRoutes {
   void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);
 
   void ReplyWithStatus(const ApiCall& call);
-  void FormGroups(const ApiCall& call);
-  void FormMissingGroups(const ApiCall& call, uint32_t target_count);
-  void RemoveGroup(const ApiCall& call);
-  void RetireNode(const ApiCall& call);
+  void FormGroups(const ApiCall& call, uint64_t command);
+  void RemoveGroup(const ApiCall& call, uint64_t command);
+  void RetireNode(const ApiCall& call, uint64_t command);
+  Task<> AnswerRetirement(ApiCall call, uint64_t command);
+  Task<> CommitRetirement(std::string name, uint64_t command);
   void RetireHeadend(const ApiCall& call);
 
   HeadendContext context_;
   EventLoop& loop_;
   ClusterController& controller_;
-  uint32_t group_size_;
+  GroupFormer group_former_;
   GatewayRegistry gateways_{context_};
+  TaskGroup retirements_;
 };
 
 }  // namespace stripecast

@@ -129,6 +129,11 @@ bool ClusterState::HasOtherKeys(const proto::NodeReport& report) const {
                                        !keys->keys.contains(report.active_key_id()));
 }
 
+bool ClusterState::LacksListedMount(const proto::NodeProperties& node) const {
+  const proto::NodeEntry* entry = FindNodeEntry(get_catalog_stamp(), node.name());
+  return entry != nullptr && entry->node_id() != node.node_id() && LacksMount(node, entry->mount_point());
+}
+
 std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
   // A holder that returns with a new disk has a new id and its old name, and is reserved for its own slot.
   absl::flat_hash_set<std::string_view> reserved_names;
@@ -144,7 +149,7 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
   for (const auto& [name, record] : records.nodes) {
     const proto::NodeProperties& node = record.value.properties();
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
-    if (IsNodeRetired(get_catalog_stamp(), node.node_id())) continue;
+    if (IsNodeRetired(get_catalog_stamp(), node.node_id()) || LacksListedMount(node)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
     if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !HasOtherKeys(*report))
       spares.push_back({node, report->status().storage()});
@@ -173,6 +178,10 @@ bool ClusterState::IsHeadendUp(const std::string& name, TimePoint now) const {
 Duration ClusterState::GetHeadendSilence(const std::string& name, TimePoint now) const {
   const auto response = headend_response_times.find(name);
   return now - (response != headend_response_times.end() ? response->second : start_time);
+}
+
+bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point) {
+  return node.mount_point().size() < mount_point.size() && (node.data_directory() + "/").starts_with(mount_point + "/");
 }
 
 Duration GetSuspicionDuration(const proto::GroupConfig& config, int slot,

@@ -60,6 +60,8 @@ struct ClusterState {
   [[nodiscard]] Result<> CheckGroupsAreCurrent(TimePoint now) const;
   // Returns whether the node would refuse new tokens of this head-end, or this head-end those of the node.
   [[nodiscard]] bool HasOtherKeys(const proto::NodeReport& report) const;
+  // Returns whether the stamp has a mount point of an earlier disk of `node`, which `node` lacks.
+  [[nodiscard]] bool LacksListedMount(const proto::NodeProperties& node) const;
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first, but those
   // with known damage last.
   [[nodiscard]] std::vector<Spare> GetSpares(TimePoint now) const;
@@ -80,6 +82,8 @@ struct ClusterState {
   bool is_metadata_available = false;
   TimePoint last_read_time;  // Of `records` from etcd.
   std::map<NodeId, NodeObservation> nodes;
+  // For each group, when a node that does not answer polls last reported it as readable in a registration.
+  std::map<GroupIndex, TimePoint> readable_report_times;
   // The spares and rebuilding nodes that have neither a recent report nor a failed poll, as after a start or a pause of
   // this process.
   std::set<NodeId> awaited_nodes;
@@ -88,6 +92,9 @@ struct ClusterState {
   std::map<std::string, TimePoint> headend_response_times;
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };
+
+// Returns whether the data directory of `node` is at or below `mount_point`, but on the file system of an ancestor.
+bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point);
 
 // Returns how long a majority of the group has suspected the current holder of `slot`; zero if it does not. `reports`
 // is from ClusterState::GetGroupReports.

@@ -27,7 +27,9 @@ Task<> CommandOrder::AnswerCall(ApiCall call, Handler handler) {
     call.Fail(MakeError(ErrorCode::kUnavailable, "the head-end cannot use etcd"));
     co_return {};
   }
-  const Result<uint64_t> command = co_await ResolveNumber(call.GetParameter(kCommandParameter));
+  Result<uint64_t> command = co_await ResolveNumber(call.GetParameter(kCommandParameter));
+  // A request without a number is concurrent with other commands only for as long as its client waits.
+  if (const auto awaited = CheckClientWaits(call); !awaited) command = ForwardError(awaited);
   command ? handler(call, *command) : call.Fail(ForwardError(command));
   co_return {};
 }
@@ -40,7 +42,8 @@ Task<uint64_t> CommandOrder::ResolveNumber(std::string text) {
     const KeyValue counter = page->entries.empty() ? KeyValue() : page->entries.front();
     uint64_t last_command = 0;
     std::ignore = absl::SimpleAtoi(counter.value, &last_command);
-    // The clock and the groups' configurations keep the numbers rising through a loss of etcd.
+    // The clock, the stamp and the groups' configurations keep the numbers rising through a loss of etcd.
+    last_command = std::max(last_command, GetLastCommand(state_.get_catalog_stamp()));
     last_command = std::max<uint64_t>(last_command, context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms);
     for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
       last_command = std::max(last_command, config->drain_command());
@@ -59,6 +62,11 @@ Task<uint64_t> CommandOrder::ResolveNumber(std::string text) {
     if (committed.error().code != ErrorCode::kFailedPrecondition) co_return ForwardError(committed);
   }
   co_return MakeError(ErrorCode::kUnavailable, "other commands took the next {} numbers; retry", kMaxAttemptCount);
+}
+
+Result<> CheckClientWaits(const ApiCall& call) {
+  if (!call.IsAborted()) return {};
+  return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
 }
 
 Result<> CheckCommandOrder(uint64_t command, uint64_t last_command) {

@@ -32,6 +32,9 @@ class CommandOrder {
   TaskGroup calls_;
 };
 
+// Fails if the client has closed the connection of `call`, after which it may have sent a later command.
+Result<> CheckClientWaits(const ApiCall& call);
+
 // Fails if a command after `command` has written the setting, whose stored number is `last_command`.
 Result<> CheckCommandOrder(uint64_t command, uint64_t last_command);
 

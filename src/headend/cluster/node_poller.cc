@@ -116,8 +116,9 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   proto::PollNode poll;
   poll.set_node_id(std::to_underlying(id));
   const proto::NodeProperties* recorded_properties = state_.records.FindNode(id);
-  // Without etcd, this head-end cannot tell whether the node's record still exists there.
-  poll.set_needs_registration(recorded_properties == nullptr ||
+  // Without etcd, this head-end cannot tell whether the node's record still exists there. After a loss of etcd, a node
+  // may have registered before the stamp showed its mount point.
+  poll.set_needs_registration(recorded_properties == nullptr || state_.LacksListedMount(*recorded_properties) ||
                               context_.runtime.loop.Now() - state_.last_read_time > kMaxRecordAge);
   if (recorded_properties != nullptr) poll.set_recorded_properties_hash(HashNodeProperties(*recorded_properties));
   if (reported_config != nullptr) poll.set_known_config_hash(HashGroupConfig(*reported_config));

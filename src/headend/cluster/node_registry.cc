@@ -85,10 +85,6 @@ Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::R
   return update;
 }
 
-bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point) {
-  return node.mount_point().size() < mount_point.size() && (node.data_directory() + "/").starts_with(mount_point + "/");
-}
-
 Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& request) {
   const proto::NodeProperties& node = request.properties();
   std::string expected;
@@ -96,7 +92,8 @@ Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& r
   if (record != state.records.nodes.end() && record->second.value.properties().node_id() != node.node_id()) {
     expected = record->second.value.properties().mount_point();
   }
-  // Unlike a node's record, a group's configuration survives the loss of etcd.
+  // Unlike a node's record, the stamp and a group's configuration survive the loss of etcd.
+  if (state.LacksListedMount(node)) expected = FindNodeEntry(state.get_catalog_stamp(), node.name())->mount_point();
   for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
     for (const proto::SlotAssignment& slot : config->slots()) {
       if (slot.node_name() == node.name()) expected = slot.mount_point();

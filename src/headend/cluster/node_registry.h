@@ -9,9 +9,6 @@ namespace stripecast {
 Result<ClusterUpdate> PlanRegistration(const ClusterState& state, const proto::RegisterNode& request,
                                        Duration spare_delay, TimePoint now, WallTime wall_time);
 
-// Returns whether the data directory of `node` is at or below `mount_point`, but on the file system of an ancestor.
-bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point);
-
 // Fails if the node's data directory was on a file system that is no longer mounted there, unless its data was moved.
 Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& request);
 

@@ -59,6 +59,22 @@ bool IsConfigLost(const proto::GroupConfig* recorded, const proto::GroupConfig& 
          (recorded->version() <= reported.version() && HashGroupConfig(*recorded) != HashGroupConfig(reported));
 }
 
+// Returns whether `config` is that of a new, empty group, whose formation etcd lost before it had reached every member,
+// and a majority of the members has joined it or is free to.
+bool CanCompleteFormation(const ClusterState& state, const proto::GroupConfig& config, TimePoint now) {
+  if (config.version() != 1 || FindGroupEntry(state.get_catalog_stamp(), config.group()) != nullptr) return false;
+  for (const proto::NodeReport* report : state.GetGroupReports(config, now)) {
+    if (report->status().storage().stored_bytes() > 0) return false;
+  }
+  const auto is_free_member = [&](const Spare& spare) {
+    const NodeId id{spare.properties.node_id()};
+    const proto::NodeReport& report = *state.FindReport(id, now);
+    return FindSlot(config, id) && (!report.has_removed_group() || report.removed_group().group() < config.group());
+  };
+  return state.CountReachableSlots(config, now) + std::ranges::count_if(state.GetSpares(now), is_free_member) >=
+         GetMajority(config.slots_size());
+}
+
 }  // namespace
 
 std::map<GroupIndex, std::string> AssignOwners(const std::map<GroupIndex, std::string>& current,
@@ -137,7 +153,8 @@ std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now)
     const proto::GroupConfig* recorded = state.records.FindGroup(config->group());
     if (recorded == nullptr || recorded->group_id() != group_id) recorded = config;
     const uint64_t version = std::max(config->version(), recorded->version());
-    if (!state.CanReachMajority(*config, now) || IsLaterVersionReported(state, *config, version, now)) continue;
+    if (!state.CanReachMajority(*config, now) && !CanCompleteFormation(state, *config, now)) continue;
+    if (IsLaterVersionReported(state, *config, version, now)) continue;
     const bool has_later_assignment = GetLastAssignmentEpoch(*recorded) > GetLastAssignmentEpoch(*config);
     GroupChange& change = changes.emplace_back(has_later_assignment ? *recorded : *config, "group_adopted",
                                                fmt::format("restored from version {} on its nodes", config->version()));

@@ -4,7 +4,6 @@
 #include <bit>
 #include <limits>
 
-#include "headend/cluster/node_registry.h"
 #include "protocol/address.h"
 #include "protocol/group_config.h"
 

@@ -20,6 +20,7 @@ proto::NodeProperties InferSlotProperties(const ClusterRecords& records, const p
   properties.set_node_id(assignment.node_id());
   properties.set_name(assignment.node_name());
   properties.set_failure_domain(assignment.failure_domain());
+  properties.set_internal_address(assignment.internal_address());
   for (const auto& slot : config.slots()) {
     if (const auto* peer = records.FindNode(NodeId{slot.node_id()})) {
       properties.set_link_mbit(peer->link_mbit());

@@ -148,7 +148,10 @@ Task<Json> AccountRoutes::SignLink(ApiCall call) {
   if (!has_title()) {
     const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
     if (!confirmed && !has_title()) co_return ForwardError(confirmed);
-    if (!has_title()) co_return MakeTitleNotFoundError(link->title());
+    if (!has_title()) {
+      const Result<> known = context_.catalog.CheckTitleIsKnown(link->title());
+      co_return known ? MakeTitleNotFoundError(link->title()) : ForwardError(known);
+    }
   }
   const auto time_unix_ms = co_await directory_.ChooseSigningTime(link->account());
   if (!time_unix_ms) co_return ForwardError(time_unix_ms);

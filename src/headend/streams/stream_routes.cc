@@ -160,7 +160,8 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
   auto record = MakeInitialRecord(context_.catalog, request);
   if (record) return AdmitStream(call, request, std::move(*record));
   if (record.error().code != ErrorCode::kNotFound) return call.Fail(ForwardError(record));
-  router_.ConfirmCatalog(lifetime_.Bind([this, call, request](const Result<>& complete) {
+  router_.ConfirmCatalog(lifetime_.Bind([this, call, request](Result<> complete) {
+    if (complete) complete = context_.catalog.CheckTitleIsKnown(request.title());
     auto current_record = complete ? MakeInitialRecord(context_.catalog, request) : ForwardError(complete);
     if (!current_record) return call.Fail(ForwardError(current_record));
     AdmitStream(call, request, std::move(*current_record));

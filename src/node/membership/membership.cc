@@ -12,6 +12,7 @@
 #include "node/membership/slot_election.h"
 #include "protocol/address.h"
 #include "protocol/group_config.h"
+#include "protocol/rpc.pb.h"
 
 namespace stripecast {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 // Peers need kSilenceIntervalCount intervals to notice that the previous process of a restarted node has ended.
 constexpr uint32_t kMaxFencedIntervalCount = 25;
 constexpr Duration kFormerHolderTimeout = 2s;
+// Outlasts a transaction of etcd and the next poll.
+constexpr Duration kReservationDuration = 10s;
 
 struct Contact {
   std::string address;
@@ -84,6 +87,12 @@ class MembershipImpl final : public Membership {
         }));
     context_.rpc_server.AddMethod<proto::PollNode>(Role::kServer,
                                                    lifetime_.Bind(std::bind_front(&MembershipImpl::HandlePoll, this)));
+    context_.rpc_server.AddMethod<proto::ReserveSpare>(
+        Role::kServer, lifetime_.Bind(std::bind_front(&MembershipImpl::HandleReservation, this)));
+    context_.rpc_server.AddMethod<proto::GetGroupHealth>(
+        Role::kAdmin, lifetime_.Bind([this](const proto::GetGroupHealth&, const RpcResponder& responder) {
+          responder.Reply(GetGroupHealth());
+        }));
     SendHeartbeats();
     heartbeat_timer_->StartAfter(kHeartbeatInterval);
   }
@@ -143,15 +152,45 @@ class MembershipImpl final : public Membership {
                            std::popcount(detector_.GetConnectedSlots()) + 1 >= GetMajority(config_.slots_size()));
     request.set_has_slot(slot_.has_value());
     request.set_stored_mount_point(stored_assignment_.mount_point());
+    *request.mutable_group_health() = GetGroupHealth();
     return request;
+  }
+
+  [[nodiscard]] proto::GroupHealth GetGroupHealth() const {
+    proto::GroupHealth health;
+    if (!slot_ || !IsHealthy()) return health;
+    SlotMask working_slots = (detector_.GetConnectedSlots() | GetSlotBit(*slot_)) & ~GetSuspectedSlots();
+    for (int slot = 0; slot < config_.slots_size(); ++slot) {
+      if (config_.slots(slot).needs_rebuild()) working_slots &= ~GetSlotBit(slot);
+    }
+    health.set_group(config_.group());
+    health.set_is_readable(std::popcount(working_slots) + 1 >= config_.slots_size());
+    return health;
+  }
+
+  void HandleReservation(const proto::ReserveSpare& request, const RpcResponder& responder) {
+    if (request.node_id() != properties_.node_id() || !IsSpare()) {
+      return responder.Fail(MakeError(ErrorCode::kUnavailable, "{} is no longer a spare", properties_.name()));
+    }
+    if (!request.is_release() || request.group_id() == reserved_group_id_) {
+      reserved_group_id_ = request.group_id();
+      reservation_end_time_ = loop_.Now() + (request.is_release() ? Duration() : kReservationDuration);
+    }
+    responder.Reply(proto::Empty());
+  }
+
+  [[nodiscard]] bool MayJoinGroup(const proto::GroupConfig& config) const {
+    return IsSpare() && IsGroupMember(config, GetNodeId()) &&
+           (config.group_id() == reserved_group_id_ || loop_.Now() >= reservation_end_time_);
   }
 
   // A node leaves a group only through a later configuration of that group, so no head-end can make it drop its data.
   void OfferConfig(const proto::GroupConfig& config) {
     const bool is_accepted = config.group_id() == config_.group_id()
                                  ? config.version() > config_.version() && !WouldRevertConfig(config, config_)
-                                 : IsSpare() && IsGroupMember(config, GetNodeId());
+                                 : MayJoinGroup(config);
     if (!is_accepted) return;
+    if (config.group_id() == reserved_group_id_) reservation_end_time_ = TimePoint::min();
     const auto previous_slot = slot_;
     InstallConfig(config);
     if (slot_ != previous_slot) {
@@ -341,6 +380,8 @@ class MembershipImpl final : public Membership {
   std::string rival_address_;  // Of the process that holds `slot_`; empty if this one does.
   uint32_t fenced_interval_count_ = 0;
   bool has_heard_peer_ = false;
+  uint64_t reserved_group_id_ = 0;  // See proto::ReserveSpare.
+  TimePoint reservation_end_time_ = TimePoint::min();
   TimePoint last_suspicion_time_ = TimePoint::min();
   proto::NodeLoad load_;
   bool is_lagging_ = false;

@@ -166,7 +166,7 @@ proto::NodeStatus ControlPlane::AdvanceStorageModel(const Membership& membership
     storage.set_rebuild_done_bytes(stored.byte_count);
   }
   storage.set_total_bytes(2 * kSlotBytes);
-  storage.set_stored_bytes(stored.byte_count);
+  storage.set_stored_bytes(has_titles ? stored.byte_count : 0);
   storage.set_free_bytes(storage.total_bytes() - stored.byte_count);
   return status;
 }

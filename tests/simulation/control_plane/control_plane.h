@@ -54,6 +54,7 @@ class ControlPlane {
 
   SimulatedWorld world;
   MemoryDatabase database;
+  bool has_titles = true;                            // Otherwise, no node reports stored bytes.
   std::set<std::string> damaged_node_names;          // These holders report an unrecoverable piece.
   std::function<void(NodeOptions&)> configure_node;  // If set, it runs at each start of a node.
   std::map<std::string, Error> fatal_errors;         // By the host whose node has stopped.

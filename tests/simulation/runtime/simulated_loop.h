@@ -34,6 +34,7 @@ class SimulatedLoop final : public EventLoop {
   void SetPaused(bool is_paused);
   // No callback runs afterwards, and the process's transport and disk have no further effect.
   void Kill() { is_killed_ = true; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool is_killed() const { return is_killed_; }
 
   [[nodiscard]] SimulatedWorld& world() const { return world_; }

@@ -106,5 +106,16 @@ TEST_P(AbandonmentGuardTest, RefusesAGroupWhosePeersReachTheNodesThatTheHeadendC
   EXPECT_THAT(run.CallApi("POST", "/v1/groups/1/abandon").error().message, testing::HasSubstr("reach the others"));
 }
 
+TEST(UnreachedGroupTest, IsNotAbandonedIfTheClientReachesOneOfItsNodes) {
+  CatalogCluster run;
+  for (const SimulatedServer* node : run.cluster.ListSlotHolders(1)) {
+    PartitionHost(node->host(), ListHosts(run.world, "headend"), Direction::kBoth);
+  }
+  run.world.RunFor(10s);
+  const ApiResult result = run.CallApi("POST", "/v1/groups/1/abandon", {{"readable_slots", 0b100}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("reach the others"));
+}
+
 }  // namespace
 }  // namespace stripecast

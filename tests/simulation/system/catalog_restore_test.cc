@@ -72,5 +72,78 @@ TEST(CatalogRestoreTest, KeepsARetiredNodeOutOfTheCluster) {
   EXPECT_EQ(std::ranges::count(nodes, name, [](const Json& node) -> std::string { return node.at("name"); }), 0);
 }
 
+TEST(CatalogRestoreTest, KeepsARetirementThatIsAcknowledgedJustBeforeTheLoss) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/1);
+  ASSERT_TRUE(run.CallApi("DELETE", "/v1/nodes/node-3"));
+  run.cluster.EraseMetadata();
+  run.RestartHeadends();
+  run.world.RunFor(20s);
+  EXPECT_EQ(run.CallApi("GET", "/v1/status").value().at("spare_count"), 0);
+}
+
+// The parameter is whether the spare was retired.
+using MissingMountTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Retirement, MissingMountTest, testing::Bool());
+
+TEST_P(MissingMountTest, StopsANodeWithoutASlotAfterALossOfEtcd) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/1);
+  SimulatedServer& spare = *run.cluster.ListServers("node").back();
+  const auto start_with_empty_disk = [&](const std::string& mount_point) {
+    spare.Kill();
+    spare.host().file_system = {};
+    run.cluster.configure_node = [mount_point](NodeOptions& options) {
+      options.data_directory = "/disk0/data";
+      options.mount_point = mount_point;
+    };
+    spare.Start();
+    run.world.RunFor(15s);
+  };
+  start_with_empty_disk("/disk0");
+  if (GetParam()) {
+    ASSERT_TRUE(run.CallApi("DELETE", "/v1/nodes/" + spare.host().name));
+  }
+  run.cluster.EraseMetadata();
+  run.RestartHeadends();
+  EXPECT_THAT([&] { start_with_empty_disk(""); },
+              testing::ThrowsMessage<std::logic_error>(testing::HasSubstr("was mounted at \"/disk0\"")));
+}
+
+IngestRequest MakeIngestRequest(const SyntheticTitle& content) {
+  return {.name = "film", .renditions = {[&content] { return content.CreateSource(); }}};
+}
+
+TEST(UnwitnessedTitleTest, IsNotReportedAbsentAfterASnapshotRestoreWhileItsGroupIsDown) {
+  CatalogCluster run;
+  run.KillGroup(0);
+  run.world.RunFor(10s);
+  const MemoryDatabase snapshot = run.cluster.database();
+  ASSERT_TRUE(run.world.Await<IngestResult>(
+      [&](auto done) { run.titles->IngestTitle(MakeIngestRequest(run.first_content), done); }));
+  run.KillGroup(1);
+  run.cluster.database() = snapshot;
+  run.RestartHeadends();
+  std::ranges::for_each(run.cluster.ListSlotHolders(0), &SimulatedServer::Start);
+  run.world.RunFor(15s);
+
+  for (const char* target : {"/v1/titles", "/v1/titles/film", "/v1/titles/film/preparation"}) {
+    const ApiResult result = run.CallApi("GET", target);
+    ASSERT_FALSE(result) << target;
+    EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << target;
+  }
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles?damaged=true").value().at("may_be_incomplete"), true);
+  std::ranges::for_each(run.cluster.ListSlotHolders(1), &SimulatedServer::Start);
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles").value().at("titles").size(), 1);
+}
+
+TEST(UnwitnessedTitleTest, IsNotSavedWhileAMajorityOfTheWitnessesCouldListWithoutIt) {
+  CatalogCluster run(/*group_count=*/3);
+  run.KillGroup(0);
+  run.RestartHeadends();
+  EXPECT_TRUE(run.CallApi("GET", "/v1/titles"));
+  run.KillGroup(1);
+  EXPECT_FALSE(run.world.Await<IngestResult>(
+      [&](auto done) { run.titles->IngestTitle(MakeIngestRequest(run.first_content), done); }));
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -69,6 +69,11 @@ double SimulatedServer::ReadCounter(std::string_view name) {
   return std::ranges::find(families, name, &prometheus::MetricFamily::name)->metric.front().counter.value;
 }
 
+const Membership* SimulatedServer::FindMembership() {
+  if (!components_ || process_->loop().is_killed() || process_->loop().is_paused()) return nullptr;
+  return std::static_pointer_cast<Node>(components_)->GetMembership();
+}
+
 SimulatedCluster::SimulatedCluster(SimulatedWorld& world)
     : world_(world), random_(world.random()), token_(IssueToken(keys_, Role::kAdmin)) {
   const uint32_t group_size = random_.DrawInteger(3, random_.DrawBoolean() ? 5 : 12);
@@ -195,7 +200,9 @@ void SimulatedCluster::StartNodes(uint32_t node_count, NodeOptions options) {
         world_.Schedule(0s, [&server] { server.Kill(); });
         world_.Schedule(1s, [&server] { server.Start(); });
       };
-      return Node::Start(process.runtime(), process.disk(), process.cpu_meter(), keys_, options, on_fatal_error)
+      NodeOptions start_options = options;
+      if (configure_node) configure_node(start_options);
+      return Node::Start(process.runtime(), process.disk(), process.cpu_meter(), keys_, start_options, on_fatal_error)
           .value();
     });
   }

@@ -28,6 +28,9 @@ class SimulatedServer {
   // Returns 0 if the server is down.
   [[nodiscard]] double ReadCounter(std::string_view name);
   [[nodiscard]] SimulatedHost& host() const { return host_; }
+  [[nodiscard]] SimulatedServer* copy() const { return copy_.get(); }
+  // Only for a node. Returns null unless it is running and has recovered.
+  [[nodiscard]] const Membership* FindMembership();
 
  private:
   SimulatedWorld& world_;
@@ -76,6 +79,7 @@ class SimulatedCluster {
   // For each group, the number of current faults that parity does not cover. While it is 0, no stream may stall.
   std::map<GroupIndex, int> outage_counts;
   std::map<std::string, TimePoint> fault_end_times;  // Of each host's latest fault.
+  std::function<void(NodeOptions&)> configure_node;  // If set, it runs at each start of a node.
 
  private:
   void AddServer(const std::string& name, SimulatedServer::Program program);

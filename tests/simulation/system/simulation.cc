@@ -5,6 +5,7 @@
 #include "tests/simulation/system/disk_simulation.h"
 #include "tests/simulation/system/fault_injector.h"
 #include "tests/simulation/system/fencing_check.h"
+#include "tests/simulation/system/holder_check.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/misbehaving_viewer.h"
 #include "tests/simulation/system/rollback_simulation.h"
@@ -34,6 +35,7 @@ std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWo
 
 void RunPhases(SimulatedWorld& world) {
   SimulatedCluster cluster(world);
+  const HolderCheck holder_check(cluster);
   IngestWorkload library(cluster);
   std::list<ViewerWorkload> viewers = StartViewers(cluster, library);
 

@@ -273,5 +273,61 @@ TEST_F(SlotRecoveryTest, AScrubThatFallsDueWhileTheNodeIsDownRunsAfterItsStart) 
   EXPECT_TRUE(cluster->ReadFiles(0, ".layer0") == expected_files);
 }
 
+TEST_F(SlotRecoveryTest, NoReplicaIsErasedInFavorOfOneWithUnverifiedFiles) {
+  StartCluster({.group_count = 2, .spare_count = 1});
+  for (const SyntheticTitle* title : cluster->library.saved_titles()) {
+    ASSERT_TRUE(cluster->CallApi("PUT", "/v1/titles/" + title->name + "/preparation", {{"viewers", 10'000'000}}));
+  }
+  world.RunFor(20s);
+  const SimulatedFileSystem& source = cluster->servers.ListSlotHolders(1).front()->host().file_system;
+  const size_t file_count = source.ListDirectory("replicas")->size();
+  SimulatedServer& holder = cluster->GetHolder(0);
+  cluster->OverwriteLayers(0);
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  world.RunFor(30s);
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  holder.host().disk_mib_s = 0.03;
+  ASSERT_EQ(&cluster->GetHolder(0), &holder);
+
+  ASSERT_TRUE(cluster->CallApi("PUT", "/v1/groups/1/drain"));
+  const auto has_erased = [&] { return source.ListDirectory("replicas")->size() < file_count; };
+  ASSERT_TRUE(world.RunUntil(has_erased));
+  EXPECT_EQ(cluster->GetRedundancy(0), "full");
+}
+
+TEST_F(SlotRecoveryTest, AHolderWithAFullDiskAndAllOfItsDataKeepsItsSlot) {
+  StartCluster({.spare_count = 1});
+  SimulatedServer& holder = cluster->GetHolder(0);
+  holder.host().file_system.SetCapacity(0);
+  const std::string path = "/v1/titles/" + cluster->library.saved_titles().front()->name + "/preparation";
+  ASSERT_TRUE(cluster->CallApi("PUT", path, {{"viewers", 10'000'000}}));
+  cluster->library.StartIngest(std::nullopt);
+  world.RunFor(2min);
+  EXPECT_EQ(&cluster->GetHolder(0), &holder);
+}
+
+TEST_F(SlotRecoveryTest, ASnapshotFromARebuildDoesNotReinstateTheReleasedHolder) {
+  StartCluster({.spare_count = 1});
+  SimulatedServer& old_holder = cluster->GetHolder(0);
+  old_holder.Kill();
+  ASSERT_TRUE(world.RunUntil([&] { return &cluster->GetHolder(0) != &old_holder; }));
+  const MemoryDatabase snapshot = cluster->servers.database();
+  SimulatedServer& spare = cluster->GetHolder(0);
+  world.RunFor(1s);
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(60s));
+  cluster->SaveTitle();
+
+  SimulatedServer& headend = *cluster->servers.ListServers("headend").front();
+  headend.Kill();
+  cluster->servers.database() = snapshot;
+  old_holder.Start();
+  RestartHolder(0);
+  headend.Start();
+  EXPECT_FALSE(world.RunUntil([&] { return &cluster->GetHolder(0) != &spare; }, 30s));
+  ASSERT_TRUE(cluster->WaitForFullRedundancy(60s));
+  cluster->GetHolder(1).Kill();
+  cluster->library.CheckDurability();
+}
+
 }  // namespace
 }  // namespace stripecast

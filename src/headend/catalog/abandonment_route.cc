@@ -1,0 +1,194 @@
+#include "headend/catalog/abandonment_route.h"
+
+#include <absl/strings/numbers.h>
+
+#include <bit>
+#include <ranges>
+
+#include "headend/catalog/group_directory.h"
+#include "protocol/group_config.h"
+#include "protocol/rpc_tasks.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+// After a longer pause of this process, the group may have returned.
+constexpr Duration kMaxProbeAge = 2 * kProbeTimeout;
+constexpr const char* kReadableSlotsField = "readable_slots";
+
+}  // namespace
+
+AbandonmentRoute::AbandonmentRoute(const CatalogContext& context, ClusterController& controller,
+                                   RollbackDetector& detector)
+    : context_(context), controller_(controller), detector_(detector) {
+  context.headend.api.AddRoute("POST", {"/v1/groups/{group}/abandon", {kReadableSlotsField}, {kCommandParameter}},
+                               Role::kAdmin, [this](const ApiCall& call) {
+                                 controller_.commands().RunCommand(
+                                     call, [this](const ApiCall& numbered, uint64_t command) {
+                                       calls_.AddTask(AnswerAbandonment(numbered, command));
+                                     });
+                               });
+  context.headend.rpc_server.AddMethod<proto::ProbeGroupRequest>(
+      Role::kServer, [this](const auto& request, RpcResponder responder) {
+        calls_.AddTask(RespondWithResult(std::move(responder), ProbeGroup(request.group())));
+      });
+}
+
+Task<> AbandonmentRoute::AnswerAbandonment(ApiCall call, uint64_t command) {
+  const std::string text = call.GetParameter("group");
+  const Result<> result = co_await AbandonGroup(call, command);
+  result ? call.Reply({{"message", fmt::format("group {} is abandoned", text)}}) : call.Fail(ForwardError(result));
+  co_return {};
+}
+
+Task<> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
+  const std::string index_text = call.GetParameter("group");
+  const auto readable_slots = call.GetField<uint32_t>(kReadableSlotsField, 0);
+  if (!readable_slots) co_return ForwardError(readable_slots);
+  Result<> result = co_await CallAsync(&ClusterController::AwaitCurrentState, controller_);
+  if (result) result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
+  if (!result) co_return result;
+  controller_.view().RefreshView();
+  GroupIndex index = 0;
+  const bool is_number = absl::SimpleAtoi(index_text, &index);
+  const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), index);
+  const GroupView* group = context_.cluster.FindGroup(index);
+  const bool may_be_registering = context_.loop.Now() - context_.store.load_time() < kRegistrationWindow;
+  if (!is_number || (entry == nullptr && group == nullptr && !may_be_registering)) {
+    co_return MakeError(ErrorCode::kNotFound, "there is no group \"{}\"", index_text);
+  }
+  if (entry == nullptr || !entry->is_removed()) {
+    const uint64_t group_id = entry != nullptr ? entry->group_id() : group != nullptr ? group->config.group_id() : 0;
+    const CatalogStore::StateEdit abandon =
+        [this, index, group_id, command, probe_time = context_.loop.Now(),
+         epoch = context_.store.state().stamp().epoch()](CatalogStore::StateDraft& draft) -> Result<> {
+      if (context_.loop.Now() - probe_time > kMaxProbeAge) {
+        return MakeError(ErrorCode::kUnavailable, "the probe of group {} is outdated; retry", index);
+      }
+      MarkRemoved(draft.state, index, group_id, command, /*is_abandoned=*/true);
+      return context_.store.CheckEpoch(epoch);
+    };
+    result = co_await CheckGroupIsLost(index, *readable_slots);
+    if (result && may_be_registering) {
+      result = MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
+    }
+    if (result) result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, abandon);
+    if (!result) co_return result;
+  }
+  // Every node that answers stores the removal. Another lost group must not prevent this one's abandonment.
+  const auto indexes = context_.cluster.GetGroups() | std::views::keys;
+  const std::set<GroupIndex> groups(indexes.begin(), indexes.end());
+  const auto stored = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/true);
+  co_return stored ? Result<>() : ForwardError(stored);
+}
+
+Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_slots) {
+  const bool had_view = context_.cluster.FindGroup(index) != nullptr;
+  proto::ProbeGroupRequest request;
+  request.set_group(index);
+  std::vector<Task<proto::GroupProbe>> probes;
+  for (const proto::HeadendRecord& headend : context_.cluster.GetLiveHeadends()) {
+    probes.push_back(
+        CallRpc<proto::GroupProbe>(context_.headend.rpc_client, headend.rpc_address(), request, kProbeTimeout));
+  }
+  SlotMask live_slots = 0;
+  SlotMask connected_slots = 0;
+  SlotMask empty_slots = ~SlotMask{0};
+  bool is_reported_readable = false;
+  bool awaits_registration = false;
+  Result<> probed;
+  for (const Task<proto::GroupProbe>& call : probes) {
+    const auto probe = co_await call;
+    if (probe) {
+      live_slots |= probe->answering_slots();
+      connected_slots |= probe->connected_slots();
+      empty_slots &= probe->empty_slots();
+      is_reported_readable |= probe->is_reported_readable();
+      awaits_registration |= probe->awaits_registration();
+    } else {
+      empty_slots = 0;
+      probed = ForwardError(probe);
+    }
+  }
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (had_view != (group != nullptr))
+    co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
+  const int slot_count = had_view ? group->config.slots_size() : 0;
+  if (had_view && std::popcount(live_slots & ~empty_slots) + 1 >= slot_count) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
+  }
+  if (!probed) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot abandon group {}: a running head-end, which may reach its nodes, does not answer: {}",
+                        index, probed.error().message);
+  }
+  if (is_reported_readable || (readable_slots & ~live_slots) != 0) {
+    co_return MakeError(is_reported_readable ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
+                        "cannot abandon group {}: the head-ends cannot reach all of its nodes, but those run and reach "
+                        "the others; repair the network",
+                        index);
+  }
+  if (awaits_registration && live_slots == 0) {
+    co_return MakeError(ErrorCode::kUnavailable, "the nodes of group {} have only just stopped answering; retry",
+                        index);
+  }
+  if (!had_view) co_return {};
+  // A node with a failed disk sends heartbeats too, but a majority suspects it.
+  const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
+  if (std::popcount(running_slots & ~empty_slots) + 1 >= slot_count ||
+      (std::popcount(live_slots) >= GetMajority(slot_count) &&
+       std::popcount(group->suspected_slots | empty_slots) <= 1)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
+                        index, std::popcount(live_slots));
+  }
+  co_return {};
+}
+
+Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
+  const std::set<GroupIndex> groups{index};
+  auto accepting_slots = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/false);
+  if (!accepting_slots) co_return ForwardError(accepting_slots);
+  proto::GroupProbe probe;
+  probe.set_answering_slots((*accepting_slots)[index]);
+  if (const GroupView* group = context_.cluster.FindGroup(index)) {
+    for (const proto::NodeReport* report : controller_.state().GetGroupReports(group->config, context_.loop.Now())) {
+      probe.set_connected_slots(probe.connected_slots() | report->connected_slots());
+    }
+    const auto is_running = [this](const proto::FormerHolder& former) {
+      return controller_.state().FindReport(NodeId{former.node_id()}, context_.loop.Now()) != nullptr;
+    };
+    for (int slot = 0; slot < group->config.slots_size(); ++slot) {
+      const proto::SlotAssignment& assignment = group->config.slots(slot);
+      if (assignment.needs_rebuild() && HasSlot(group->unrebuilt_slots & ~group->unreachable_slots, slot) &&
+          std::ranges::none_of(assignment.former_holders(), is_running)) {
+        probe.set_empty_slots(probe.empty_slots() | GetSlotBit(slot));
+      }
+    }
+  }
+  AddIndirectEvidence(index, probe);
+  co_return probe;
+}
+
+void AbandonmentRoute::AddIndirectEvidence(GroupIndex index, proto::GroupProbe& probe) const {
+  const ClusterState& state = controller_.state();
+  const auto is_recent = [now = context_.loop.Now()](TimePoint time) { return now - time < kMaxRegistrationDelay; };
+  const auto report_time = state.readable_report_times.find(index);
+  probe.set_is_reported_readable(report_time != state.readable_report_times.end() && is_recent(report_time->second));
+  for (const NodeObservation& node : state.nodes | std::views::values) {
+    const proto::NodeReport& report = node.report;
+    if (report.is_spare() || report.group() != index || !node.direct_receive_time ||
+        !is_recent(*node.direct_receive_time)) {
+      continue;
+    }
+    probe.set_awaits_registration(probe.answering_slots() == 0 && context_.cluster.FindGroup(index) != nullptr);
+    if (context_.cluster.FindGroup(index) == nullptr && report.has_config() &&
+        std::popcount(report.connected_slots()) + 2 >= report.config().slots_size()) {
+      probe.set_is_reported_readable(true);
+    }
+  }
+}
+
+}  // namespace stripecast

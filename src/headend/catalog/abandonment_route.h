@@ -1,0 +1,29 @@
+#pragma once
+
+#include "headend/catalog/refresh.pb.h"
+#include "headend/catalog/rollback_detector.h"
+#include "headend/cluster/cluster_controller.h"
+
+namespace stripecast {
+
+// The HTTP route that removes a group whose disks are lost, unless anything shows that they are not. Not thread-safe.
+class AbandonmentRoute {
+ public:
+  AbandonmentRoute(const CatalogContext& context, ClusterController& controller, RollbackDetector& detector);
+
+ private:
+  Task<> AnswerAbandonment(ApiCall call, uint64_t command);
+  Task<> AbandonGroup(ApiCall call, uint64_t command);
+  // Fails unless two slots of the group are empty, or out of reach of every live head-end and of their peers. The
+  // holders of `readable_slots` have reported the group as readable to the client.
+  Task<> CheckGroupIsLost(GroupIndex index, SlotMask readable_slots);
+  Task<proto::GroupProbe> ProbeGroup(GroupIndex index);
+  void AddIndirectEvidence(GroupIndex index, proto::GroupProbe& probe) const;
+
+  const CatalogContext& context_;
+  ClusterController& controller_;
+  RollbackDetector& detector_;
+  TaskGroup calls_;
+};
+
+}  // namespace stripecast

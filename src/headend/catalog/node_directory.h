@@ -1,0 +1,32 @@
+#pragma once
+
+#include "headend/catalog/rollback_detector.h"
+#include "headend/cluster/cluster_controller.h"
+
+namespace stripecast {
+
+// Keeps in the catalog's stamp, and thereby on the nodes, what no group's configuration has about nodes: their
+// retirements, and the mount points of those without a slot. Not thread-safe.
+class NodeDirectory {
+ public:
+  NodeDirectory(const CatalogContext& context, ClusterController& controller, RollbackDetector& detector);
+
+  // Starts the step that is due. Call it periodically.
+  void StartStep();
+
+ private:
+  Task<> StoreRetirement(proto::NodeProperties node, uint64_t command, Completion<> done);
+  // Copies retirements from the cluster's records to the stamp, and back after a loss of etcd.
+  Task<> SyncRetiredNodes();
+  Task<> SyncMountPoints();
+  // Brings the node entries of `state` up to date with the cluster's records, and returns whether any has changed.
+  bool UpdateNodeEntries(proto::CatalogState& state) const;
+
+  const CatalogContext& context_;
+  ClusterController& controller_;
+  RollbackDetector& detector_;
+  TaskGroup step_;
+  TaskGroup retirements_;
+};
+
+}  // namespace stripecast
