@@ -1,11 +1,13 @@
 # K31: A slow disk stalls viewers in simulated runs
 
-**Found by** the simulated `slow_disk_during_seeks.json`. **Open.** It stalls 9 to 78 viewers in three seeds of 0.2.0, and 12 to 69 in four seeds after the other
-fixes to delivery.
+**Found by** the simulated `slow_disk_during_seeks.json`, which stalled 9 to 78 viewers in each of seven seeds. The real runs had passed.
 
-**Cause.** In one trace, a node whose disk was slow for 4 s lagged for 23 s, so a spare replaced it and the next fault was a second one. A probe waits for the reads of the
-previous one, and a simulated read keeps the rate of its start. A real disk speeds up its queue when it recovers, and the real runs have passed.
+**Cause.** The simulator, not the node. A simulated read kept the rate of its start, so a disk that was slow for 4 s stayed busy for 23 s. A spare replaced its node, and the
+next fault was a second one.
 
-**Tried.** Nothing. The simulated disk should follow a change of its rate before this says anything about the node.
+**Fix.** The simulated disk schedules only 200 ms of its queue ahead, and the rest follows its rate. The fault injector no longer waits for such a backlog before
+its next fault, which makes the random simulation stricter.
 
-**Test.** `scripts/simulate-scenario scenarios/faults/slow_disk_during_seeks.json` fails.
+**Cost.** None.
+
+**Test.** The scenario, unchanged, passes in the simulator with seeds 138 to 143, with at least 1.9 s of slack.

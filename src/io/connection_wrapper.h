@@ -15,6 +15,7 @@ class ConnectionWrapper : public Connection {
   void WaitWritable(Callback<> on_ready) override { inner_->WaitWritable(std::move(on_ready)); }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return inner_->GetSendStatistics(); }
   void EnableResetOnClose() override { inner_->EnableResetOnClose(); }
+  void SetMaxSendRate(double bytes_per_second) override { inner_->SetMaxSendRate(bytes_per_second); }
   void MarkAuthenticated() override { inner_->MarkAuthenticated(); }
 
  protected:

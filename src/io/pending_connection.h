@@ -22,6 +22,9 @@ class PendingConnection : public Connection {
   void EnableResetOnClose() final {
     if (connection_ && *connection_) (*connection_)->EnableResetOnClose();
   }
+  void SetMaxSendRate(double bytes_per_second) final {
+    if (connection_ && *connection_) (*connection_)->SetMaxSendRate(bytes_per_second);
+  }
   void MarkAuthenticated() final {
     if (connection_ && *connection_) (*connection_)->MarkAuthenticated();
   }

@@ -95,6 +95,14 @@ class TcpConnection final : public Connection {
   }
   void MarkAuthenticated() override { socket_->EndAnonymity(); }
 
+  void SetMaxSendRate(double bytes_per_second) override {
+    const uint64_t rate = bytes_per_second > 0 ? static_cast<uint64_t>(bytes_per_second) : UINT64_MAX;
+    setsockopt(socket_->descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+    // Ten seconds after its last start, BBR all but stops for two round trips to measure the path.
+    if (bytes_per_second > 0 && SetCongestionControl(socket_->descriptor(), "cubic"))
+      TuneRemotePath(socket_->descriptor());
+  }
+
   void EnableResetOnClose() override {
     const linger option{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_->descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);

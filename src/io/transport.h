@@ -51,6 +51,8 @@ class Connection {
   [[nodiscard]] virtual SendStatistics GetSendStatistics() const = 0;
   // Makes destruction reset the connection, so that bytes that are still unacknowledged cannot arrive seconds later.
   virtual void EnableResetOnClose() = 0;
+  // Limits the rate at which the connection sends, retransmissions included; 0 removes the limit. Costs a system call.
+  virtual void SetMaxSendRate(double bytes_per_second) = 0;
   // Call when an accepted connection's peer has shown a valid credential. Until then, the transport may end the
   // connection in favor of newer ones.
   virtual void MarkAuthenticated() {}

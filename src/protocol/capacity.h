@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/time.h"
+
 namespace stripecast {
 
 // What admission and the nodes' schedulers agree on.
@@ -16,5 +18,10 @@ constexpr double GetLinkGoodput(double link_mbit) {
 // The share of each survivor's link and disk that a rebuild gets ahead of viewers' traffic that is not yet urgent.
 // Admission reserves it where a spare exists or a rebuild runs.
 constexpr double kRebuildShare = 0.09;
+
+// Starts at one position of a title may fill a group in this time.
+constexpr Duration kCrowdFillTime = 120s;
+// See proto::StartDelay.
+constexpr Duration kMaxStartDelay = kCrowdFillTime;
 
 }  // namespace stripecast

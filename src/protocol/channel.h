@@ -66,6 +66,9 @@ class Channel {
   void MarkAuthenticated() {
     if (connection_) connection_->MarkAuthenticated();
   }
+  void SetMaxSendRate(double bytes_per_second) {
+    if (connection_) connection_->SetMaxSendRate(bytes_per_second);
+  }
   [[nodiscard]] SendStatistics GetSendStatistics() const {
     SendStatistics statistics = connection_ ? connection_->GetSendStatistics() : SendStatistics();
     statistics.unsent_bytes += queued_byte_count_;

@@ -5,6 +5,8 @@
 namespace stripecast {
 
 constexpr Duration kPauseDuration = 10s;
+// As long as the checker allows for a seek.
+constexpr Duration kMaxUnpauseWait = 10s;
 constexpr Duration kMinRetryDelay = 250ms;
 
 LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
@@ -91,9 +93,12 @@ void LoadViewer::RunNextAction() {
     case State::kPlaying:
       return RunRandomAction();
     case State::kPaused:
-      history_.RecordEvent(session_name_, "unpause");
-      ScheduleRandomAction();
+      state_ = State::kUnpausing;
+      action_timer_->StartAfter(kMaxUnpauseWait);
       return viewer_->Unpause();
+    case State::kUnpausing:
+      viewer_->Close();
+      return OnError({ErrorCode::kTimeout, fmt::format("an unpause has waited for {} s", ToSeconds(kMaxUnpauseWait))});
   }
 }
 
@@ -150,6 +155,11 @@ void LoadViewer::OnUnitPlaying(const ReceivedUnit& unit) {
   history_.RecordEvent(session_name_, "play {}", unit.index);
   playing_unit_ = unit.index;
   if (state_ == State::kStarting) ScheduleRandomAction();
+}
+
+void LoadViewer::OnUnpaused() {
+  history_.RecordEvent(session_name_, "unpause");
+  ScheduleRandomAction();
 }
 
 void LoadViewer::OnStall(UnitIndex unit) { history_.RecordEvent(session_name_, "stall {}", unit); }

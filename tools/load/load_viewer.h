@@ -26,7 +26,7 @@ class LoadViewer final : private ViewerObserver {
 
  private:
   // kStarting lasts from an admission or a seek to its first frame.
-  enum class State : uint8_t { kRequesting, kResuming, kStarting, kPlaying, kPaused };
+  enum class State : uint8_t { kRequesting, kResuming, kStarting, kPlaying, kPaused, kUnpausing };
 
   void BeginSession(TimePoint request_time);
   void EndSession(Duration delay);
@@ -42,6 +42,7 @@ class LoadViewer final : private ViewerObserver {
 
   void OnUnitReceived(const ReceivedUnit& unit) override;
   void OnUnitPlaying(const ReceivedUnit& unit) override;
+  void OnUnpaused() override;
   void OnStall(UnitIndex unit) override;
   void OnSlotExcluded(SlotIndex slot, std::string_view reason) override;
   void OnSlotReturned(SlotIndex slot) override;

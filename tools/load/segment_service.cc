@@ -39,7 +39,10 @@ class SegmentViewer final : public Viewer {
     unit_end_timer_->Cancel();
   }
 
-  void Unpause() override { unit_end_timer_->StartAt(unit_end_time_ = loop_.Now() + paused_remainder_); }
+  void Unpause() override {
+    unit_end_timer_->StartAt(unit_end_time_ = loop_.Now() + paused_remainder_);
+    observer_.OnUnpaused();
+  }
 
   void Close() override {
     downloads_.clear();

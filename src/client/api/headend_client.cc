@@ -47,6 +47,8 @@ class HeadendClientImpl final : public HeadendClient {
     SendAttempt(id);
   }
 
+  [[nodiscard]] TimePoint GetMonotonicTime() const override { return loop_.Now(); }
+
   proto::RequestId GenerateRequestId() override {
     if (last_request_id_.client_id() == 0) last_request_id_.set_client_id(loop_.GenerateRandom());
     last_request_id_.set_sequence(last_request_id_.sequence() + 1);

@@ -40,6 +40,8 @@ class HeadendClient {
   // Returns an id for the body of a request that is not idempotent without one.
   virtual proto::RequestId GenerateRequestId() = 0;
 
+  [[nodiscard]] virtual TimePoint GetMonotonicTime() const = 0;
+
   // Applies to later attempts, for key rotation.
   virtual void SetToken(std::string token) = 0;
 };

@@ -84,7 +84,11 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
-  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), std::move(done));
+  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message),
+               [&client = client_, done = std::move(done)](AdmissionResult result) mutable {
+                 if (result) result->admission_time = client.GetMonotonicTime();
+                 done(std::move(result));
+               });
 }
 
 void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {

@@ -35,7 +35,7 @@ void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
   Duration receive_time = now - start.time;
   // Each connection has its own slow start, which says nothing about the downlink. It leaves that idle for others.
   const size_t late_count = start.middle ? CountPayloadBytes() - start.middle->second : 0;
-  if (links_.handshake_time() > kLongHandshakeTime &&
+  if (IsLongPath() && start.is_connection_new &&
       static_cast<double>(late_count) > kMinLateShare * static_cast<double>(byte_count)) {
     const double late_share = static_cast<double>(late_count) / static_cast<double>(byte_count);
     receive_time = std::min(receive_time, FromSeconds(ToSeconds(now - start.middle->first) / late_share));
@@ -77,7 +77,9 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
     // The slowest sufficient downlink carries a unit in real time.
     const double cautious_s = std::max(measured_s, real_time_s);
     unit.transfer_time = FromSeconds(downlink_.CanPredict(length) ? measured_s : cautious_s);
-    unit.max_transfer_time = downlink_.is_conclusive() ? unit.transfer_time : FromSeconds(cautious_s);
+    // A shaper's burst can have any length, and once the clock runs, an overestimate would cause a stall.
+    const bool is_trusted = downlink_.is_conclusive() && state_.schedule().state() == proto::Schedule::STARTING;
+    unit.max_transfer_time = is_trusted ? unit.transfer_time : FromSeconds(cautious_s);
   }
   return units;
 }
@@ -86,23 +88,23 @@ Duration ArrivalPredictor::GetPathTime() const {
   return links_.handshake_time() + FromSeconds(max_unit_length_ / std::max(GetDownlinkRate(), 1.0));
 }
 
+bool ArrivalPredictor::IsLongPath() const { return links_.handshake_time() > kLongHandshakeTime; }
+
 bool ArrivalPredictor::IsInSlowStart(SlotIndex sender, TimePoint now) const {
   const TransferStart& start = transfer_starts_[sender];
-  return links_.handshake_time() > kLongHandshakeTime && start.is_connection_new &&
+  return IsLongPath() && start.is_connection_new &&
          now - start.time < std::min(kSlowStartHandshakeCount * links_.handshake_time(), kMaxSlowStartTime);
 }
 
 Duration ArrivalPredictor::GetSlowStartLoss() const {
-  const Duration handshake_time = links_.handshake_time();
-  return handshake_time > kLongHandshakeTime
-             ? std::min(kSlowStartHandshakeCount * handshake_time, kMaxSlowStartTime) * 2 / 3
-             : 0s;
+  return IsLongPath() ? std::min(kSlowStartHandshakeCount * links_.handshake_time(), kMaxSlowStartTime) * 2 / 3 : 0s;
 }
 
 Duration ArrivalPredictor::GetRampUpTime(UnitIndex unit) const {
   if (GetSlowStartLoss() == 0s || unit >= state_.timeline().unit_count()) return 0s;
   const size_t byte_count = links_.GetActivity(state_.planner().PlanUnit(unit).sender).connection_byte_count;
-  return GetSlowStartLoss() / (byte_count < state_.GetUnitLength(unit) / 2 ? 1 : 4);
+  // The last round trips of a slow start carry too much to share a queue with another unit.
+  return byte_count < state_.GetUnitLength(unit) / 2 ? GetSlowStartLoss() * 3 / 4 : 0s;
 }
 
 Duration ArrivalPredictor::GetProbeTimeout() const {

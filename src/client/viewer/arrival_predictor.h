@@ -19,6 +19,7 @@ class ArrivalPredictor {
                    Duration silence_timeout)
       : state_(state), assembler_(assembler), links_(links), silence_timeout_(silence_timeout) {}
 
+  void HandleSeek() { downlink_.HandleSeek(); }
   void BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now);
   // Call after each slice, which has ended at `end_offset` of its unit.
   void RecordSlice(SlotIndex sender, size_t end_offset, TimePoint now);
@@ -31,11 +32,13 @@ class ArrivalPredictor {
   [[nodiscard]] double GetDownlinkRate() const { return downlink_.bytes_per_second(); }
   // Returns the time of a handshake plus the transfer of the longest unit so far.
   [[nodiscard]] Duration GetPathTime() const;
+  // Returns whether slow starts and the repair of losses take a large part of a unit's time.
+  [[nodiscard]] bool IsLongPath() const;
   // Returns whether the transfer of `sender` is still limited by the slow start of a new connection on a long path.
   [[nodiscard]] bool IsInSlowStart(SlotIndex sender, TimePoint now) const;
   // Returns the time that a slow start on a long path leaves the downlink idle; zero on a short path.
   [[nodiscard]] Duration GetSlowStartLoss() const;
-  // The same for the transfer of `unit`, or only a round trip if its sender's connection has carried a unit.
+  // Returns for how long the transfer of `unit` may overlap with the previous one, because it is still in a slow start.
   [[nodiscard]] Duration GetRampUpTime(UnitIndex unit) const;
   // Returns the time in which a healthy node answers a probe.
   [[nodiscard]] Duration GetProbeTimeout() const;

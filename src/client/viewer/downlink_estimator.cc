@@ -12,6 +12,8 @@ constexpr double kBurstLength = 16384;
 constexpr double kConclusiveLength = 750e3;
 // A sample predicts transfers up to this multiple of its length.
 constexpr double kMaxExtrapolation = 2;
+// A slower sample shows that the estimate may come from bursts.
+constexpr double kMaxBurstRateShare = 0.5;
 
 bool IsSufficient(double measured_length, double length) {
   return measured_length >= std::min(kConclusiveLength, length / kMaxExtrapolation);
@@ -23,6 +25,7 @@ void DownlinkEstimator::AddSample(size_t byte_count, Duration receive_time, Dura
   const auto length = static_cast<double>(byte_count);
   const bool was_conclusive = is_conclusive_;
   is_conclusive_ = was_conclusive || ++transfer_count_ >= samples_.size() || length >= kConclusiveLength;
+  ++transfers_since_seek_;
   double seconds = ToSeconds(std::max({response_time, receive_time, 1us}));
   if (length < 2 * kBurstLength) {
     if (sample_count_ > 0) return;
@@ -31,8 +34,9 @@ void DownlinkEstimator::AddSample(size_t byte_count, Duration receive_time, Dura
     return;
   }
   seconds = std::min(seconds, ToSeconds(std::max(receive_time, 1us)) * length / (length - kBurstLength));
-  // The first transfer finds a shaper's bucket full.
-  if (transfer_count_ == 2 && !was_conclusive) sample_count_ = 0;
+  // The first transfer of a start or seek finds a shaper's bucket full, and so may each one before it.
+  if (transfers_since_seek_ == 2 && (!was_conclusive || length / seconds < kMaxBurstRateShare * bytes_per_second_))
+    sample_count_ = 0;
   samples_[sample_count_++ % samples_.size()] = {length, seconds};
   const auto samples = std::span(samples_).first(std::min(sample_count_, samples_.size()));
   const Sample& slowest =

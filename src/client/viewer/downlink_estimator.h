@@ -13,6 +13,8 @@ class DownlinkEstimator {
   // `byte_count` bytes arrived, from all senders together, during a transfer. `receive_time` counts from its first
   // bytes, and `response_time` from when it was due.
   void AddSample(size_t byte_count, Duration receive_time, Duration response_time);
+  // The next transfers follow each other without a pause, in which a shaper's bucket would refill.
+  void HandleSeek() { transfers_since_seek_ = 0; }
   // Zero before the first sample.
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   // Returns whether the samples are long enough to predict a transfer of `length` bytes. A shaper passes a burst of
@@ -30,6 +32,7 @@ class DownlinkEstimator {
   std::array<Sample, 3> samples_;
   size_t sample_count_ = 0;
   size_t transfer_count_ = 0;  // Includes those too short for a sample.
+  size_t transfers_since_seek_ = 0;
   bool is_conclusive_ = false;
   double bytes_per_second_ = 0;
   double measured_byte_count_ = 0;  // The basis of bytes_per_second_.

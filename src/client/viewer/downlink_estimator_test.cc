@@ -14,11 +14,21 @@ TEST(DownlinkEstimatorTest, IgnoresTheWaitForTheFirstBytes) {
 TEST(DownlinkEstimatorTest, IgnoresOneSlowSenderButFollowsASlowerDownlink) {
   DownlinkEstimator estimator;
   estimator.AddSample(1'000'000, 1s, 1s);
+  estimator.AddSample(1'000'000, 1s, 1s);
   estimator.AddSample(1'000'000, 4s, 4s);
   EXPECT_EQ(estimator.bytes_per_second(), 1e6);
   estimator.AddSample(1'000'000, 4s, 4s);
   estimator.AddSample(1'000'000, 4s, 4s);
   EXPECT_EQ(estimator.bytes_per_second(), 2.5e5);
+}
+
+TEST(DownlinkEstimatorTest, TheSecondTransferOfASeekReplacesSamplesFromBursts) {
+  DownlinkEstimator estimator;
+  for (int index = 0; index < 5; ++index) estimator.AddSample(1'000'000, 10ms, 10ms);
+  estimator.HandleSeek();
+  estimator.AddSample(1'000'000, 10ms, 10ms);
+  estimator.AddSample(1'000'000, 2s, 2s);
+  EXPECT_EQ(estimator.bytes_per_second(), 5e5);
 }
 
 TEST(DownlinkEstimatorTest, ATransferThatArrivesInOneBurstIsOnlyALowerBound) {

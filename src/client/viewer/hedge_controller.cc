@@ -11,6 +11,7 @@ constexpr Duration kMaxSilence = 750ms;
 }  // namespace
 
 void HedgeController::StartTimer() {
+  requester_.WatchNextRelease();
   if (round_) return timer_.StartAt(round_->end_time);
   TimePoint probe_time = TimePoint::max();
   for (const ExpectedUnit& unit : ListExpectedUnits()) probe_time = std::min(probe_time, unit.probe_time);
@@ -47,7 +48,10 @@ std::vector<HedgeController::ExpectedUnit> HedgeController::ListExpectedUnits() 
           std::max(due_time, session_.links.GetActivity(sender).last_receive_time) + kMaxSilence;
       probe_time = std::max(probe_time, std::min(now + unit.time_to_release + interruption, expiry_time));
     }
-    units.push_back({unit.index, unit.missing_length, PredictCompletion(missing_units, i), due_time, probe_time});
+    const bool is_in_first_buffer =
+        state.timeline().GetReleaseTime(unit.index) <= state.timeline().GetStartTime(state.seek_target());
+    units.push_back({unit.index, unit.missing_length, PredictCompletion(missing_units, i),
+                     is_in_first_buffer ? unit.max_transfer_time : 0s, due_time, probe_time});
   }
   return units;
 }
@@ -115,6 +119,7 @@ TransferEvidence HedgeController::CollectEvidence(const Round& round, const Expe
   const LinkActivity activity = session_.links.GetActivity(sender);
   TransferEvidence evidence{.time_to_deadline = session_.state.GetDeadline(unit.index) - now,
                             .downlink_time = unit.downlink_time,
+                            .max_downlink_time = unit.max_downlink_time,
                             .has_answered = activity.has_answered,
                             .is_group_late = activity.is_group_late};
   if (HasSkippedUnit(sender, unit.index)) return evidence;

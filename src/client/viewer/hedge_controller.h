@@ -28,8 +28,9 @@ class HedgeController {
     UnitIndex index = 0;
     size_t missing_length = 0;
     Duration downlink_time{};
-    TimePoint due_time;    // When its sender should start.
-    TimePoint probe_time;  // From when it is at risk, if nothing more arrives.
+    Duration max_downlink_time{};  // See TransferEvidence.
+    TimePoint due_time;            // When its sender should start.
+    TimePoint probe_time;          // From when it is at risk, if nothing more arrives.
   };
 
   struct Round {

@@ -17,6 +17,9 @@ constexpr double kDownlinkTolerance = 1.5;
 SenderState ClassifySender(const TransferEvidence& evidence) {
   const Duration hedge_time = kChainTime + FromSeconds(kDownlinkTolerance * ToSeconds(evidence.downlink_time));
   if (evidence.sender_time <= std::max(evidence.time_to_deadline - kMinSlack, hedge_time)) return SenderState::kOnTime;
+  // On such a downlink, the bytes that arrive twice would make the unit late.
+  if (evidence.sender_time <= std::min(evidence.max_downlink_time, evidence.time_to_deadline - kChainTime))
+    return SenderState::kOnTime;
   return evidence.has_answered ? SenderState::kLate : SenderState::kUnresponsive;
 }
 

@@ -14,6 +14,9 @@ struct TransferEvidence {
   Duration time_to_deadline{};
   Duration downlink_time{};                // Until the unit is complete, if only the downlink limits it.
   Duration sender_time = Duration::max();  // The same at the sender's measured rate; max() if it sent nothing.
+  // For the first units of a start or seek, whose measured downlink may be a shaper's burst: the time that the rest
+  // takes on the slowest sufficient downlink.
+  Duration max_downlink_time{};
   bool has_answered = false;
   bool is_group_late = false;  // See proto::DeliveryNotice.
 };

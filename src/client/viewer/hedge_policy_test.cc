@@ -43,5 +43,12 @@ TEST(HedgePolicyTest, KeepsBothSendersUntilOneDelivers) {
   EXPECT_EQ(DecideHedgeOutcome(kFast, kSilent), HedgeOutcome::kOriginalWins);
 }
 
+TEST(HedgePolicyTest, AFirstUnitAtTheRateOfASufficientDownlinkIsOnTimeIfItMeetsItsDeadline) {
+  TransferEvidence evidence{.time_to_deadline = 1500ms, .sender_time = 1100ms, .max_downlink_time = 1400ms};
+  EXPECT_EQ(ClassifySender(evidence), SenderState::kOnTime);
+  evidence.sender_time = 1300ms;
+  EXPECT_NE(ClassifySender(evidence), SenderState::kOnTime);
+}
+
 }  // namespace
 }  // namespace stripecast

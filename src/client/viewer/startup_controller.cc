@@ -15,12 +15,14 @@ StartupController::StartupController(const SessionContext& session, Callback<> o
 
 void StartupController::HandleSeek() {
   is_waiting_ = true;
+  start_delay_.Reset();
   seek_time_ = session_.loop.Now();
   OpenLinks();
 }
 
 void StartupController::HandlePlaybackChange() {
   const proto::Schedule::State state = session_.state.schedule().state();
+  start_delay_.Reset();
   is_waiting_ = state == proto::Schedule::STALLED || (is_waiting_ && state == proto::Schedule::PAUSED);
   const std::optional<Duration> delay = RequestUnits(kMaxUnitCount + 1);
   if (is_waiting_ || delay) timer_->StartAfter(is_waiting_ ? Duration::zero() : *delay);
@@ -41,8 +43,17 @@ void StartupController::Update() {
   // The deficit of a unit that would share the downlink falls twice as fast as time passes.
   if (decision.deficit > Duration::zero()) delay = std::min(delay.value_or(Duration::max()), decision.deficit / 2);
   if (delay) timer_->StartAfter(std::max(*delay, kMinPredictionInterval));
-  if (decision.deficit == Duration::zero() && std::exchange(is_waiting_, false)) session_.observer.OnReadyToPlay();
+  // Stalled streams need no start delay, because a node sends them their missing unit one after another.
+  if (!is_waiting_ || decision.deficit > Duration::zero() || (is_starting && !start_delay_.RequestStart())) return;
+  is_waiting_ = false;
+  session_.observer.OnReadyToPlay();
 }
+
+bool StartupController::RequestUnpause() {
+  return session_.state.schedule().state() != proto::Schedule::PAUSED || start_delay_.RequestStart();
+}
+
+void StartupController::OnStartDue() { is_waiting_ ? Update() : session_.observer.OnReadyToPlay(); }
 
 bool StartupController::RequestNextUnit() {
   const proto::Schedule& schedule = session_.state.schedule();

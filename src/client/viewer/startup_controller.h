@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/viewer/session_context.h"
+#include "client/viewer/start_delay_controller.h"
 #include "client/viewer/startup_policy.h"
 
 namespace stripecast {
@@ -18,14 +18,18 @@ class StartupController {
   void HandleSeek();
   void HandlePlaybackChange();
   void HandleFirstSlice(const proto::UnitSlice& slice);
-  // Call after a unit has arrived. Only this method and the timer notify the observer.
+  // Call after a unit has arrived. Only this method, the timers and the end of a start delay notify the observer.
   void Update();
 
-  // See StreamSession::ExtendStartup and GetFailoverBudget.
+  // See StreamSession::RequestUnpause, ExtendStartup and GetFailoverBudget.
+  bool RequestUnpause();
   bool RequestNextUnit();
   [[nodiscard]] Duration ComputeFailoverBudget() const;
 
+  [[nodiscard]] StartDelayController& start_delay() { return start_delay_; }
+
  private:
+  void OnStartDue();
   [[nodiscard]] Duration GetBufferedDuration() const;
   [[nodiscard]] StartupDecision MakeDecision() const;
   // Requests the units before `end_unit` whose turn has come. Returns the time until that of the next one, if any.
@@ -39,6 +43,7 @@ class StartupController {
   std::optional<TimePoint> seek_time_;  // Until the first byte arrives.
   Duration first_byte_delay_{};
   Duration sender_backlog_{};
+  StartDelayController start_delay_{session_, [this] { OnStartDue(); }};
   std::unique_ptr<Timer> timer_;
 };
 

@@ -30,7 +30,8 @@ class StreamObserver {
   virtual void OnOpened() {}
   // Units come once each and in order, from the pre-roll of the latest seek.
   virtual void OnUnitReceived(const ReceivedUnit& /*unit*/) {}
-  // After a Seek or a stall: if playback started now, each following unit would survive one failover.
+  // After a Seek or a stall: if playback started now, each following unit would survive one failover. It also ends the
+  // wait of RequestUnpause.
   virtual void OnReadyToPlay() {}
   // A quorum has the position of the latest durable SetPosition on disk.
   virtual void OnPositionDurable() {}
@@ -82,6 +83,9 @@ class StreamSession {
   // Returns the time that the unit after those received needs in order to arrive despite a failover.
   [[nodiscard]] virtual Duration GetFailoverBudget() const = 0;
 
+  // Call while paused. Returns whether playback may continue now. Otherwise the group is spacing the viewers of this
+  // title, and OnReadyToPlay follows unless Seek or SetPlayback comes first.
+  virtual bool RequestUnpause() = 0;
   // States that the playhead is at `playhead` now. It advances in real time while `state` is kPlaying.
   virtual void SetPlayback(Duration playhead, PlaybackState state) = 0;
   // Until the next Seek, also fetches the units before `end_unit` on spare capacity. It needs an adaptive ticket.

@@ -34,6 +34,7 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
       links_(runtime, *this),
       reporter_(loop_, state_, assembler_, links_),
       predictor_(state_, assembler_, links_, options.silence_timeout) {
+  startup_.start_delay().HandleFirstGrant(grant);
   ApplyGrant(grant);
 }
 
@@ -43,6 +44,7 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   assembler_.Restart(state_.schedule().first_unit());
   reporter_.QueueForAll();
   requester_.Reset();
+  predictor_.HandleSeek();
   startup_.HandleSeek();
   hedging_.Restart();
 }
@@ -119,6 +121,10 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
     requester_.HandleFailure(slot, message.unit_failure());
   } else if (message.notice().deferral_ms() > 0) {
     requester_.Defer(message.notice().deferral_ms() * 1ms);
+  } else if (message.needs_start_request()) {
+    startup_.start_delay().EnableRequests();
+  } else if (message.has_start_delay()) {
+    startup_.start_delay().HandleAnswer(message.start_delay());
   } else if (message.has_durable_position_generation()) {
     if (state_.AcknowledgePosition(slot, message.durable_position_generation())) observer_.OnPositionDurable();
   } else if (message.has_available_mirror_level() &&

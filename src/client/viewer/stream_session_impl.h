@@ -17,6 +17,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   [[nodiscard]] Duration GetFailoverBudget() const override { return startup_.ComputeFailoverBudget(); }
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
   bool ExtendStartup() override;
+  bool RequestUnpause() override { return startup_.RequestUnpause(); }
   void SetPlayback(Duration playhead, PlaybackState state) override;
   void Prefetch(UnitIndex end_unit) override;
   void ClaimPosition(uint32_t term) override { state_.ClaimPosition(term); }

@@ -30,6 +30,11 @@ class StreamState {
   // Releases one more unit. Returns false if a start has none that fits in the buffer.
   bool ExtendStartup(TimePoint now);
   void SetPlayback(Duration playhead, proto::Schedule::State state, TimePoint now);
+  // See proto::Schedule::start_request_slots. `start_time` is the end of the granted delay, if any.
+  void SetStartRequest(SlotMask slots, TimePoint start_time) {
+    schedule_.set_start_request_slots(slots);
+    start_time_ = start_time;
+  }
   // See proto::Schedule::postponed_unit.
   void PostponeRelease(UnitIndex first_unit, Duration playhead);
   void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
@@ -84,6 +89,7 @@ class StreamState {
   std::map<UnitIndex, uint32_t> unit_lengths_;
   TimePoint playhead_time_;         // When the playhead was at schedule_.playhead_us().
   TimePoint startup_request_time_;  // When startup_end_unit last changed.
+  TimePoint start_time_ = TimePoint::min();
   UnitIndex seek_target_ = 0;
   uint64_t last_epoch_ = 0;
   proto::ViewerPosition position_;

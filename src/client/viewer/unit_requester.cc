@@ -1,11 +1,22 @@
 #include "client/viewer/unit_requester.h"
 
 namespace stripecast {
+namespace {
+
+// A postponement needs only this lead, because the node's copy of the playhead has had the same delay on its way.
+constexpr Duration kReleaseCheckLead = 100ms;
+
+}  // namespace
 
 UnitRequester::UnitRequester(const SessionContext& session, Callback<> on_redirect)
     : session_(session),
       on_redirect_(std::move(on_redirect)),
-      retry_timer_(session.loop.CreateTimer([this] { SendRetries(); })) {}
+      retry_timer_(session.loop.CreateTimer([this] { SendRetries(); })),
+      release_timer_(session.loop.CreateTimer([this] {
+        if (session_.links.is_closed()) return;
+        PostponeNextRelease();
+        WatchNextRelease();
+      })) {}
 
 UnitPlan UnitRequester::PlanSuffix(UnitIndex unit, bool is_reconstructed) const {
   return session_.state.PlanNewRequest(unit, is_reconstructed, session_.assembler.GetReceivedLength(unit));
@@ -52,6 +63,14 @@ void UnitRequester::PostponeNextRelease() {
   if (delay < next->time_to_release + kMinPredictionInterval) return;
   session_.state.PostponeRelease(next->index, session_.state.GetPlayhead(now) + delay);
   session_.reporter.QueueForSlot(session_.state.planner().PlanUnit(next->index).sender);
+}
+
+void UnitRequester::WatchNextRelease() {
+  if (!session_.predictor.IsLongPath() || session_.state.schedule().state() != proto::Schedule::PLAYING) return;
+  for (const MissingUnit& unit : session_.predictor.ListMissingUnits(session_.loop.Now())) {
+    if (unit.time_to_release > kReleaseCheckLead)
+      return release_timer_->StartAfter(unit.time_to_release - kReleaseCheckLead);
+  }
 }
 
 void UnitRequester::ExcludeSlot(SlotIndex slot) {

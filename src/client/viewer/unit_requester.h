@@ -23,6 +23,9 @@ class UnitRequester {
   void AbortSlowTransfer(UnitIndex unit, SlotIndex sender);
   // Postpones the next release if it would share the downlink with the units that are under way.
   void PostponeNextRelease();
+  // On a long path, does that shortly before each release: two units would overflow the path's queue, and the loss
+  // would delay the earlier one. Call after the schedule or the missing units have changed.
+  void WatchNextRelease();
   // Call before a seek.
   void AbortSlowTransfers();
   // Excludes `slot`. The transfers that this ends continue from their other source.
@@ -56,6 +59,7 @@ class UnitRequester {
   std::map<UnitIndex, Retry> retries_;
   TimePoint deferral_end_time_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> release_timer_;
   Lifetime lifetime_;
 };
 

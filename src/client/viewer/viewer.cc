@@ -26,9 +26,12 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     playhead_ = media_time;
     is_position_durable_ = false;
     if (phase_ != Phase::kOpening) BeginStartup();
+    if (is_unpausing_) FinishUnpause();
   }
 
   void Pause() override {
+    if (std::exchange(is_unpausing_, false) && phase_ != Phase::kClosed)
+      return session_->SetPlayback(playhead_, PlaybackState::kPaused);
     if (std::exchange(is_paused_, true) || (phase_ != Phase::kInUnit && phase_ != Phase::kBetweenUnits)) return;
     if (phase_ == Phase::kInUnit) {
       playhead_ = std::min(playhead_ + (loop_.Now() - playhead_time_), GetTimeline().GetStartTime(next_unit_));
@@ -38,9 +41,10 @@ class ViewerImpl final : public Viewer, private StreamObserver {
   }
 
   void Unpause() override {
-    if (!std::exchange(is_paused_, false)) return;
-    if (phase_ == Phase::kInUnit) StartClock();
-    if (phase_ == Phase::kBetweenUnits) ContinueBetweenUnits();
+    if (!is_paused_ || is_unpausing_ || phase_ == Phase::kClosed) return;
+    const bool starts_clock = phase_ == Phase::kInUnit || (phase_ == Phase::kBetweenUnits && is_ready_);
+    is_unpausing_ = starts_clock && !session_->RequestUnpause();
+    if (!is_unpausing_) FinishUnpause();
   }
 
   void Close() override {
@@ -72,6 +76,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
 
   void OnReadyToPlay() override {
     is_ready_ = true;
+    if (is_unpausing_) return FinishUnpause();
     if (phase_ == Phase::kBetweenUnits) ContinueBetweenUnits();
     if (phase_ == Phase::kStarting) TryFinishStartup();
   }
@@ -104,6 +109,13 @@ class ViewerImpl final : public Viewer, private StreamObserver {
     playhead_ = GetTimeline().GetStartTime(next_unit_);
     session_->Seek(next_unit_, /*needs_pre_roll=*/true);
     session_->SetPosition(next_unit_, !is_position_durable_);
+  }
+
+  void FinishUnpause() {
+    is_paused_ = is_unpausing_ = false;
+    if (phase_ == Phase::kInUnit) StartClock();
+    if (phase_ == Phase::kBetweenUnits) ContinueBetweenUnits();
+    observer_.OnUnpaused();
   }
 
   void TryFinishStartup() {
@@ -167,6 +179,7 @@ class ViewerImpl final : public Viewer, private StreamObserver {
   bool retains_data_;
   Phase phase_ = Phase::kOpening;
   bool is_paused_ = false;
+  bool is_unpausing_ = false;        // Still paused; see StreamSession::RequestUnpause.
   bool is_ready_ = false;            // See OnReadyToPlay.
   bool is_position_durable_ = true;  // A head-end stores the first position before it issues a grant.
   Duration playhead_;                // While a unit plays, its value at playhead_time_.

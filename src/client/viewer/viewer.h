@@ -16,6 +16,8 @@ class ViewerObserver : public StreamObserver {
   virtual void OnUnitPlaying(const ReceivedUnit& unit) = 0;
   // The buffer ran empty at the deadline of `unit`. Playback continues with that unit when it arrives.
   virtual void OnStall(UnitIndex /*unit*/) {}
+  // A pause has ended: within Unpause, or later if the group is spacing the viewers of this title.
+  virtual void OnUnpaused() {}
   // The last unit has played to its end, and the stream is closed.
   virtual void OnEnded() = 0;
 };
@@ -41,6 +43,7 @@ class Viewer {
   // Continues with the unit that contains `media_time`. A paused viewer stays paused.
   virtual void Seek(Duration media_time) = 0;
   virtual void Pause() = 0;
+  // Playback continues with OnUnpaused.
   virtual void Unpause() = 0;
   // Ends the reservation and keeps the position. No event follows, and the viewer may be destroyed at once.
   virtual void Close() = 0;

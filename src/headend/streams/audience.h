@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "headend/streams/capacity_model.h"
+#include "protocol/capacity.h"
 
 namespace stripecast {
 
@@ -29,7 +30,7 @@ struct Cohort {
 class Audience {
  public:
   // A crowd may fill a group in this time. Titles that are no longer are not paced.
-  static constexpr Duration kFillTime = 120s;
+  static constexpr Duration kFillTime = kCrowdFillTime;
 
   // `sign` is 1 to add a stream and -1 to remove it.
   void AddStream(const CohortKey& key, double bits_per_second, int sign);

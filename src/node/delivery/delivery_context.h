@@ -6,6 +6,7 @@
 #include "node/delivery/load_monitor.h"
 #include "node/delivery/reconstruction_cache.h"
 #include "node/delivery/session_budgets.h"
+#include "node/delivery/start_pacer.h"
 #include "node/delivery/stream_budgets.h"
 #include "node/position/position_service.h"
 #include "node/reconstruction/data_path.h"
@@ -26,6 +27,7 @@ struct DeliveryContext {
   StreamBudgets& reservations;
   SessionBudgets& session_budgets;
   ReconstructionCache& reconstructions;
+  StartPacer& start_pacer;
 };
 
 }  // namespace stripecast

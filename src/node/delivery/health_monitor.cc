@@ -52,6 +52,9 @@ void HealthMonitor::Update(const proto::NodeLoad& load) {
   if (!is_lagging) return spdlog::info("this node no longer lags");
   if (has_disk_fault_) return spdlog::warn("this node lags: most of its reads fail");
   if (now < partition_end_time_) return spdlog::warn("this node lags: it reaches no viewer");
+  if (detector_.has_frequent_pauses())
+    return spdlog::warn("this node lags: its process is paused for {:.0f}% of the time", 100 * load.pause_share());
+  if (detector_.has_failed_probes()) return spdlog::warn("this node lags: it has failed two throughput probes");
   spdlog::warn("this node lags: it has a backlog of {:.1f} s at {:.0f}% of its configured rate", load.backlog_s(),
                100 * load.capacity_share());
 }

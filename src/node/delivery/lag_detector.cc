@@ -13,7 +13,10 @@ constexpr double kMaxCapacityShare = 0.75;
 constexpr double kMaxPeerBacklogRatio = 0.25;
 // Lets the abandoned transfers drain and the viewers reconnect.
 constexpr Duration kProbeDelay = 1s;
-constexpr int kMaxFailedProbeCount = 2;
+// Frequent pauses begin above the first share and end below the second.
+constexpr double kMaxPauseShare = 0.25;
+constexpr double kRecoveredPauseShare = 0.15;
+constexpr double kMaxPeerPauseRatio = 0.25;
 
 }  // namespace
 
@@ -24,8 +27,15 @@ void LagDetector::RecordProbe(bool has_passed) {
 }
 
 void LagDetector::Update(const Conditions& conditions, TimePoint now) {
-  if (is_lagging_) return;
   const proto::NodeLoad& load = conditions.load;
+  const auto steady_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
+    return peer.pause_share() < kMaxPeerPauseRatio * load.pause_share();
+  });
+  // Viewers can exclude only one slot, and this one serves them better than a suspected peer does.
+  has_frequent_pauses_ = load.pause_share() > (has_frequent_pauses_ ? kRecoveredPauseShare : kMaxPauseShare) &&
+                         !conditions.is_peer_suspected &&
+                         (has_frequent_pauses_ || 2 * steady_peer_count > std::ssize(conditions.peer_loads));
+  if (is_lagging_) return;
   const auto healthy_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
     return peer.capacity_share() >= kMinCapacityShare && peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
   });

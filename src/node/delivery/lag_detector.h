@@ -13,7 +13,7 @@ namespace stripecast {
 //
 // An excluded node has no traffic and so no symptoms. It therefore lags until it passes a throughput probe. A node that
 // its group has suspected is probed too, because a slow link loses heartbeats only until the viewers have left.
-// It does no I/O. Not thread-safe.
+// A node also lags while it pauses again and again, and most peers do not. It does no I/O. Not thread-safe.
 class LagDetector {
  public:
   struct Conditions {
@@ -26,11 +26,16 @@ class LagDetector {
   void RecordProbe(bool has_passed);
   void Update(const Conditions& conditions, TimePoint now);
 
-  [[nodiscard]] bool is_lagging() const { return is_lagging_; }
+  [[nodiscard]] bool is_lagging() const { return is_lagging_ || has_frequent_pauses_; }
+  [[nodiscard]] bool has_frequent_pauses() const { return has_frequent_pauses_; }
+  [[nodiscard]] bool has_failed_probes() const { return failed_probe_count_ == kMaxFailedProbeCount; }
   [[nodiscard]] bool NeedsProbe(TimePoint now) const { return now >= probe_time_; }
 
  private:
-  bool is_lagging_ = false;
+  static constexpr int kMaxFailedProbeCount = 2;
+
+  bool is_lagging_ = false;  // Until a probe passes.
+  bool has_frequent_pauses_ = false;
   TimePoint probe_time_ = TimePoint::max();
   int failed_probe_count_ = 0;
 };

@@ -46,6 +46,17 @@ TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainABacklog) {
   }
 }
 
+TEST_F(LagDetectorTest, FrequentPausesLagUnlessThePeersHaveThemToo) {
+  proto::NodeLoad load = MakeLoad(1, 0);
+  load.set_pause_share(0.3);
+  detector_.Update({load, std::vector(7, load)}, kNow);
+  EXPECT_FALSE(detector_.is_lagging());
+  detector_.Update({load, healthy_loads_}, kNow);
+  EXPECT_TRUE(detector_.is_lagging());
+  detector_.Update({.load = load, .peer_loads = healthy_loads_, .is_peer_suspected = true}, kNow);
+  EXPECT_FALSE(detector_.is_lagging());
+}
+
 TEST_F(LagDetectorTest, ASuspectedNodeLagsAfterTwoFailedProbes) {
   detector_.Update({.is_suspected = true}, kNow);
   EXPECT_FALSE(detector_.NeedsProbe(kNow));

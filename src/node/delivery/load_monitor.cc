@@ -114,6 +114,8 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
       egress.reserved_byte_count() - std::exchange(reserved_byte_count_, egress.reserved_byte_count());
   reserved_bytes_per_second_ = std::lerp(reserved_bytes_per_second_, reserved_bytes / seconds, std::min(seconds, 1.0));
   proto::NodeLoad load;
+  pause_meter_.RecordInterval(kHeartbeatInterval, FromSeconds(seconds));
+  load.set_pause_share(static_cast<float>(pause_meter_.share()));
   load.set_egress_bytes_per_second(static_cast<float>(egress_bytes_per_second_));
   if (GetBacklog(WorkClass::kExcess) > 0s) excess_time_ = now;
   const bool has_room =

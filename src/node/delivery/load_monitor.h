@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/delivery/group_load.h"
+#include "node/delivery/pause_meter.h"
 #include "node/reconstruction/data_path.h"
 
 namespace stripecast {
@@ -38,6 +39,7 @@ class LoadMonitor {
   DataPath& data_path_;
   Callback<const proto::NodeLoad&> on_measured_;
   GroupLoad group_load_;
+  PauseMeter pause_meter_;
   bool is_peer_late_ = false;
   TimePoint update_time_ = loop_.Now();
   double sent_byte_count_ = 0;                 // At update_time_.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <tuple>
 
@@ -18,9 +19,10 @@ class SessionBudget {
 
   // Both fail with kResourceExhausted, without a charge, while the budget is spent.
   Result<> ChargeMessage(TimePoint now);
-  Result<> ChargeSubscription(bool needs_description, TimePoint now);
-  // Charges the timeline and media description that a subscription has received.
-  void ChargeDescription(size_t length, TimePoint now) { description_bytes_.Consume(static_cast<double>(length), now); }
+  Result<> ChargeSubscription(uint32_t rendition, bool needs_description, TimePoint now);
+  // Charges the timeline and media description that a subscription has received. Each rendition has its own budget,
+  // which covers a description of any length and its repetition.
+  void ChargeDescription(uint32_t rendition, size_t length, TimePoint now);
   // Returns for how long the units of this start or seek get only spare capacity. That is zero unless the session seeks
   // in a loop, and then so long that its seeks take no more than its playback would.
   Duration ChargeSeek(TimePoint now);
@@ -31,7 +33,7 @@ class SessionBudget {
   Result<> ChargeMessages(double count, TimePoint now);
 
   TokenBucket messages_;
-  TokenBucket description_bytes_;
+  std::map<uint32_t, TokenBucket> description_bytes_;  // By rendition.
   TokenBucket seeks_;
 };
 

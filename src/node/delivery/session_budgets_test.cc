@@ -13,7 +13,7 @@ TEST(SessionBudgetsTest, AReconnectionDoesNotRefillTheBudget) {
   int message_count = 0;
   for (TimePoint now = kStart; now < kStart + 30s; now += 4ms) {
     const auto budget = budgets.GetBudget(kSession, now);
-    if (!budget->ChargeSubscription(/*needs_description=*/false, now)) continue;
+    if (!budget->ChargeSubscription(0, /*needs_description=*/false, now)) continue;
     while (budget->ChargeMessage(now)) ++message_count;
   }
   EXPECT_LE(message_count, 500 + (30 * 100));
@@ -22,10 +22,19 @@ TEST(SessionBudgetsTest, AReconnectionDoesNotRefillTheBudget) {
 
 TEST(SessionBudgetsTest, LimitsTimelinesButNotOtherSubscriptions) {
   SessionBudget budget(kStart);
-  budget.ChargeDescription(5'000'000, kStart);
-  EXPECT_FALSE(budget.ChargeSubscription(/*needs_description=*/true, kStart));
-  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/false, kStart));
-  EXPECT_TRUE(budget.ChargeSubscription(/*needs_description=*/true, kStart + 11s));
+  for (int index = 0; index < 2; ++index) budget.ChargeDescription(0, 2'500'000, kStart);
+  EXPECT_FALSE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(0, /*needs_description=*/false, kStart));
+  EXPECT_TRUE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart + 11s));
+}
+
+TEST(SessionBudgetsTest, CoversEachRenditionsLongestDescriptionTwice) {
+  SessionBudget budget(kStart);
+  for (uint32_t index = 0; index < 12; ++index) {
+    ASSERT_TRUE(budget.ChargeSubscription(index % 6, /*needs_description=*/true, kStart));
+    budget.ChargeDescription(index % 6, 20'000'000, kStart);
+  }
+  EXPECT_FALSE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart));
 }
 
 TEST(SessionBudgetsTest, DemotesOnlyALoopOfSeeks) {

@@ -21,8 +21,14 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
       schedule_(ticket, *replica, own_slot),
       cache_reader_(context.reconstructions, replica->id,
                     [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
+      crowd_member_(context.start_pacer, ticket, *replica, own_slot,
+                    [this](const proto::NodeMessage& message) {
+                      stream_.channel.Send(message);
+                      stream_.context.data_path.egress().RecordControlPacket(loop_.Now());
+                    }),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
-      stream_{context, ticket, replica, schedule_, channel, flow_},
+      path_pacer_(channel),
+      stream_{context, ticket, replica, schedule_, channel, flow_, path_pacer_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {
   flow_.SetCongestedRate(replica->bytes_per_second);
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });
@@ -37,6 +43,7 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   // The first message may have waited seconds for the manifest, during which the playhead has advanced.
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
+  crowd_member_.ApplySchedule(message.schedule(), stream_.channel.last_receive_time());
   stall_time_ =
       message.schedule().state() == proto::Schedule::STALLED ? std::min(stall_time_, loop_.Now()) : TimePoint::max();
   std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });

@@ -36,7 +36,9 @@ class StreamPusher {
   TimePoint stall_time_ = TimePoint::max();
   PushSchedule schedule_;
   ReconstructionCache::Reader cache_reader_;
+  StartPacer::Member crowd_member_;
   EgressScheduler::Flow flow_;
+  PathPacer path_pacer_;
   UnitDelivery::Stream stream_;
   std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
   PauseTolerantTimer timer_;                      // After a pause, the viewer has probably excluded this slot.

@@ -94,7 +94,8 @@ Result<> Subscription::Authenticate(const proto::Subscribe& request) {
   const TimePoint now = channel_.last_receive_time();
   budget_ = context_.session_budgets.GetBudget(
       {StreamId{ticket->stream_id()}, ticket->resume_epoch(), request.session_index()}, now);
-  if (auto charged = budget_->ChargeSubscription(request.needs_timeline() || request.needs_media_description(), now);
+  if (auto charged = budget_->ChargeSubscription(selected->rendition(),
+                                                 request.needs_timeline() || request.needs_media_description(), now);
       !charged)
     return charged;
   signed_ticket_ = std::move(*ticket);
@@ -160,7 +161,8 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   if (request_.needs_media_description()) {
     subscribed.set_media_description(replica->manifest.media_description);
   }
-  budget_->ChargeDescription(subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
+  if (subscribed.ByteSizeLong() > 0)
+    budget_->ChargeDescription(ticket_.rendition(), subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
   // An address that peers have learned from heartbeats does not raise the version, so the viewer's may be outdated.
   *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
   subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);

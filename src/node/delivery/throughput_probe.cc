@@ -1,5 +1,6 @@
 #include "node/delivery/throughput_probe.h"
 
+#include "node/delivery/pause_meter.h"
 #include "protocol/membership.pb.h"
 #include "protocol/rpc_tasks.h"
 
@@ -34,9 +35,7 @@ void ThroughputProbe::Start(double bytes_per_second, Callback<bool> on_result) {
   if (files_.empty()) return on_result(true);
   bytes_per_second_ = bytes_per_second;
   on_result_ = std::move(on_result);
-  start_time_ = loop_.Now();
-  initial_sent_bytes_ = data_path_.egress().GetSentByteCount();
-  timer_->StartAfter(kCheckInterval);
+  BeginMeasurement();
   for (const auto& slot : membership_.GetGroupConfig().slots()) {
     if (NodeId{slot.node_id()} != membership_.GetNodeId()) senders_.AddTask(SendToPeer(slot.internal_address()));
   }
@@ -78,7 +77,16 @@ Task<DiskRead> ThroughputProbe::ReadRandomRange() {
   return CallAsync<DiskRead>(&DiskScheduler::Read, data_path_.disk_scheduler(), request);
 }
 
+void ThroughputProbe::BeginMeasurement() {
+  start_time_ = check_time_ = loop_.Now();
+  initial_sent_bytes_ = data_path_.egress().GetSentByteCount() - static_cast<double>(unconfirmed_bytes_);
+  timer_->StartAfter(kCheckInterval);
+}
+
 void ThroughputProbe::CheckRate() {
+  // A pause of the process says nothing about its link or disk.
+  if (loop_.Now() - std::exchange(check_time_, loop_.Now()) > kCheckInterval + PauseMeter::kMinPause)
+    return BeginMeasurement();
   // Includes what the node sends to any viewers that it still has.
   const double sent_bytes =
       data_path_.egress().GetSentByteCount() - initial_sent_bytes_ - static_cast<double>(unconfirmed_bytes_);

@@ -12,13 +12,14 @@ class ThroughputProbe {
   ThroughputProbe(const NodeContext& context, const Membership& membership, const ReplicaStore& store,
                   DataPath& data_path);
 
-  // Calls `on_result` with whether the node has reached `bytes_per_second`, within a second. Does nothing while the
-  // reads or transfers of an earlier call are outstanding.
+  // Calls `on_result` with whether the node has reached `bytes_per_second`, within a second without a pause. Does
+  // nothing while the reads or transfers of an earlier call are outstanding.
   void Start(double bytes_per_second, Callback<bool> on_result);
 
  private:
   Task<> SendToPeer(std::string address);
   Task<DiskRead> ReadRandomRange();
+  void BeginMeasurement();
   void CheckRate();
 
   EventLoop& loop_;
@@ -30,6 +31,7 @@ class ThroughputProbe {
   double bytes_per_second_ = 0;
   Callback<bool> on_result_;  // Empty once the result is known.
   TimePoint start_time_;
+  TimePoint check_time_;
   double initial_sent_bytes_ = 0;
   size_t unconfirmed_bytes_ = 0;
   std::unique_ptr<Timer> timer_;

@@ -7,6 +7,8 @@ namespace {
 
 // Reports correct deadlines by less than this, which is not worth a message to the hops of a chain.
 constexpr Duration kMinDeadlineChange = 100ms;
+// A sufficient downlink carries this multiple of the mean bitrate, and each unit in real time.
+constexpr double kMinDownlinkRatio = 1.25;
 
 }  // namespace
 
@@ -150,6 +152,12 @@ void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
 void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
   data_ = data.Slice(offset_, data.size() - offset_);
   if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(xor_units);
+  if (!stream_.ticket.is_adaptive()) {
+    const double unit_rate =
+        static_cast<double>(data.size()) / ToSeconds(stream_.replica->manifest.timeline.GetDuration(push_.unit));
+    stream_.path_pacer.UpdateLimit(static_cast<double>(stream_.schedule.schedule().downlink_bytes_per_second()),
+                                   std::max(unit_rate, kMinDownlinkRatio * stream_.replica->bytes_per_second));
+  }
   transfer_.emplace(stream_.context.data_path.egress(),
                     EgressScheduler::TransferOptions{
                         .priority = push_.priority,

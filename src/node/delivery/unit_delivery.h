@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/delivery/delivery_context.h"
+#include "node/delivery/path_pacer.h"
 #include "node/delivery/push_schedule.h"
 
 namespace stripecast {
@@ -19,6 +20,7 @@ class UnitDelivery {
     const PushSchedule& schedule;
     Channel& channel;
     EgressScheduler::Flow& flow;
+    PathPacer& path_pacer;
   };
 
   // `on_finished` runs after the unit or its failure has been sent; it must not destroy the delivery.

@@ -26,8 +26,10 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       statistics_(context.runtime, data_path),
       upload_limiter_(data_path.egress().max_bytes_per_second(), context.runtime.loop.Now()),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
-      context_{context,           membership,      store,       positions,     data_path,        load_monitor_,
-               experience_inbox_, health_monitor_, statistics_, reservations_, session_budgets_, reconstructions_},
+      start_pacer_(data_path.egress().max_bytes_per_second()),
+      context_{context,          membership,        store,           positions,   data_path,
+               load_monitor_,    experience_inbox_, health_monitor_, statistics_, reservations_,
+               session_budgets_, reconstructions_,  start_pacer_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));

@@ -45,6 +45,7 @@ class ViewerService final : private Subscription::Owner {
   StreamBudgets reservations_;
   SessionBudgets session_budgets_;
   ReconstructionCache reconstructions_;
+  StartPacer start_pacer_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.

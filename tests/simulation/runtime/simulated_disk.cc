@@ -1,5 +1,7 @@
 #include "tests/simulation/runtime/simulated_disk.h"
 
+#include <deque>
+
 namespace stripecast {
 namespace {
 
@@ -61,19 +63,40 @@ class SimulatedDisk final : public Disk {
   }
 
  private:
+  struct QueuedOperation {
+    double remaining_length = 0;
+    Callback<> complete;
+  };
+
+  // Only this much of the queue is scheduled ahead, so that the rest follows a change of the disk's rate.
+  static constexpr Duration kSchedulingHorizon = 200ms;
+
   // Transfers share the disk's bandwidth in submission order.
   template <typename T>
   void Submit(size_t transfer_length, Completion<T> done, auto operation) {
     loop_.ChargeCall(transfer_length);
+    auto complete = [this, done = std::move(done), operation = std::move(operation)]() mutable {
+      loop_.PostAfter(DrawLatency(),
+                      [done = std::move(done), result = operation()]() mutable { done(std::move(result)); });
+    };
+    queue_.push_back({static_cast<double>(transfer_length), std::move(complete)});
+    if (queue_.size() == 1) ScheduleOperations();
+  }
+
+  void ScheduleOperations() {
     const TimePoint now = loop_.world().Now();
-    idle_time_ = std::max(idle_time_, now) +
-                 FromSeconds(static_cast<double>(transfer_length) / (loop_.host().disk_mib_s * (1 << 20)));
-    if (idle_time_ - now > 1s) loop_.host().disk_backlog_end_time = idle_time_;
-    loop_.PostAfter(
-        idle_time_ - now + DrawLatency(), [this, done = std::move(done), operation = std::move(operation)]() mutable {
-          loop_.PostAfter(DrawLatency(),
-                          [done = std::move(done), result = operation()]() mutable { done(std::move(result)); });
-        });
+    const double bytes_per_second = loop_.host().disk_mib_s * (1 << 20);
+    idle_time_ = std::max(idle_time_, now);
+    for (; !queue_.empty(); queue_.pop_front()) {
+      QueuedOperation& operation = queue_.front();
+      const double available_length = ToSeconds(now + kSchedulingHorizon - idle_time_) * bytes_per_second;
+      const double length = std::clamp(available_length, 0.0, operation.remaining_length);
+      idle_time_ += FromSeconds(length / bytes_per_second);
+      operation.remaining_length -= length;
+      if (operation.remaining_length > 0)
+        return loop_.PostAfter(kSchedulingHorizon / 2, [this] { ScheduleOperations(); });
+      loop_.PostAfter(idle_time_ - now + DrawLatency(), std::move(operation.complete));
+    }
   }
 
   Duration DrawLatency() { return loop_.world().random().DrawDuration({}, loop_.host().max_disk_latency / 2); }
@@ -81,6 +104,7 @@ class SimulatedDisk final : public Disk {
   SimulatedLoop& loop_;
   SimulatedFileSystem& files_;
   TimePoint idle_time_;
+  std::deque<QueuedOperation> queue_;
 };
 
 }  // namespace

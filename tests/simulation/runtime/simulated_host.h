@@ -49,7 +49,6 @@ struct SimulatedHost {
   double disk_mib_s = 500;
   Duration max_disk_latency = 1ms;
   bool has_transient_read_errors = false;  // As when a process has no file descriptor left.
-  TimePoint disk_backlog_end_time;  // Of the last backlog of over 1 s. Queued operations keep the rate of their start.
   SimulatedFileSystem file_system;
 
   // State of the network model.

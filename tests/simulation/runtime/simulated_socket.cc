@@ -139,7 +139,9 @@ void SimulatedSocket::Transmit() {
          flight_length_ < window_.GetLength()) {
     Segment* const segment = PrepareSegment();
     if (segment == nullptr || !SendSegment(*segment)) break;
-    const Duration delay = window_.GetPacingDelay(segment->data.size());
+    const auto length = static_cast<double>(segment->data.size());
+    const Duration delay = std::max(window_.GetPacingDelay(segment->data.size()),
+                                    FromSeconds(max_bytes_per_second_ > 0 ? length / max_bytes_per_second_ : 0));
     is_pacing_ = delay > Duration::zero();
     if (is_pacing_) {
       Schedule(delay, [this] {

@@ -33,6 +33,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void WaitWritable(Callback<> on_ready);
 
   [[nodiscard]] SendStatistics GetSendStatistics() const;
+  void set_max_bytes_per_second(double bytes_per_second) { max_bytes_per_second_ = bytes_per_second; }
 
  private:
   struct Segment {
@@ -99,6 +100,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   bool is_waiting_for_window_ = false;
   bool is_pacing_ = false;
   CongestionWindow window_;
+  double max_bytes_per_second_ = 0;  // 0 is unlimited.
   TimePoint last_arrival_time_;
   TimePoint retransmission_time_ = TimePoint::max();
   TimePoint timer_event_time_ = TimePoint::max();

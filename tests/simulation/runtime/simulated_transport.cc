@@ -31,6 +31,7 @@ class SimulatedConnection final : public Connection {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return socket_->GetSendStatistics(); }
+  void SetMaxSendRate(double bytes_per_second) override { socket_->set_max_bytes_per_second(bytes_per_second); }
   // A real network may deliver the remaining bytes even so, which is the harder case.
   void EnableResetOnClose() override {}
 

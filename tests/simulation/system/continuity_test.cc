@@ -1,72 +1,11 @@
-#include <deque>
-
-#include "tests/simulation/system/single_viewer_fixture.h"
+#include "tests/simulation/system/continuity_fixture.h"
 
 namespace stripecast {
 namespace {
 
 constexpr size_t kUnitLength = 200'000;
 
-// One healthy group of four nodes, and viewers that each have a host of their own.
-class ContinuityTest : public testing::Test {
- protected:
-  struct Player {
-    Player(SimulatedWorld& world, const std::string& host_name) : process(world, host_name) {}
-
-    SimulatedProcess process;
-    std::unique_ptr<HeadendClient> headends;
-    EventCounter events;
-    std::unique_ptr<Viewer> viewer;
-  };
-
-  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::err); }
-
-  static ClusterPlan MakePlan() {
-    ClusterPlan plan;
-    plan.headend.group_size = 4;
-    return plan;
-  }
-
-  void SaveTitle(const std::vector<size_t>& unit_lengths, Duration unit_duration) {
-    world_.RunFor(5s);
-    SyntheticTitle title{"film"};
-    for (const size_t length : unit_lengths) title.units.push_back({Buffer::AllocateZeroed(length), unit_duration});
-    const auto headends = cluster_.CreateClient(ingest_process_);
-    const auto client = TitleClient::Create(ingest_process_.runtime(), *headends, cluster_.token());
-    ASSERT_TRUE(world_.Await<IngestResult>(
-        [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
-  }
-
-  // The downlink carries `bytes_per_second` of payload, after a burst of `burst_length` bytes.
-  Player& StartPlayer(double bytes_per_second = 1e8, double burst_length = 3000, Duration start_time = {}) {
-    Player& player = players_.emplace_back(world_, fmt::format("viewer-{}", players_.size()));
-    SimulatedHost& host = player.process.host();
-    host.link_mbit = bytes_per_second * 8e-6 * 1514 / kMaxPacketPayload;
-    host.queue.burst = FromSeconds(burst_length / bytes_per_second);
-    player.headends = cluster_.CreateClient(player.process);
-    StreamApi api(*player.headends);
-    api.AdmitStream({.title = "film", .start_time = start_time}, [&player](const AdmissionResult& grant) {
-      ASSERT_TRUE(grant) << grant.error().message;
-      player.viewer = Viewer::Start(player.process.runtime(), *grant, StreamApi(*player.headends).CreateGrantRenewer(),
-                                    {}, player.events);
-    });
-    return player;
-  }
-
-  void ExpectContinuity(int min_played_count) {
-    for (const Player& player : players_) {
-      EXPECT_EQ(player.events.stall_count, 0);
-      EXPECT_GE(player.events.played_count, min_played_count);
-    }
-  }
-
-  SimulatedServer& GetNode(SlotIndex slot) { return *cluster_.ListSlotHolders(0).at(slot); }
-
-  SimulatedWorld world_;
-  SimulatedCluster cluster_{world_, MakePlan()};
-  SimulatedProcess ingest_process_{world_, "ingest"};
-  std::deque<Player> players_;
-};
+class ContinuityTest : public ContinuityFixture {};
 
 class FirstUnitTest : public ContinuityTest, public testing::WithParamInterface<size_t> {};
 
@@ -87,6 +26,16 @@ TEST_F(ContinuityTest, AFirstUnitThatMostlyFitsInABurstPredictsNothing) {
   for (const double burst_length : {256e3, 512e3}) StartPlayer(1.37 * 250e3, burst_length);
   world_.RunFor(20s);
   ExpectContinuity(7);
+}
+
+TEST_F(ContinuityTest, ABurstOfSeveralUnitsStallsNoStartOrSeek) {
+  SaveTitle(std::vector<size_t>(20, 1'000'000), 2s);
+  for (const double burst_length : {0.8e6, 1e6, 1.2e6, 1.5e6, 2e6, 3e6}) StartPlayer(1.27 * 500e3, burst_length);
+  world_.RunFor(20s);
+  ExpectContinuity(8);
+  for (const Player& player : players_) player.viewer->Seek(2s);
+  world_.RunFor(20s);
+  ExpectContinuity(16);
 }
 
 INSTANTIATE_TEST_SUITE_P(Lengths, FirstUnitTest, testing::Values(3000, 12'000, 50'000, kUnitLength));
@@ -129,6 +78,18 @@ TEST_F(ContinuityTest, SlowStartsOnALongPathAreNoSlowDownlink) {
   world_.RunFor(35s);
   ExpectContinuity(12);
   for (const Player& player : players_) EXPECT_EQ(player.events.hedge_count, 0);
+}
+
+TEST_F(ContinuityTest, TightDownlinksOnALongPathWithAShortQueueDoNotStall) {
+  SaveTitle(std::vector<size_t>(20, 1'000'000), 2s);
+  for (const Duration round_trip : {200ms, 300ms, 400ms}) {
+    SimulatedHost& host = StartPlayer(1.3 * 500e3).process.host();
+    host.network_delay = round_trip / 2;
+    host.receive_window = 4 << 20;
+    host.queue.max_delay = 100ms;
+  }
+  world_.RunFor(40s);
+  ExpectContinuity(14);
 }
 
 TEST_F(ContinuityTest, FailoverAfterAKeyRotationNeedsNoHeadend) {

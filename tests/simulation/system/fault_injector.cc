@@ -55,10 +55,6 @@ Duration FaultInjector::DrawFaultDuration() {
 }
 
 void FaultInjector::StartEpisode(GroupIndex group) {
-  // The fault of a slow disk lasts until its backlog has drained.
-  for (const SimulatedServer* node : cluster_.ListSlotHolders(group)) {
-    if (node->host().disk_backlog_end_time > world_.Now()) return ScheduleFault(3s, [=, this] { StartEpisode(group); });
-  }
   const auto draw_node = [this, group]() -> SimulatedServer& {
     const auto holders = cluster_.ListSlotHolders(group);
     const size_t slot = random_.DrawInteger(0, holders.size() - 1);

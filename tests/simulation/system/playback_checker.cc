@@ -17,10 +17,11 @@ constexpr int kMaxHedgeCount = 2;
 }  // namespace
 
 PlaybackChecker::PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
-                                 std::function<bool()> is_in_outage,
+                                 uint32_t group_size, std::function<bool()> is_in_outage,
                                  std::function<Duration(SlotIndex)> get_healthy_duration)
     : loop_(loop),
       title_(title),
+      group_size_(group_size),
       is_in_outage_(std::move(is_in_outage)),
       get_healthy_duration_(std::move(get_healthy_duration)),
       progress_timer_(loop.CreateTimer([this] { CheckProgress(); })) {
@@ -33,7 +34,6 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
   position_ = unit;
   resume_units_.insert(unit);
   play_time_.reset();
-  received_units_.clear();
   hedges_.clear();
   wait_time_ = {};
   schedule_change_time_ = loop_.Now();
@@ -42,17 +42,13 @@ void PlaybackChecker::RecordSeek(UnitIndex unit) {
 void PlaybackChecker::RecordPause(bool is_paused) {
   spdlog::info(is_paused ? "pausing" : "unpausing");
   is_paused_ = is_paused;
-  has_paused_ = true;
+  if (is_paused && !std::exchange(is_clock_stopped_, true)) pause_time_ = loop_.Now();
   schedule_change_time_ = loop_.Now();
 }
 
 void PlaybackChecker::OnUnitReceived(const ReceivedUnit& unit) {
   spdlog::debug("received unit {}{}", unit.index, unit.is_reconstructed ? ", reconstructed" : "");
-  received_units_.insert(unit.index);
-  const Duration played_time =
-      std::min(loop_.Now() - play_time_.value_or(loop_.Now()), title_.units[position_].duration);
-  const Duration buffered_duration =
-      title_.start_times.at(unit.index + 1) - title_.start_times[position_] - played_time;
+  const Duration buffered_duration = GetBufferedDuration(unit.index);
   CheckInvariant(buffered_duration <= kMaxBufferedDuration, "Continuity: unit {} fills the buffer to {} s", unit.index,
                  ToSeconds(buffered_duration));
 }
@@ -68,6 +64,11 @@ void PlaybackChecker::OnUnitPlaying(const ReceivedUnit& unit) {
   wait_time_ = {};
   if (!MayStall()) resume_units_.clear();
   resume_units_.insert({position_, std::max(position_, 1U) - 1});
+}
+
+void PlaybackChecker::OnUnpaused() {
+  is_clock_stopped_ = false;
+  if (play_time_) *play_time_ += loop_.Now() - pause_time_.value_or(loop_.Now());
 }
 
 void PlaybackChecker::OnStall(UnitIndex unit) {
@@ -114,7 +115,7 @@ void PlaybackChecker::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool i
   spdlog::debug("discarded {} bytes of unit {}", byte_count, unit);
   CheckInvariant(!is_corrupt, "Integrity: a node sent wrong bytes of unit {}", unit);
   // A node that has not heard of a pause keeps pushing units, and the viewer drops those beyond its buffer.
-  const bool may_be_early = has_paused_ && !received_units_.contains(unit);
+  const bool may_be_early = MayHaveMissedPause() && GetBufferedDuration(unit) > kViewerBuffer;
   const auto hedges = hedges_.find(unit);
   const TimePoint change_time =
       std::max(schedule_change_time_, hedges == hedges_.end() ? TimePoint() : hedges->second.last_time);
@@ -133,6 +134,19 @@ void PlaybackChecker::OnError(const Error& error) {
   CheckInvariant(is_fencing_expected_ || (title_.is_deleted && error.code == ErrorCode::kNotFound),
                  "Continuity: the stream failed: {}", error.message);
   has_ended_ = true;
+}
+
+Duration PlaybackChecker::GetBufferedDuration(UnitIndex unit) const {
+  const TimePoint clock_time = is_clock_stopped_ ? pause_time_.value_or(loop_.Now()) : loop_.Now();
+  const Duration played_time = std::min(clock_time - play_time_.value_or(clock_time), title_.units[position_].duration);
+  return title_.start_times.at(unit + 1) - title_.start_times[position_] - played_time;
+}
+
+bool PlaybackChecker::MayHaveMissedPause() const {
+  for (SlotIndex slot = 0; pause_time_ && slot < group_size_; ++slot) {
+    if (get_healthy_duration_(slot) < loop_.Now() - *pause_time_ + kMaxTimeInFlight) return true;
+  }
+  return false;
 }
 
 void PlaybackChecker::CheckProgress() {

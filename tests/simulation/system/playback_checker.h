@@ -14,7 +14,7 @@ class PlaybackChecker final : public ViewerObserver {
  public:
   // `is_in_outage` returns whether the stream's faults exceed those under which it is promised to play.
   // `get_healthy_duration` returns the time since the end of the last fault of a slot's holder.
-  PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit,
+  PlaybackChecker(EventLoop& loop, const SyntheticTitle& title, UnitIndex start_unit, uint32_t group_size,
                   std::function<bool()> is_in_outage, std::function<Duration(SlotIndex)> get_healthy_duration);
 
   void RecordSeek(UnitIndex unit);
@@ -35,6 +35,7 @@ class PlaybackChecker final : public ViewerObserver {
 
   void OnUnitReceived(const ReceivedUnit& unit) override;
   void OnUnitPlaying(const ReceivedUnit& unit) override;
+  void OnUnpaused() override;
   void OnStall(UnitIndex unit) override;
   void OnPositionDurable() override;
   void OnUnitHedged(UnitIndex unit, SlotIndex late_slot) override;
@@ -45,23 +46,28 @@ class PlaybackChecker final : public ViewerObserver {
   void OnError(const Error& error) override;
 
   void CheckProgress();
+  // Returns the unplayed media up to the end of `unit`.
+  [[nodiscard]] Duration GetBufferedDuration(UnitIndex unit) const;
+  // Returns whether a fault may have kept the last pause from a node.
+  [[nodiscard]] bool MayHaveMissedPause() const;
   [[nodiscard]] bool MayStall() const { return is_fencing_expected_ || is_in_outage_(); }
 
   EventLoop& loop_;
   const SyntheticTitle& title_;
+  uint32_t group_size_;
   std::function<bool()> is_in_outage_;
   std::function<Duration(SlotIndex)> get_healthy_duration_;
   TimePoint start_time_ = loop_.Now();
   UnitIndex position_ = 0;
-  std::optional<TimePoint> play_time_;  // When the unit at position_ started to play.
+  std::optional<TimePoint> play_time_;  // When the unit at position_ started to play, plus its finished pauses.
   std::set<UnitIndex> resume_units_;
-  std::set<UnitIndex> received_units_;
   std::map<UnitIndex, Hedges> hedges_;  // Since the last seek.
   std::map<SlotIndex, TimePoint> exclusion_times_;
   std::pair<SlotIndex, TimePoint> last_return_;
   TimePoint schedule_change_time_;
   bool is_paused_ = false;
-  bool has_paused_ = false;
+  std::optional<TimePoint> pause_time_;  // Of the last pause.
+  bool is_clock_stopped_ = false;
   bool is_fencing_expected_ = false;
   bool has_ended_ = false;
   Duration wait_time_{};

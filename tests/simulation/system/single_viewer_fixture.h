@@ -20,6 +20,7 @@ struct EventCounter final : ViewerObserver {
   void OnBytesDiscarded(UnitIndex /*unit*/, size_t byte_count, bool /*is_corrupt*/) override {
     discarded_byte_count += byte_count;
   }
+  void OnUnpaused() override { ++unpause_count; }
   void OnEnded() override {}
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }
 
@@ -27,6 +28,7 @@ struct EventCounter final : ViewerObserver {
   int played_count = 0;
   int stall_count = 0;
   int hedge_count = 0;
+  int unpause_count = 0;
   size_t discarded_byte_count = 0;
   std::vector<std::string> exclusion_reasons;
 };

@@ -83,7 +83,7 @@ void ViewerWorkload::StartPlayback(const StreamGrant& grant, const std::set<Unit
                  fmt::join(allowed_units, ", "));
   grant_ = grant;
   playback_.checker = std::make_unique<PlaybackChecker>(
-      process_.loop(), *title_, unit, [this] { return IsInOutage(); },
+      process_.loop(), *title_, unit, grant.group.slots_size(), [this] { return IsInOutage(); },
       std::bind_front(&ViewerWorkload::GetHealthyDuration, this));
   playback_.viewer = Viewer::Start(process_.runtime(), grant, std::bind_front(&ViewerWorkload::RenewGrant, this), {},
                                    *playback_.checker);
