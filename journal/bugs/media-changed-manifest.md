@@ -12,8 +12,12 @@ names `--replace`.
 **Failed attempts and rejected options.** Adding the manifest to the source hash would make every saved package a
 conflict.
 
-**Cost.** A second ingest of a package reads its stored manifests. A title from 0.2.0 has no such hash, so a change of
-its manifest is still not noticed.
+**Titles from 0.2.0** have no such hash. A second ingest reads their package through the remuxer, and warns if the labels,
+the bounds of a track or the start of a cue differ. It does not fail, because an unchanged package that 0.2.0 saved
+wrongly differs too.
+
+**Cost.** A second ingest of a package reads its stored manifests, and the segments twice if 0.2.0 saved it.
 
 **Tests.** `tests/reproductions/leads/changed_manifest_is_already_saved.py`, which fails on 0.2.0 and now passes with
 its control.
+`test_changed_manifest_is_noticed_for_a_title_of_version_0_2` fails without the comparison.

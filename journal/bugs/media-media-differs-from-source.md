@@ -14,10 +14,8 @@ those are presented within an instant, with a warning, because fragmented MP4 ca
 format is refused in MPEG-TS as in the other containers. Frames without times precede the first that has one. `play`
 rebases the offsets.
 
-**Failed attempts and rejected options.** A second sample description would carry the AAC change, but FFmpeg 5.1 reads
-only the first in a fragmented file; this was not tried with browsers.
+[The AAC change](media-aac-channel-change.md) and [the hidden frames](media-hidden-frames-at-cuts.md) have later fixes.
 
-**Cost.** MPEG-TS whose AAC changes its format can no longer be saved for `play` and `export` alone. The output of `play
---from` differs from such an MP4 source in its offset fields.
+**Cost.** The output of `play --from` differs from such an MP4 source in its offset fields.
 
 **Tests.** The five scripts for K7 in `tests/reproductions/known`, which fail on 0.2.0 and now pass with their controls.

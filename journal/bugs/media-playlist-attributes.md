@@ -9,9 +9,12 @@ HEVC, and audio groups can have unequal members.
 inspected.
 
 **Fix.** For format version 1, the gateway adds the unit's own header bytes as a bound. `CODECS` has the highest HEVC
-profile, tier and level. Still open: the second audio group with only the AAC tracks. RFC 8216 wants equal members, but
-without that group a browser that lacks AC-3 plays nothing, and the gateway does not transcode.
+profile, tier and level. An AAC track stands in for a member that another codec's group lacks, which makes the groups
+equal whenever each track has an AAC counterpart. Still open: a track without one, such as French only in AC-3. Equal
+groups would then have to omit that track, label another language as it, or leave a browser without AC-3 no variant to
+play, and the gateway does not transcode.
 
 **Cost.** `BANDWIDTH` of version 1 titles is slightly higher than needed.
 
 **Tests.** `test_codec_string_covers_every_configuration`; `src/gateway/playlists/rendition_test.cc`.
+`test_audio_groups_have_the_same_members` fails before the fix, and its second case is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None forces such a failure.
+**Tests.** `src/media/input/allocation_test.cc` makes every allocation of libav fail.

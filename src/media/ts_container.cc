@@ -1,7 +1,8 @@
 #include "media/ts_container.h"
 
-#include "media/mp4/movie.h"
+#include "media/mp4/sample_entry.h"
 #include "media/tracks/pid_map.h"
+#include "media/ts/aac_upmix.h"
 #include "media/ts_index.h"
 
 namespace stripecast {
@@ -11,6 +12,22 @@ namespace {
 constexpr int64_t kMaxStepError = 2 * kTsTimescale / 1000;
 
 uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
+
+// `movie` refers to the header of `description`, which keeps its size.
+void DeclareUpmix(const Movie& movie, int track_index, proto::MediaDescription& description) {
+  constexpr size_t kChannelCountOffset = 17;
+  std::string& header = *description.mutable_movie_header();
+  const auto get_byte = [&](ByteSpan bytes, size_t index) -> char& {
+    return header[&bytes[index] - AsBytes(header).data()];
+  };
+  const MovieTrack& movie_track = movie.tracks[track_index];
+  get_byte(movie_track.sample_entry.payload, kChannelCountOffset) = kUpmixedAacChannelCount;
+  // The AudioSpecificConfig has 5 bits for the object type, 4 for the frequency and 4 for the channels.
+  char& fields = get_byte(ParseMpeg4Configuration(FindEntryBox(movie_track, "esds")).decoder_info, 1);
+  fields = static_cast<char>((fields & ~0x78) | kUpmixedAacConfiguration << 3);
+  description.mutable_tracks(track_index)->set_is_upmixed(true);
+  description.mutable_tracks(track_index)->set_channel_count(kUpmixedAacChannelCount);
+}
 
 // Indexes the file at the first call for a cut point, so that opening it stays cheap.
 class TsContainer : public Container {
@@ -60,6 +77,7 @@ class TsContainer : public Container {
     const Result<Movie> movie = Movie::Parse(AsBytes(GetDescription().movie_header()));
     if (!movie) return ForwardError(movie);
     for (const MovieTrack& track : movie->tracks) timescales_.push_back(track.timescale);
+    for (const int track : index->upmixed_tracks) DeclareUpmix(*movie, track, tracks_.selection.description);
     audio_times_.resize(timescales_.size());
     index_ = std::move(*index);
     ListCutPoints();

@@ -6,6 +6,7 @@
 #include "media/tracks/pid_map.h"
 #include "media/tracks/rendition_media.h"
 #include "media/tracks/ts_audio_splitter.h"
+#include "media/ts/aac_upmix.h"
 #include "media/ts/elementary_stream.h"
 
 namespace stripecast {
@@ -42,6 +43,7 @@ class TsIndexer {
     for (Track& track : std::span(tracks_).subspan(1)) {
       track.splitter->FinishStream();
       index.audio_runs.push_back(std::move(track.runs));
+      if (track.needs_upmix) index.upmixed_tracks.push_back(static_cast<int>(index.audio_runs.size()));
     }
     if (const Result<> checked = CheckTracks(); !checked) return ForwardError(checked);
     for (const auto& [pid, table] : tables_) index.init_segment += table.packets;
@@ -66,7 +68,9 @@ class TsIndexer {
     std::optional<TsAudioSplitter> splitter;
     std::deque<TsAudioRun> runs;
     std::optional<uint16_t> first_adts_format;
-    size_t stray_frame_count = 0;                              // Consecutive frames in another format.
+    uint16_t last_adts_format = 0;
+    bool needs_upmix = false;
+    size_t stray_frame_count = 0;                              // Consecutive frames in an incompatible format.
     std::optional<std::pair<uint16_t, uint64_t>> adts_change;  // The format and the offset.
   };
 
@@ -105,7 +109,11 @@ class TsIndexer {
     const auto format = description_.tracks(index).codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt;
     if (!format) return;
     if (!track.first_adts_format) track.first_adts_format = format;
-    track.stray_frame_count = format == track.first_adts_format ? 0 : track.stray_frame_count + 1;
+    const bool has_changed = format != track.first_adts_format;
+    const bool can_upmix = CanUpmixAacFormats(*track.first_adts_format, *format);
+    const bool is_repeated = std::exchange(track.last_adts_format, *format) == *format;
+    track.needs_upmix |= has_changed && can_upmix && is_repeated;
+    track.stray_frame_count = has_changed && !can_upmix ? track.stray_frame_count + 1 : 0;
     if (track.stray_frame_count > kMaxStrayFrameCount && !track.adts_change) track.adts_change = {*format, offset_};
   }
 

@@ -19,12 +19,16 @@ struct TsIndex {
   std::deque<TsVideoFrame> video_frames;
   uint64_t video_stream_size = 0;
   std::vector<std::deque<TsAudioRun>> audio_runs;  // For each audio track. A run at the file's size needs a flush.
+  std::vector<int> upmixed_tracks;                 // The indexes of the AAC tracks that change their channel layout.
   std::string init_segment;
 };
 
 // Reads all of `file`. Timestamps are as coded. Fails if it is truncated, corrupt or scrambled, or if AAC changes its
-// format, which one MP4 track cannot follow.
+// format in a way that one MP4 track cannot follow.
 Result<TsIndex> IndexTsFile(const InputFile& file, const TsTracks& tracks);
+
+// A reception error can flip bits of a few timestamps. Drops those that contradict their neighbors, which agree.
+void DropCorruptTimestamps(const proto::MediaDescription& description, int64_t max_gap, TsIndex& index);
 
 // Gives every frame of `index` its times, on one timeline without wraps and discontinuities. Fails if the video has no
 // timestamp. See TimelineJoiner for `max_gap`.

@@ -19,6 +19,7 @@ class TsSegmentChecker {
       : file_(file), pieces_(pieces), piece_(pieces.data()), warnings_(warnings) {}
 
   Result<Duration> CheckPieces(TsFraming framing) {
+    ProgramScanner programs;
     for (TsPacketReader reader(file_.Slice(0, file_.size() - (file_.size() - framing.first_offset) % framing.stride),
                                framing);
          reader.has_packet();) {
@@ -27,7 +28,10 @@ class TsSegmentChecker {
       if (!packet) return MakeSegmentError(*piece_, packet.error().message);
       while (reader.offset() >= piece_->end_offset) ++piece_;
       if (const Result<> added = AddPacket(*packet); !added) return ForwardError(added);
+      if (programs.streams().size() <= kMaxStreamCount && programs.range_count() <= kMaxPidRangeCount)
+        programs.AddPacket(*packet, reader.offset());
     }
+    if (programs.HasSampleEncryption()) return MakeEncryptionError();
     if ((file_.size() - framing.first_offset) % framing.stride != 0) {
       return MakeSegmentError(pieces_.back(), "its last MPEG-TS packet is incomplete");
     }
@@ -71,7 +75,7 @@ class TsSegmentChecker {
   };
 
   Result<> AddPacket(const TsPacket& packet) {
-    const std::optional<PesHeader> header = packet.starts_payload ? ParsePesHeader(packet.payload) : std::nullopt;
+    const std::optional<PesHeader> header = ParsePesHeader(packet.starts_payload ? packet.payload : ByteSpan());
     if (IsScrambled(packet, header)) return MakeEncryptionError();
     if (header && (header->is_video() || header->is_audio() || header->is_private())) {
       streams_[packet.pid].is_video = header->is_video();

@@ -1,4 +1,3 @@
-#include <cstdlib>
 #include <numeric>
 
 #include "media/tracks/timeline_joiner.h"
@@ -8,8 +7,6 @@ namespace stripecast {
 namespace {
 
 using VideoFrames = std::deque<TsVideoFrame>;
-
-constexpr int64_t kMaxTimestampError = kTsTimescale / 5;
 
 // Calls `visit` with the track index and the index in that track of each video frame and audio run, in file order.
 void VisitInFileOrder(const TsIndex& index, auto visit) {
@@ -26,49 +23,6 @@ void VisitInFileOrder(const TsIndex& index, auto visit) {
     }
     if (first_offset == UINT64_MAX) return;
     visit(first_track, positions[first_track]++);
-  }
-}
-
-// A reception error can flip a bit of one timestamp. That one then contradicts its neighbors, which agree.
-void DropCorruptTimestamps(VideoFrames& frames) {
-  constexpr int64_t kMaxReorderCount = 32;
-  std::vector<TsVideoFrame*> timed;
-  for (TsVideoFrame& frame : frames) {
-    if (frame.has_timestamp) timed.push_back(&frame);
-  }
-  for (size_t index = 1; index + 1 < timed.size(); ++index) {
-    TsVideoFrame& frame = *timed[index];
-    if (!timed[index - 1]->has_timestamp) continue;
-    const int64_t span = SubtractTimestamps(timed[index + 1]->decode_time, timed[index - 1]->decode_time);
-    const int64_t step = SubtractTimestamps(frame.decode_time, timed[index - 1]->decode_time);
-    // With a variable frame rate, a frame can be presented long after its neighbors are decoded, but not after all.
-    const TsVideoFrame& later = *timed[std::min<size_t>(index + kMaxReorderCount, timed.size() - 1)];
-    const int64_t max_offset = std::abs(SubtractTimestamps(later.decode_time, frame.decode_time)) + kMaxTsStep;
-    const bool has_wrong_offset = frame.composition_offset < -kMaxTimestampError ||
-                                  (index + kMaxReorderCount < timed.size() && frame.composition_offset > max_offset);
-    if (span > 0 && span <= kMaxTsStep &&
-        (step < -kMaxTimestampError || step > span + kMaxTimestampError || has_wrong_offset)) {
-      frame.has_timestamp = frame.is_whole_pes = false;
-    }
-  }
-}
-
-void DropCorruptTimestamps(const proto::MediaTrack& audio, std::deque<TsAudioRun>& runs) {
-  std::vector<std::pair<TsAudioRun*, int64_t>> timed;  // With its timestamp less the duration of all earlier frames.
-  for (int64_t frame_count = 0; TsAudioRun & run : runs) {
-    if (run.has_timestamp)
-      timed.emplace_back(
-          &run, run.time - av_rescale(frame_count * audio.frame_duration(), kTsTimescale, audio.sample_rate()));
-    frame_count += run.frame_count;
-  }
-  const auto are_consistent = [&](size_t first, size_t second) {
-    return std::abs(SubtractTimestamps(timed[first].second, timed[second].second)) <= kMaxTimestampError;
-  };
-  for (size_t index = 1; index + 1 < timed.size(); ++index) {
-    if (timed[index - 1].first->has_timestamp && are_consistent(index - 1, index + 1) &&
-        !are_consistent(index - 1, index) && !are_consistent(index, index + 1)) {
-      timed[index].first->has_timestamp = false;
-    }
   }
 }
 
@@ -188,9 +142,7 @@ void JoinSequences(const proto::MediaDescription& description, int64_t max_gap, 
 
 Result<> AssignTsTimes(const proto::MediaDescription& description, int64_t max_gap, TsIndex& index) {
   VideoFrames& frames = index.video_frames;
-  DropCorruptTimestamps(frames);
-  for (int track = 1; track < description.tracks_size(); ++track)
-    DropCorruptTimestamps(description.tracks(track), index.audio_runs[track - 1]);
+  DropCorruptTimestamps(description, max_gap, index);
   std::vector<ptrdiff_t> timed_indexes;
   for (ptrdiff_t position = 0; position < std::ssize(frames); ++position) {
     if (frames[position].has_timestamp) timed_indexes.push_back(position);

@@ -8,8 +8,6 @@ namespace stripecast {
 namespace {
 
 constexpr size_t kPacketsPerRead = 1024;
-constexpr size_t kMaxStreamCount = 256;
-constexpr size_t kMaxPidRangeCount = 10'000;
 
 using Range = ElementaryStream::Range;
 
@@ -142,6 +140,7 @@ Result<> ScanPrograms(TsPacketReader reader, ProgramScanner& programs) {
                        kMaxStreamCount, kMaxPidRangeCount);
     }
   }
+  if (programs.HasSampleEncryption()) return MakeEncryptionError();
   if (programs.streams().empty())
     return MakeError(ErrorCode::kInvalidArgument, "the MPEG-TS file has no program map table");
   return {};

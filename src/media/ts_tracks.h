@@ -5,6 +5,9 @@
 
 namespace stripecast {
 
+constexpr size_t kMaxStreamCount = 256;
+constexpr size_t kMaxPidRangeCount = 10'000;
+
 // Iterates over the packets of an MPEG-TS file.
 class TsPacketReader {
  public:

@@ -3,9 +3,11 @@
 import random
 import re
 import shlex
+import struct
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -217,3 +219,50 @@ def test_matroska_frames_before_time_zero_stay_in_sync(cluster: LocalCluster, tm
         served = read_frame_times(title.fetch_track(f"0/{track}/playlist.m3u8"), is_video)
         offsets += compute_offsets(served, [read_frame_times(content, is_video)])[0]
     assert max(offsets) - min(offsets) < AUDIO_FRAME_S
+
+
+def cut_with_edit_list(content: bytes, edits_ms: list[tuple[int, int]]) -> bytes:
+    """Returns the MP4 boxes `content`, whose timescale is 90 kHz, with (start, duration) of each edit."""
+    output = b""
+    while content:
+        size, box_type = struct.unpack_from(">I4s", content)
+        body, content = content[8:size], content[size:]
+        if box_type in (b"moov", b"trak", b"edts"):
+            body = cut_with_edit_list(body, edits_ms)
+        elif box_type == b"elst":
+            [origin] = struct.unpack_from(">i", body, 12)
+            entries = [struct.pack(">IiI", duration, origin + 90 * start, 1 << 16) for start, duration in edits_ms]
+            body = struct.pack(">II", 0, len(entries)) + b"".join(entries)
+        output += struct.pack(">I4s", len(body) + 8, box_type) + body
+    return output
+
+
+def ingest_cut_film(cluster: LocalCluster, path: Path, seed: int) -> tuple[FrameTimes, FrameTimes]:
+    """Returns the served frames, and those that the edit list shows."""
+    generator = random.Random(seed)
+    options = f"-bf {seed % 3 * 2} -x264-params b-adapt=0 -video_track_timescale 90000"
+    run_ffmpeg(f"-f lavfi -i testsrc2=d=12:s=160x90 {H264} {options} {path}")
+    edits_ms = [(0, generator.randint(1000, 2000)), (generator.randint(4000, 5000), generator.randint(1000, 2000))]
+    start_ms = generator.randint(8000, 9000)
+    path.write_bytes(cut_with_edit_list(path.read_bytes(), [*edits_ms, (start_ms, 12_000 - start_ms)]))
+    title, _ = ingest_title(cluster, path)
+    shown = run_ffmpeg(f"-i {path} -fps_mode passthrough -enc_time_base 1/90000 -c:v ffv1 -f nut -")
+    return read_frame_times(title.fetch_track("0/0/playlist.m3u8"), True), read_frame_times(shown, True)
+
+
+def test_frames_that_cuts_hide_last_under_2_ms_together(cluster: LocalCluster, tmp_path: Path) -> None:
+    for seed in range(6):
+        served, shown = ingest_cut_film(cluster, tmp_path / "film.mp4", seed)
+        shown_digests = {digest for digest, _ in shown}
+        [offsets] = compute_offsets([frame for frame in served if frame[0] in shown_digests], [shown])
+        assert max(offsets) - min(offsets) < 0.002 and list_times(served) == sorted(list_times(served)), seed
+        hidden_s = sum(
+            end_s - start_s for (digest, start_s), (_, end_s) in pairwise(served) if digest not in shown_digests
+        )
+        assert 0 < hidden_s < 2 * 0.002, seed
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: later frames need them")
+def test_frames_that_cuts_hide_are_not_served(cluster: LocalCluster, tmp_path: Path) -> None:
+    served, shown = ingest_cut_film(cluster, tmp_path / "film.mp4", seed=0)
+    assert len(served) == len(shown)

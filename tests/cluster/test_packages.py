@@ -1,6 +1,7 @@
 """A packaged HLS or DASH title becomes one title."""
 
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -169,7 +170,25 @@ def test_period_that_starts_inside_a_gop_keeps_its_times(cluster: LocalCluster, 
         periods += f'<Period duration="PT{duration_s}S">{sets}</Period>'
     (tmp_path / "film/manifest.mpd").write_text(f"<MPD>{periods}</MPD>")
     title, warnings = ingest_title(cluster, tmp_path / "film")
-    assert "15 video frames that the source hides" in warnings
-    assert title.count_video_frames() == pytest.approx(175 + 15, abs=2)
+    [hidden_count] = map(int, re.findall(r"(\d+) video frames that the source hides", warnings))
+    assert 15 <= hidden_count <= 17  # B-frames before a cut may also need a frame after it.
+    assert title.count_video_frames() == 175 + hidden_count
     assert title.count_audio_frames() == [pytest.approx(7 * 48000 / 1024, abs=2)]
     assert [sum(title.client.fetch_durations(track)) for track in ("0/0", "0/1")] == pytest.approx([7, 7], abs=0.03)
+
+
+def test_changed_manifest_is_noticed_for_a_title_of_version_0_2(cluster: LocalCluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).with_name("package-0.2.0.tar.xz"), tmp_path)  # With its title's backup.
+    cluster.run("ingest", tmp_path / "film.stripecast")
+    manifest_path = tmp_path / "film/manifest.mpd"
+    text = manifest_path.read_text()
+    for old, new in (
+        ("", ""),
+        ('lang="eng"', 'lang="fra"'),
+        ('lang="deu"', 'lang="ita"'),
+        ('<SegmentTemplate timescale="48000"', '<SegmentTemplate presentationTimeOffset="4800" timescale="48000"'),
+    ):
+        assert old in text
+        manifest_path.write_text(text.replace(old, new))
+        result = cluster.run("ingest", manifest_path)
+        assert "Already saved" in result.stdout and ("correct it with --replace" in result.stderr) == bool(old), new

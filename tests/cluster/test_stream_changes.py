@@ -1,6 +1,10 @@
 """A change of the program map or of codec parameters in mid-stream plays, or ingest names it."""
 
+import array
+import subprocess
 from pathlib import Path
+
+import pytest
 
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_checks import assert_refused, count_frames, ingest_title
@@ -83,13 +87,41 @@ def test_changes_of_codec_parameters_are_named(cluster: LocalCluster, tmp_path: 
         assert title.list_attribute("AUDIO", "SAMPLE-RATE")[0] == "48000"
 
 
+def decode_channels(content: bytes) -> list[list[float]]:
+    """Returns the samples of the six channels of 5.1. Fails at any decoding error."""
+    command = "ffmpeg -v error -xerror -i - -vn -af pan=5.1|FL=FL|FR=FR|FC=FC|LFE=LFE|BL=BL|BR=BR -f f32le -"
+    samples = array.array("f", subprocess.check_output(command.split(), input=content))
+    return [samples[channel::6].tolist() for channel in range(6)]
+
+
+def test_aac_that_changes_its_channels_is_served_losslessly(cluster: LocalCluster, tmp_path: Path) -> None:
+    # Noise substitution is off, because a decoder's random numbers depend on the earlier frames.
+    layouts = [f"-aac_pns 0 -af aformat=cl={name}" for name in ("stereo", "5.1", "mono", "3.0", "5.0", "stereo")]
+    source = join_parts(tmp_path / "film.ts", *layouts)
+    title, warnings = ingest_title(cluster, source)
+    assert (warnings, title.list_attribute("AUDIO", "CHANNELS")) == ("", ["6"])
+    assert cluster.export_title(source.name) == source.read_bytes()
+    served = decode_channels(title.fetch_track("0/1/playlist.m3u8"))
+    part_size = 1024 * AAC_FRAMES_PER_PART
+    assert len(served[0]) == len(layouts) * part_size
+    for index, layout in enumerate(layouts):
+        expected = decode_channels(join_parts(tmp_path / "part.ts", layout).read_bytes())
+        assert max(max(samples) for samples in expected) > 0.05
+        for served_samples, expected_samples in zip(served, expected):
+            # The first frame overlaps the previous part.
+            assert served_samples[index * part_size :][1024:part_size] == expected_samples[1024:], layout
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: it is refused")
+def test_aac_that_changes_its_sample_rate_is_saved(cluster: LocalCluster, tmp_path: Path) -> None:
+    ingest_title(cluster, join_parts(tmp_path / "film.ts", "", "-ar 44100"))
+
+
 def test_changes_that_cannot_play_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
     assert_refused(cluster, join_parts(tmp_path / "codec.ts", "", "-c:v mpeg2video"), "the program map (PMT) at byte")
-    for change, expected_format in (
-        ("-ar 44100", "to AAC-LC at 44100 Hz with 1 channel near"),
-        ("-ac 2", "to AAC-LC at 48000 Hz with 2 channels"),
-    ):
-        assert_refused(cluster, join_parts(tmp_path / "aac.ts", "", change), expected_format)
+    assert_refused(
+        cluster, join_parts(tmp_path / "aac.ts", "", "-ar 44100"), "to AAC-LC at 44100 Hz with 1 channel near"
+    )
     fragmented = "-movflags frag_keyframe+empty_moov+default_base_moof"
     for name, arguments in (
         ("fragmented.mp4", fragmented),

@@ -5,6 +5,7 @@
 #include "cli/commands/title_backup.h"
 #include "cli/commands/title_format.h"
 #include "client/ingest/title_client.h"
+#include "media/description_comparison.h"
 #include "media/input/subtitle_file.h"
 #include "media/media_file.h"
 
@@ -46,9 +47,30 @@ Result<> CheckBackupIsSaved(const std::filesystem::path& path, const Manifest& m
                    "the title exists with the backup's video but without its subtitles; restore them with --replace");
 }
 
+// A rendition that 0.2.0 saved from a package, without a hash of its manifest.
+struct UnhashedRendition {
+  UnitSourceFactory open_source;
+  std::string saved_description;
+};
+
+// Reads all segments. Returns a warning unless each source gives the saved labels and times.
+std::optional<std::string> CompareUnhashedRenditions(std::span<const UnhashedRendition> renditions) {
+  for (const auto& [open_source, saved_description] : renditions) {
+    const auto source = open_source();
+    const Result<bool> is_equal = source ? HasSavedLabelsAndTimes(**source, saved_description) : ForwardError(source);
+    if (!is_equal) return "cannot compare the package with the saved title: " + is_equal.error().message;
+    if (!*is_equal) {
+      return "the saved title has other labels or times than this package gives, because its manifest has changed or "
+             "an "
+             "earlier version saved it wrongly; correct it with --replace";
+    }
+  }
+  return std::nullopt;
+}
+
 // Compares what the source hashes of `title` do not cover with the saved `manifest` of one of its renditions.
 Result<> CompareWithSaved(const PlannedTitle& title, uint32_t rendition, const Manifest& manifest,
-                          std::vector<std::string>& warnings) {
+                          std::vector<std::string>& warnings, std::vector<UnhashedRendition>& unhashed) {
   if (rendition == 0 && title.first_backup) return CheckBackupIsSaved(*title.first_backup, manifest);
   if (rendition >= title.inputs.size() || !title.inputs[rendition]) return {};
   const Result<MediaInput> input = title.inputs[rendition]();
@@ -56,8 +78,9 @@ Result<> CompareWithSaved(const PlannedTitle& title, uint32_t rendition, const M
   proto::MediaDescription saved;
   saved.ParseFromString(manifest.media_description);
   if (rendition == 0) std::ranges::move(FindUnsavedSubtitles(*input, saved), std::back_inserter(warnings));
-  // 0.2.0 stored no hash of the manifest.
   const std::string digest = HashManifest(*input);
+  if (saved.manifest_sha256().empty() && !digest.empty())
+    unhashed.push_back({title.renditions[rendition], manifest.media_description});
   if (saved.manifest_sha256().empty() || digest.empty() || saved.manifest_sha256() == digest) return {};
   return MakeError(
       ErrorCode::kAlreadyExists,
@@ -99,7 +122,7 @@ class IngestCommand {
     size_t started_count = 0;
     for (size_t reported_count = 0; reported_count < plan_.titles.size(); ++reported_count) {
       while (started_count < std::min(reported_count + job_count_, plan_.titles.size())) {
-        StartTitle(*client, started_count++);
+        StartTitle(session.GetRuntime().loop, *client, started_count++);
       }
       if (finished_.empty()) session.Await([&](Completion<> done) { on_finished_ = std::move(done); });
       const auto finished = finished_.extract(finished_.begin());
@@ -110,7 +133,7 @@ class IngestCommand {
   }
 
  private:
-  void StartTitle(TitleClient& client, size_t index) {
+  void StartTitle(EventLoop& loop, TitleClient& client, size_t index) {
     const PlannedTitle& title = plan_.titles[index];
     auto store_result = [this, index](Result<IngestResult> result) {
       UpdateProgress(index, 1);
@@ -125,27 +148,34 @@ class IngestCommand {
     request.keeps_subtitles = [](const Manifest& saved, const Manifest& uploaded) {
       return HasSubtitlesOf(uploaded.media_description, saved.media_description);
     };
-    client.IngestTitle(std::move(request), [&client, &title, store_result](Result<IngestResult> result) {
+    client.IngestTitle(std::move(request), [&loop, &client, &title, store_result](Result<IngestResult> result) {
       if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
           (!title.has_unhashed_sources && !title.first_backup)) {
         return store_result(std::move(result));
       }
       // A title's source hashes cover only its video and audio.
       const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
-      const auto compare_manifest = [&title, saved](const proto::TitleInfo&, uint32_t rendition,
-                                                    const Manifest& manifest) {
+      const auto unhashed = std::make_shared<std::vector<UnhashedRendition>>();
+      const auto compare_manifest = [&title, saved, unhashed](const proto::TitleInfo&, uint32_t rendition,
+                                                              const Manifest& manifest) {
         const Result<> compared =
-            *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings) : Result<>();
+            *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings, *unhashed) : Result<>();
         if (!compared) *saved = ForwardError(compared);
         return std::string();
       };
+      const auto finish_comparison = [&loop, saved, unhashed, store_result](const Result<proto::TitleInfo>& fetched) {
+        if (!fetched && *saved)
+          (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
+                                       fetched.error().message);
+        if (!*saved || unhashed->empty()) return store_result(*saved);
+        const auto compare_sources = [saved, unhashed] {
+          if (const auto warning = CompareUnhashedRenditions(std::exchange(*unhashed, {})))
+            (*saved)->warnings.push_back(*warning);
+        };
+        loop.RunOnWorker(compare_sources, [saved, store_result] { store_result(*saved); });
+      };
       client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = compare_manifest},
-                         [saved, store_result](const Result<proto::TitleInfo>& fetched) {
-                           if (!fetched && *saved)
-                             (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
-                                                          fetched.error().message);
-                           store_result(*saved);
-                         });
+                         finish_comparison);
     });
   }
 

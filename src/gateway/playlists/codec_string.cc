@@ -65,25 +65,12 @@ std::string FormatAv1Parameters(ByteReader config, const proto::ColorDescription
                      FormatColorFields(color), color.is_full_range());
 }
 
-// Skips the tag and the variable-length size of an MPEG-4 descriptor.
-void SkipDescriptorHeader(ByteReader& reader) {
-  reader.SkipBytes(1);
-  while ((reader.ReadInteger(1) & 0x80) != 0) {
-  }
-}
-
-std::string FormatMpeg4Parameters(ByteReader descriptor) {
+std::string FormatMpeg4Parameters(ByteSpan payload) {
   constexpr uint64_t kMpeg4Video = 0x20;
   constexpr uint32_t kSequenceStartCode = 0x1b0;
   constexpr uint64_t kMpeg4Audio = 0x40;
-  SkipDescriptorHeader(descriptor.SkipBytes(4));
-  const uint64_t flags = descriptor.SkipBytes(2).ReadInteger(1);
-  if ((flags & 0x80) != 0) descriptor.SkipBytes(2);
-  if ((flags & 0x40) != 0) descriptor.SkipBytes(descriptor.ReadInteger(1));
-  if ((flags & 0x20) != 0) descriptor.SkipBytes(2);
-  SkipDescriptorHeader(descriptor);
-  const uint64_t object_type = descriptor.ReadInteger(1);
-  SkipDescriptorHeader(descriptor.SkipBytes(12));
+  const auto [object_type, decoder_info] = ParseMpeg4Configuration(payload);
+  ByteReader descriptor(decoder_info);
   if (object_type == kMpeg4Video && descriptor.ReadUint32() == kSequenceStartCode) {
     return fmt::format(".20.{}", descriptor.ReadInteger(1));
   }
@@ -106,7 +93,7 @@ std::string FormatParameters(const MovieTrack& movie_track, const proto::MediaTr
     if (type == "hvcC") return FormatHevcParameters(reader, track.frame_properties().max_hevc_profile());
     if (type == "vpcC") return FormatVpParameters(reader, track.color());
     if (type == "av1C") return FormatAv1Parameters(reader, track.color());
-    return FormatMpeg4Parameters(reader);
+    return FormatMpeg4Parameters(reader.remainder());
   }
   return "";
 }

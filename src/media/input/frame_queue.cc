@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kFrameOverhead = 512;
 // Matroska and FLV round timestamps to 1 ms. Audio that is this close to the end of the previous frame has no gap.
 constexpr Duration kAudioRoundingError = 2ms;
+// Chromium drops a frame that follows another by less than 1 ms.
+constexpr Duration kMinFrameDistance = 1100us;
 // DivX and Xvid pack a B-frame with the frame before it, and fill its own packet with an uncoded frame.
 constexpr int kMaxUncodedFrameSize = 8;
 
@@ -30,40 +32,63 @@ Result<> FrameQueue::AddPacket(Packet packet) {
   if (Result<> updated = UpdateConfiguration(*packet); !updated || packet->size == 0) return updated;
   const bool is_video = stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
   // The title's edit list hides the pre-roll before time 0.
-  const bool is_hidden = (packet->flags & AV_PKT_FLAG_DISCARD) != 0 && (packet->pts > 0 || latest_pts_);
+  const bool is_discarded = (packet->flags & AV_PKT_FLAG_DISCARD) != 0;
   // No later frame needs those before a keyframe.
   if (!is_video || (packet->flags & AV_PKT_FLAG_KEY) != 0) {
     hidden_packets_.clear();
-    if (is_video && is_hidden && latest_pts_) {
-      next_hidden_pts_ = av_sat_add64(*latest_pts_, std::max<int64_t>(1, latest_duration_ / 4 * 3));
-    }
+    PlaceHiddenFrames();
+    gop_start_pts_.reset();
+    ++gop_index_;
   }
-  if (is_hidden) {
+  if (is_discarded && (packet->pts > 0 || first_shown_gop_index_)) {
     hidden_packets_.push_back(std::move(packet));
     return {};
   }
+  if (!is_discarded && !first_shown_gop_index_) first_shown_gop_index_ = gop_index_;
   AppendHiddenFrames(*packet);
-  if ((packet->flags & AV_PKT_FLAG_DISCARD) == 0 && packet->pts >= latest_pts_) {
-    latest_pts_ = packet->pts;
-    latest_duration_ = packet->duration;
+  if (!is_discarded && packet->pts != AV_NOPTS_VALUE) {
+    gop_start_pts_ = std::min(packet->pts, gop_start_pts_.value_or(INT64_MAX));
+    // No later packet is then presented earlier.
+    if (packet->dts >= *gop_start_pts_) PlaceHiddenFrames();
   }
   AppendFrame(std::move(packet));
   return {};
 }
 
-// A fragmented MP4 cannot hide a frame in its middle, so those that precede a cut are presented within an instant.
 void FrameQueue::AppendHiddenFrames(const AVPacket& next_packet) {
   for (int64_t count = std::ssize(hidden_packets_); Packet & packet : hidden_packets_) {
-    if (next_hidden_pts_ && packet->pts < next_packet.pts && packet->dts != AV_NOPTS_VALUE &&
-        next_packet.dts != AV_NOPTS_VALUE) {
-      packet->pts = (*next_hidden_pts_)++;
+    const int64_t pts = packet->pts;
+    const bool is_pre_roll = pts <= 0 && gop_index_ == first_shown_gop_index_;
+    const bool needs_new_time =
+        !is_pre_roll && pts != AV_NOPTS_VALUE && packet->dts != AV_NOPTS_VALUE && next_packet.dts != AV_NOPTS_VALUE;
+    if (needs_new_time && pts < next_packet.pts) {
+      packet->pts = av_sat_sub64(next_packet.pts, count);
       packet->dts = av_sat_sub64(next_packet.dts, count);
-      ++unhidden_frame_count_;
     }
     --count;
     AppendFrame(std::move(packet));
+    if (needs_new_time) unplaced_frames_.push_back({&frames_.back(), gop_index_, pts});
   }
   hidden_packets_.clear();
+}
+
+// A fragmented MP4 cannot hide a frame in its middle, so those on both sides of a cut get one tick each, just before
+// the first frame after it. Those that follow the shown frames of the current GOP wait for the next cut.
+void FrameQueue::PlaceHiddenFrames() {
+  if (!gop_start_pts_) return;
+  const auto get_order = [](const HiddenFrame& hidden) { return std::pair(hidden.gop_index, hidden.pts); };
+  const auto is_before_cut = [&](const HiddenFrame& hidden) {
+    return get_order(hidden) < std::pair(gop_index_, *gop_start_pts_);
+  };
+  std::vector<HiddenFrame> placed;
+  std::ranges::copy_if(unplaced_frames_, std::back_inserter(placed), is_before_cut);
+  std::erase_if(unplaced_frames_, is_before_cut);
+  std::ranges::sort(placed, {}, get_order);
+  int64_t time =
+      RescaleTime(*gop_start_pts_) - ConvertDurationToTicks(kMinFrameDistance, timescale_) - std::ssize(placed);
+  for (const HiddenFrame& hidden : placed)
+    hidden.frame->sample.composition_offset = static_cast<int32_t>(++time - hidden.frame->decode_time);
+  unhidden_frame_count_ += placed.size();
 }
 
 Result<> FrameQueue::UpdateConfiguration(const AVPacket& packet) {
@@ -204,6 +229,8 @@ void FrameQueue::PresentFirstUnorderedFrame(int64_t presentation_time) {
 void FrameQueue::FinishStream() {
   is_finished_ = true;
   is_awaiting_time_ = false;
+  PlaceHiddenFrames();
+  unplaced_frames_.clear();
   for (int64_t count = 1; !unordered_frames_.empty(); ++count) {
     PresentFirstUnorderedFrame(frames_.back().decode_time + count * frames_.back().sample.duration);
   }
@@ -212,7 +239,8 @@ void FrameQueue::FinishStream() {
 bool FrameQueue::has_frame() const {
   const auto is_front = [&](const auto& entry) { return entry.second == &frames_.front(); };
   return !is_awaiting_time_ && frames_.size() > (is_finished_ ? 0 : 1) &&
-         std::ranges::none_of(unordered_frames_, is_front);
+         std::ranges::none_of(unordered_frames_, is_front) &&
+         (unplaced_frames_.empty() || unplaced_frames_.front().frame != &frames_.front());
 }
 
 Duration FrameQueue::GetNextTime() const {

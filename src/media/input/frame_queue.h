@@ -44,8 +44,16 @@ class FrameQueue {
   Frame TakeFrame();
 
  private:
+  // A hidden frame that a shown one needs.
+  struct HiddenFrame {
+    Frame* frame = nullptr;
+    size_t gop_index = 0;
+    int64_t pts = 0;
+  };
+
   Result<> UpdateConfiguration(const AVPacket& packet);
   void AppendHiddenFrames(const AVPacket& next_packet);
+  void PlaceHiddenFrames();
   void AppendFrame(Packet packet);
   void AnchorFirstFrames(const AVPacket& packet);
   void ConvertBitstream(AVPacket& packet) const;
@@ -70,10 +78,10 @@ class FrameQueue {
   Duration untimed_lead_{};
   bool is_awaiting_time_ = false;  // No packet so far has a decode time.
 
-  // In the stream's time base.
-  std::optional<int64_t> latest_pts_;  // Of the frames that are shown.
-  int64_t latest_duration_ = 0;
-  std::optional<int64_t> next_hidden_pts_;
+  std::optional<size_t> first_shown_gop_index_;
+  size_t gop_index_ = 0;
+  std::optional<int64_t> gop_start_pts_;      // The lowest of its shown frames so far.
+  std::vector<HiddenFrame> unplaced_frames_;  // In decode order.
   size_t unhidden_frame_count_ = 0;
 
   // AVI, MPEG-PS and raw streams lack presentation times. These derive them as a decoder does.

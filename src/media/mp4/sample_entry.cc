@@ -10,7 +10,27 @@ ByteSpan GetChildBoxes(const Box& entry, bool is_video) {
   return ByteReader(entry.payload).SkipBytes(version == 0 ? 28 : version == 1 ? 44 : 64).remainder();
 }
 
+// Skips the tag and the variable-length size of an MPEG-4 descriptor.
+void SkipDescriptorHeader(ByteReader& reader) {
+  reader.SkipBytes(1);
+  while ((reader.ReadInteger(1) & 0x80) != 0) {
+  }
+}
+
 }  // namespace
+
+Mpeg4Configuration ParseMpeg4Configuration(ByteSpan descriptor) {
+  ByteReader reader(descriptor);
+  SkipDescriptorHeader(reader.SkipBytes(4));
+  const uint64_t flags = reader.SkipBytes(2).ReadInteger(1);
+  if ((flags & 0x80) != 0) reader.SkipBytes(2);
+  if ((flags & 0x40) != 0) reader.SkipBytes(reader.ReadInteger(1));
+  if ((flags & 0x20) != 0) reader.SkipBytes(2);
+  SkipDescriptorHeader(reader);
+  const uint64_t object_type = reader.ReadInteger(1);
+  SkipDescriptorHeader(reader.SkipBytes(12));
+  return {object_type, reader.remainder()};
+}
 
 std::string_view GetPreferredEntryType(const Box& entry) {
   if (entry.type != "hev1") return entry.type;

@@ -10,6 +10,14 @@ namespace stripecast {
 // Returns the payload of the box `type` in the sample entry of `track`, or no bytes.
 ByteSpan FindEntryBox(const MovieTrack& track, std::string_view type);
 
+// What the payload of an `esds` box states.
+struct Mpeg4Configuration {
+  uint64_t object_type = 0;
+  ByteSpan decoder_info;  // Continues to the end of the box.
+};
+
+Mpeg4Configuration ParseMpeg4Configuration(ByteSpan descriptor);
+
 // Returns the type that `entry` has in init segments and codec strings.
 std::string_view GetPreferredEntryType(const Box& entry);
 

@@ -71,7 +71,8 @@ void RemoveId3Tags(InputPart& part) {
   constexpr size_t kHeaderSize = 10;
   constexpr size_t kSearchSize = 4096;
   std::vector<FileRange> ranges = *part.ranges;
-  std::optional<int64_t> previous_ticks;
+  const FileRange* timed_range = nullptr;  // The last that has a timestamp.
+  int64_t previous_ticks = 0;
   for (FileRange& range : ranges) {
     const Result<InputFile> file = InputFile::OpenRange(range);
     const Buffer start = file ? file->ReadRange(0, kSearchSize).value_or(Buffer()) : Buffer();
@@ -82,18 +83,16 @@ void RemoveId3Tags(InputPart& part) {
     range.offset += size;
     range.size = file->size() - size;
     const size_t owner = AsText(start.span()).find(kTimestampOwner);
-    if (owner == std::string_view::npos) {
-      previous_ticks.reset();
-      continue;
-    }
+    if (owner == std::string_view::npos) continue;
     const auto ticks = static_cast<int64_t>(
         ByteReader(start.span()).SkipBytes(owner + kTimestampOwner.size() + 1).ReadInteger(8) % kTsWrapTicks);
     if (&range == ranges.data()) part.time_offset = ConvertTicksToDuration(ticks, kTsTimescale);
-    if (previous_ticks) {
+    if (timed_range != nullptr && timed_range + 1 == &range) {
       Duration& duration = (&range - 1)->duration;
-      duration = std::min(duration, ConvertTicksToDuration(SubtractTimestamps(ticks, *previous_ticks), kTsTimescale));
+      duration = std::min(duration, ConvertTicksToDuration(SubtractTimestamps(ticks, previous_ticks), kTsTimescale));
     }
     previous_ticks = ticks;
+    timed_range = &range;
   }
   part.ranges = ShareRanges(std::move(ranges));
 }

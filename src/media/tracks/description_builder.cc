@@ -17,7 +17,8 @@ std::string DescribeTrack(const proto::MediaTrack& track) {
 Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::MediaDescription description) {
   auto builder = std::make_unique<DescriptionBuilder>();
   builder->description_ = std::move(description);
-  builder->description_.set_format_version(kVersionWithoutSampleTables);
+  const bool is_upmixed = std::ranges::any_of(builder->description_.tracks(), &proto::MediaTrack::is_upmixed);
+  builder->description_.set_format_version(is_upmixed ? kMediaDescriptionVersion : kVersionWithoutSampleTables);
   Result<Movie> movie = Movie::Parse(AsBytes(builder->description_.movie_header()));
   if (!movie) return ForwardError(movie);
   builder->movie_ = std::move(*movie);

@@ -4,6 +4,7 @@
 
 #include "media/tracks/pid_map.h"
 #include "media/tracks/ts_audio_splitter.h"
+#include "media/ts/aac_upmix.h"
 #include "media/ts/elementary_stream.h"
 
 namespace stripecast {
@@ -121,13 +122,19 @@ class AudioConverter : public TrackConverter {
   }
 
   void AddSample(ByteSpan frame) {
-    if (const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt) {
+    const size_t previous_size = sample_data_.size();
+    const auto format = track_.codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt;
+    if (!format) {
+      sample_data_ += AsText(frame);
+    } else if (track_.is_upmixed()) {
+      AppendUpmixedAacFrame(RemoveAdtsHeader(frame), *format, sample_data_);
+    } else {
       std::vector<uint16_t>& formats = fragment_.adts_formats;
       if (formats.empty() || formats.back() != *format) formats.push_back(*format);
-      frame = RemoveAdtsHeader(frame);
+      sample_data_ += AsText(RemoveAdtsHeader(frame));
     }
-    fragment_.samples.push_back({track_.frame_duration(), static_cast<uint32_t>(frame.size()), Sample::GetFlags(true)});
-    sample_data_ += AsText(frame);
+    fragment_.samples.push_back(
+        {track_.frame_duration(), static_cast<uint32_t>(sample_data_.size() - previous_size), Sample::GetFlags(true)});
   }
 
   TsAudioSplitter splitter_;

@@ -66,6 +66,14 @@ void ProgramScanner::AddPacket(const TsPacket& packet, uint64_t offset) {
   }
 }
 
+bool ProgramScanner::HasSampleEncryption() const {
+  constexpr std::string_view kEncryptedTypes = "\xdb\xcf\xc1\xc2";  // H.264, AAC, AC-3 and E-AC-3.
+  const auto has_data = [](const ElementaryStream::Range& range) { return range.data_offset.has_value(); };
+  return std::ranges::any_of(streams_, [&](const ElementaryStream& stream) {
+    return kEncryptedTypes.contains(stream.format.front()) && std::ranges::any_of(stream.ranges, has_data);
+  });
+}
+
 void ProgramScanner::AddSectionBytes(const TsPacket& packet) {
   std::string& pending = sections_[packet.pid];
   ByteReader reader(packet.payload);

@@ -35,6 +35,8 @@ class ProgramScanner {
 
   [[nodiscard]] const std::vector<ElementaryStream>& streams() const { return streams_; }
   [[nodiscard]] size_t range_count() const { return range_count_; }
+  // Returns whether any stream with PES packets has a stream type of HLS's SAMPLE-AES.
+  [[nodiscard]] bool HasSampleEncryption() const;
   // Of the first PMT of each program.
   [[nodiscard]] uint32_t GetFirstPmtPid(size_t program_index) const { return programs_[program_index].first_pmt_pid; }
   [[nodiscard]] bool IsTablePid(uint32_t pid) const { return sections_.contains(pid); }
