@@ -1,16 +1,21 @@
-# K23 (open): an anonymous client delays new connections
+# K23: An anonymous client delays new connections
 
-**Found by** a model-run calculation, and then reproduced.
+**Found by.** A model-run calculation, which was then reproduced.
 
-**Symptom.** With 1,024 descriptors and 1,500 connections that keep sending single bytes, a viewer's new connection waits
-3.8 s.
+**How it showed.** With 1,024 descriptors and 1,500 connections that keep sending single bytes, a viewer's new
+connection waited 3.8 s.
 
-**Cause.** A full server displaces an anonymous connection only after it has had a second, and a byte restarts the time
-that it spent in the backlog.
+**Cause.** A full server displaced an anonymous connection only after it had had a second, and a byte restarted the time
+that it had spent in the backlog.
 
-**Fix.** Not tried yet. Counting from the connection's establishment would drain the backlog at once, but could displace
-the handshakes of a whole group that reconnects.
+**Fix.** The second counts from the connection's establishment, once the server has read all its bytes. With TLS, it
+counts from the server's last response.
 
-**Cost.** None yet.
+**Failed attempts and rejected options.** Counting from the establishment alone would displace the handshakes of a whole
+group that reconnects to a busy node.
 
-**Tests.** `tests/reproductions/known/anonymous_connections_delay_viewers.py`, expected to fail.
+**Cost.** A client that makes the server answer over 2,048 TLS handshakes a second still delays others, as it would by
+their CPU time.
+
+**Tests.** `known/anonymous_connections_delay_viewers.py` and
+`test_backlog_of_active_anonymous_connections_drains_at_once` fail before the fix.

@@ -1,5 +1,6 @@
 #include "io/anonymous_sockets.h"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -19,11 +20,17 @@ std::atomic<int>& GetProcessCount() {
   return count;
 }
 
+bool HasUnreadBytes(const Socket& socket) {
+  int size = 0;
+  return ioctl(socket.descriptor(), FIONREAD, &size) == 0 && size > 0;
+}
+
 }  // namespace
 
 void AnonymousSockets::Add(Socket& socket) {
   ++GetProcessCount();
-  const auto entry = entries_->insert(entries_->end(), {&socket, loop_.Now()});
+  const auto entry =
+      entries_->insert(entries_->end(), {&socket, loop_.Now() - GetTimeSinceLastSend(socket), loop_.Now()});
   socket.SetAnonymous([entries = entries_, entry] {
     entries->erase(entry);
     --GetProcessCount();
@@ -33,9 +40,12 @@ void AnonymousSockets::Add(Socket& socket) {
 bool AnonymousSockets::EvictIfFull() {
   if (entries_->size() < kMinListenerCount) return true;
   if (GetProcessCount() < std::min(kMaxProcessCount, getdtablesize() / kDescriptorsPerSocket)) return true;
-  const auto [socket, accept_time] = entries_->front();
-  // The idle time includes the wait in the listener's backlog, so a backlog of idle connections drains at once.
-  if (std::max(loop_.Now() - accept_time, GetIdleTime(*socket)) < kHandshakeDuration) return false;
+  const auto [socket, connect_time, accept_time] = entries_->front();
+  // A peer can send its first message while it waits in the backlog, so that time counts once all its bytes are read,
+  // and a backlog of peers without a credential drains at once. A response in a handshake gives the peer new time.
+  const Duration peer_duration = socket->has_handshake() ? GetTimeSinceLastSend(*socket) : loop_.Now() - connect_time;
+  if (loop_.Now() - accept_time < kHandshakeDuration && (peer_duration < kHandshakeDuration || HasUnreadBytes(*socket)))
+    return false;
   shutdown(socket->descriptor(), SHUT_RDWR);
   socket->EndAnonymity();
   return true;

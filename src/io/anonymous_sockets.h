@@ -15,12 +15,13 @@ class AnonymousSockets {
   // Counts `socket` until it is marked as authenticated or destroyed.
   void Add(Socket& socket);
   // Returns whether another socket may be added. At the limit, it shuts down the oldest socket, unless that one's peer
-  // has not had the time for a handshake.
+  // has not had the time to show a credential.
   bool EvictIfFull();
 
  private:
   struct Entry {
     Socket* socket;
+    TimePoint connect_time;
     TimePoint accept_time;
   };
 

@@ -23,6 +23,9 @@ class Socket {
     if (on_anonymity_end_) std::exchange(on_anonymity_end_, nullptr)();
   }
 
+  // Set if the peer needs a response, as in a TLS handshake, before it can show a credential.
+  void set_has_handshake(bool has_handshake) { has_handshake_ = has_handshake; }
+  [[nodiscard]] bool has_handshake() const { return has_handshake_; }
   [[nodiscard]] int descriptor() const { return read_wait_.watcher.fd; }
 
  private:
@@ -39,6 +42,7 @@ class Socket {
   Wait read_wait_;
   Wait write_wait_;
   Callback<> on_anonymity_end_;
+  bool has_handshake_ = false;
 };
 
 // Returns a kUnavailable error with the description of `error_number`.

@@ -136,9 +136,8 @@ Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_fami
   return std::make_unique<Socket>(loop, descriptor);
 }
 
-Duration GetIdleTime(const Socket& socket) {
-  const tcp_info info = GetTcpInfo(socket.descriptor());
-  return std::chrono::milliseconds(std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
+Duration GetTimeSinceLastSend(const Socket& socket) {
+  return std::chrono::milliseconds(GetTcpInfo(socket.descriptor()).tcpi_last_data_sent);
 }
 
 bool IsBbrAvailable() {

@@ -15,8 +15,8 @@ void SetTcpOptions(int descriptor, int max_unsent_bytes);
 // Opens a socket with those options.
 Result<std::unique_ptr<Socket>> OpenTcpSocket(SystemLoop& loop, int address_family, int max_unsent_bytes);
 
-// Returns the time since a connected socket has last sent or received data, or else since it was established.
-Duration GetIdleTime(const Socket& socket);
+// Returns the time since a connected socket has last sent data, or else since it was established.
+Duration GetTimeSinceLastSend(const Socket& socket);
 
 // Wraps a connected socket. One Write may run on another thread during any other call.
 std::unique_ptr<Connection> CreateTcpConnection(std::unique_ptr<Socket> socket);

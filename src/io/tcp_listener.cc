@@ -112,6 +112,7 @@ class TcpListener final : public Listener {
     if (!is_tls) return on_accept_(CreateThreadedConnection(threads, CreateTcpConnection(std::move(socket))));
     // Handshakes for clients that timed out in the backlog would make the clients after them time out too.
     if (HasPeerClosed(*socket)) return;
+    socket->set_has_handshake(true);
     on_accept_(
         StartTls(network_.loop, threads, network_.tls.CreateServerSession(), CreateTcpConnection(std::move(socket))));
   }

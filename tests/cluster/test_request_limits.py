@@ -1,8 +1,13 @@
 """Unknown fields, and what a client without a credential can make a daemon hold."""
 
 import contextlib
+import itertools
 import resource
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
 
 from tests.cluster.fixture_types import MakeFilm, StartCluster
 
@@ -49,3 +54,25 @@ def test_idle_connections_displace_no_viewer(start_cluster: StartCluster, make_f
                 connections.enter_context(socket.create_connection(address))
         cluster.play("film").assert_ends_without_stall()
         earlier_playback.assert_ends_without_stall()
+
+
+@pytest.mark.parametrize("first_bytes", [b"GET /healthz HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x10\x00"])
+def test_backlog_of_active_anonymous_connections_drains_at_once(
+    start_cluster: StartCluster, first_bytes: bytes
+) -> None:
+    """They send a whole request or the start of a TLS record, and then a byte every 0.2 s."""
+    cluster = start_cluster({"gateway.worker_threads": 1}, group_size=3, spares=0, with_tls=first_bytes[0] == 0x16)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    resource.prlimit(cluster.get_status()["gateways"][0]["pid"], resource.RLIMIT_NOFILE, (1024, 1024))
+    address = parse_address(cluster.gateway_url.partition("//")[2])
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        connections = [stack.enter_context(socket.create_connection(address)) for _ in range(3000)]
+        start_time = time.monotonic()
+        response = pool.submit(cluster.request, "GET", f"{cluster.gateway_url}/healthz", role=None)
+        for payload in itertools.chain([first_bytes], itertools.repeat(b"G")):
+            for connection in connections:
+                with contextlib.suppress(OSError):
+                    connection.send(payload)
+            if wait([response], 0.2).done:
+                break
+        assert response.result().status == 200 and time.monotonic() - start_time < 5  # At 256 a second, it takes 11 s.
