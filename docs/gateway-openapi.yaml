@@ -55,6 +55,7 @@ paths:
                 properties:
                   stream_id: {type: string}
                   position_s: {type: number, description: Where the player should start.}
+                  duration_s: {type: number, description: Of the version that this playback has.}
                   url: {type: string, description: "The playback's directory, relative to this request."}
         default: *error
   /links/{token}/{manifest}:
@@ -84,7 +85,7 @@ paths:
         "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
         default: *error
   /playbacks/{token}/subtitles/{track}/{file}:
-    parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
+    parameters: [*token, *track, {name: file, in: path, required: true, schema: {type: string, pattern: '^(playlist\.m3u8|cues\.vtt|\d+\.vtt)$'}}]
     get:
       summary: Read a subtitle track's playlist or cues
       responses:

@@ -62,6 +62,7 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
     call.ReplyJson({{"stream_id", FormatId(StreamId{started.claims.stream_id()})},
                     {"position_s", ToSeconds(started.presentation_time)},
+                    {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
   shard.starter.StartPlayback(std::move(link), *stream_id,

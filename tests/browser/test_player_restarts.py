@@ -114,3 +114,42 @@ def test_page_of_a_revoked_stream_does_not_ask_for_a_new_link(
     page.click_action("Try again")
     page.wait_for("!player.hidden && messages.innerText === ''")
     page.wait_for_progress()
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_pause_before_the_first_frame_of_an_engine_is_stored(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm, engine: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    stream_id = page.evaluate_script(GET_STREAM_ID)
+    restart_engine_without_media(page, engine, ".m4s")
+    # As in a browser that refuses to play without a gesture.
+    browser.execute_script("video.autoplay = false; video.pause(); video.play = () => Promise.reject(new Error())")
+    release_media(page)
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "paused", "the pause is stored", timeout_s=10)
+
+
+def test_hls_playback_starts_only_after_the_metadata_has_loaded(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    # The element reports no metadata until the test lets it, as when the browser loads it after the first fragment.
+    browser.execute_script("Object.defineProperty(video, 'readyState', {value: 0, configurable: true})")
+    restart_engine_without_media(page, "hls", "master.m3u8")
+    browser.execute_script(
+        """
+        window.playCount = 0;
+        video.play = async () => { ++playCount; };
+        video.addEventListener("loadedmetadata", (event) => event.isTrusted && event.stopImmediatePropagation(), true);
+        for (const send of heldRequests) send();
+        heldRequests = null;
+        """
+    )
+    page.wait_for("video.buffered.length > 0 && video.buffered.end(0) - video.buffered.start(0) > 3")
+    assert page.evaluate_script("playCount") == 0
+    browser.execute_script("delete video.readyState; video.dispatchEvent(new Event('loadedmetadata'))")
+    assert page.evaluate_script("playCount") == 1

@@ -3,15 +3,26 @@
 import os
 import signal
 import socket
+import time
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
 
 from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import HlsClient, ingest_film, issue_url, look_up_stream, resume_playback
+from tests.cluster.hls_client import (
+    HlsClient,
+    count_reservations,
+    ingest_film,
+    issue_url,
+    look_up_stream,
+    resume_playback,
+)
 from tests.cluster.local_cluster import LocalCluster, Response
 from tests.cluster.polling import wait_until
+from tests.cluster.programs import compile_preload_library
+from tests.cluster.stream_records import sum_metric
 
 
 def send_report(client: HlsClient, position_s: float, state: str, sequence: object) -> Response:
@@ -86,3 +97,30 @@ def test_playbacks_count_as_stalled_while_no_gateway_is_up(start_cluster: StartC
     wait_until(lambda: get_gateway_status(cluster)["playback_count"] == 1, "the playback is reported")
     cluster.kill_all("gateways")
     wait_until(lambda: get_gateway_status(cluster)["stalled_viewers"] == 1, "the playback counts as stalled")
+
+
+def test_stopped_gateway_logs_the_records_of_its_playbacks(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    stream_id = HlsClient(cluster, ingest_film(cluster, make_film())).report_position(3)
+    cluster.down()
+    [record] = [line for line in cluster.read_log("gateway-0").splitlines() if "stream_ended" in line]
+    assert stream_id in record and "lost" in record
+
+
+def test_player_without_reports_keeps_its_reservation_for_a_pause_of_30_minutes(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    url, offset_path = ingest_film(cluster, make_film()), tmp_path / "offset"
+    offset_path.touch()
+    cluster.kill_all("gateways")
+    with monkeypatch.context() as patch:
+        library = compile_preload_library("monotonic_clock_offset.cc", tmp_path, f'-DOFFSET_PATH="{offset_path}"')
+        patch.setenv("LD_PRELOAD", library)
+        cluster.up()
+    HlsClient(cluster, url).fetch_body("0/0/0.m4s")
+    os.truncate(offset_path, 29 * 60)
+    time.sleep(2.5)  # Two of the gateway's checks.
+    assert (sum_metric(cluster, "gateways", "gateway_playbacks"), count_reservations(cluster)) == (1, [1])
+    os.truncate(offset_path, 31 * 60)
+    wait_until(lambda: sum_metric(cluster, "gateways", "gateway_playbacks") == 0, "the playback has ended")

@@ -4,6 +4,8 @@ import re
 from pathlib import Path
 from xml.etree.ElementTree import Element
 
+import pytest
+
 from tests.cluster.hls_conformance import check_presentation
 from tests.cluster.local_cluster import LocalCluster
 from tests.cluster.media_checks import ingest_title
@@ -135,3 +137,25 @@ def test_tracks_that_only_some_renditions_have_are_offered(cluster: LocalCluster
         assert title.list_attribute(media_type, "LANGUAGE") == expected
         assert [element.get("lang") for element in title.fetch_adaptation_sets(content_type)] == expected
     check_presentation(title.client)
+
+
+@pytest.mark.parametrize(
+    "codecs",
+    [
+        "-c:a:0 aac -c:a:1 aac -c:a:2 ac3",
+        pytest.param(
+            "-c:a:0 aac -c:a:1 ac3 -c:a:2 ac3",
+            marks=pytest.mark.xfail(strict=True, reason="known issue: no AAC in French"),
+        ),
+    ],
+)
+def test_audio_groups_have_the_same_members(cluster: LocalCluster, tmp_path: Path, codecs: str) -> None:
+    tracks = f"{TWO_LANGUAGES} -map 1 -metadata:s:a:2 language=eng {codecs}"
+    title, _ = ingest_title(cluster, encode_media(tmp_path / "film.mkv", f"{H264} {tracks}", 2))
+    members: dict[str, list[tuple[str, ...]]] = {}
+    for tag in title.list_media("AUDIO"):
+        members.setdefault(tag["GROUP-ID"], []).append((tag["NAME"], tag["LANGUAGE"], tag["DEFAULT"]))
+    assert len(set(title.list_attribute("AUDIO", "URI"))) == 3
+    assert "mp4a.40.2" in [tag["CODECS"].partition(",")[2] for tag in title.variants]
+    first_members, second_members = members.values()
+    assert first_members == second_members

@@ -12,6 +12,7 @@ from tests.cluster.programs import REPOSITORY
 SCRIPT_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 600
 SECOND_TRIGGERS = [
+    "players/open_page_continues_in_new_film.py --shorter",
     "storage/corrupt_disk_counts_as_rebuilt.py --restart",
     "storage/reinstatement_discards_newer_titles.py --kill",
     "storage/verify_misses_lost_data.py --overwrite",

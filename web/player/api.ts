@@ -12,6 +12,7 @@ export interface TitlePage {
 export interface Playback {
   streamId: string;
   positionSeconds: number;
+  durationSeconds: number;
   /** The directory of the playlists and of the position route. */
   url: URL;
 }
@@ -59,11 +60,16 @@ export function listTitles(after: string): Promise<TitlePage> {
 /** Continues at the position of `streamId` if that still exists, and otherwise starts at the beginning. */
 export async function startPlayback(title: string, streamId?: string): Promise<Playback> {
   try {
-    const started = await requestJson<{ stream_id: string; position_s: number; url: string }>(
+    const started = await requestJson<{ stream_id: string; position_s: number; duration_s: number; url: string }>(
       new URL("playbacks", linkUrl),
       { title, stream_id: streamId, replaces_revoked_stream: true },
     );
-    return { streamId: started.stream_id, positionSeconds: started.position_s, url: new URL(started.url, linkUrl) };
+    return {
+      streamId: started.stream_id,
+      positionSeconds: started.position_s,
+      durationSeconds: started.duration_s,
+      url: new URL(started.url, linkUrl),
+    };
   } catch (error) {
     if (streamId !== undefined && hasStatus(error, 404)) return startPlayback(title);
     throw error;

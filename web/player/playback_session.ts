@@ -12,6 +12,7 @@ const REPORT_INTERVAL_SECONDS = 1;
 /** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
 const MAX_PENDING_PERIODIC_REPORTS = 2;
 const MAX_SEGMENT_SECONDS = 12;
+const END_MARGIN_SECONDS = 0.5;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
 const MIN_UNDERRUN_TIMEOUT_SECONDS = 8;
@@ -118,7 +119,8 @@ export class PlaybackSession {
     const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
       video: this.video,
       playbackUrl: this.playback.url,
-      startSeconds: this.positionSeconds,
+      // A shorter version may have replaced the title. For a position at or after the end, hls.js starts at 0.
+      startSeconds: Math.min(this.positionSeconds, Math.max(0, this.playback.durationSeconds - END_MARGIN_SECONDS)),
       choices: this.choices,
       signal,
       onError: (error) => void this.recoverFrom(error),
@@ -142,9 +144,10 @@ export class PlaybackSession {
 
   private handleTick(): void {
     this.readVideoState();
+    // A pause before the engine's first frame, or a refused autoplay, has had no event that reports it.
+    const hasNewState = this.getState() !== this.reportedState;
     const needsReport = !this.isPaused || this.hasLastReportFailed;
-    const mayReport = this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS || this.getState() !== this.reportedState;
-    if (needsReport && mayReport) this.reportState();
+    if (hasNewState || (needsReport && this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS)) this.reportState();
     if (this.isPaused) return;
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
@@ -180,7 +183,14 @@ export class PlaybackSession {
     } catch (error) {
       // The playback's URL has expired, or its title was replaced or deleted.
       if (!hasStatus(error, 401, 404)) throw error;
-      this.playback = await startPlayback(this.title, this.playback.streamId);
+      const { streamId } = this.playback;
+      this.playback = await startPlayback(this.title, streamId);
+      if (this.playback.streamId === streamId) return;
+      // The element's position belongs to the previous stream, whose film may have been another one.
+      this.readVideoState();
+      this.getMenus = null;
+      this.positionSeconds = this.storedSeconds = this.playback.positionSeconds;
+      this.pendingSeekSeconds = 0;
     }
   }
 

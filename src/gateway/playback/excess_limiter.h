@@ -19,8 +19,13 @@ class ExcessLimiter {
   bool TryAcquireTransfer(uint64_t byte_count, TimePoint now) {
     if (now < next_time_) return false;
     transfers_.Consume(1, now);
-    next_time_ = std::max(link_budget_.ChargeSpareCapacity(byte_count, now), now + transfers_.GetDelay(1, now));
+    next_time_ = now + transfers_.GetDelay(1, now);
+    ChargeTransfer(byte_count, now);
     return true;
+  }
+  // Accounts for a transfer that has already happened.
+  void ChargeTransfer(uint64_t byte_count, TimePoint now) {
+    next_time_ = std::max(next_time_, link_budget_.ChargeSpareCapacity(byte_count, now));
   }
   // Occasional seeks are part of the reservation. Returns false if the caller must wait until GetNextSeekTime().
   bool TryAcquireSeek(uint64_t byte_count, TimePoint now) {

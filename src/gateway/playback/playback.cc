@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kUnusedTimeout = 30s;
 constexpr Duration kReportingPlayerTimeout = 60s;
-// A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
-constexpr Duration kSilentPlayerTimeout = 10min;
 constexpr Duration kPausedPlayerTimeout = 30min;
 // A report that takes this long asks for a renewal, because the nodes may have moved.
 constexpr Duration kPositionTimeout = 2s;
@@ -54,6 +52,10 @@ Playback::Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserv
       reserve_gateway_(std::move(reserve_gateway)),
       use_time_(loop_.Now()) {}
 
+Playback::~Playback() {
+  if (experience_) experience_->LogRecord(/*is_closed=*/HasState(PlayerState::kStopped));
+}
+
 void Playback::AdoptAdmission(Admission admission, GatewayReservation reservation) {
   reservation_ = std::move(reservation);
   OpenSessions(std::move(admission), /*is_takeover=*/false);
@@ -62,7 +64,10 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
 void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) { OpenFilesFor({}, std::move(done)); }
 
 void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done) {
-  if (is_stopping_ && !options.is_stopping) return AddWaiter(waiters_after_stop_, std::move(done));
+  if (is_stopping_ && !options.is_stopping) {
+    if (waiters_after_stop_.empty()) stop_wait_start_time_ = loop_.Now();
+    return AddWaiter(waiters_after_stop_, std::move(done));
+  }
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return done(connection_->files.get());
@@ -116,8 +121,8 @@ void Playback::OnSessionOpened() {
   auto& cached_files = context_.media.presentations[{GetTitleVersion(), claims_.renditions()}];
   connection.files = cached_files.lock();
   if (!connection.files) cached_files = connection.files = std::make_shared<PresentationFiles>(*presentation);
-  connection.fetcher =
-      std::make_unique<SegmentFetcher>(context_, connection.pool, *connection.files, connection.pool.is_takeover());
+  connection.fetcher = std::make_unique<SegmentFetcher>(
+      context_, connection.pool, *connection.files, claims_.reserved_bits_per_second(), connection.pool.is_takeover());
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(connection.files.get());
 }
 
@@ -221,8 +226,10 @@ void Playback::RenewIfNeeded() {
   const bool is_player_waiting =
       !connection.fetcher || connection.fetcher->HasRequests() || !connection.position_waiters.empty();
   if (connection.needs_renewal && is_stopping_) {
+    // Only a report that already has its sessions starts again.
+    const ErrorCode code = connection.fetcher ? ErrorCode::kFailedPrecondition : ErrorCode::kUnavailable;
     return loop_.Post(
-        lifetime_.Bind([this] { Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket is fenced"}}); }));
+        lifetime_.Bind([this, code] { Disconnect({{code, "the nodes have not accepted the stream's ticket"}}); }));
   }
   if (!connection.needs_renewal || !is_player_waiting || std::exchange(connection.is_renewing, true)) return;
   StreamApi(context_.headend)
@@ -258,7 +265,8 @@ void Playback::OnError(const Error& error) {
 Duration Playback::GetIdleTimeout() const {
   if (HasState(PlayerState::kPaused)) return kPausedPlayerTimeout;
   if (latest_report_) return kReportingPlayerTimeout;
-  return has_requested_segment_ ? kSilentPlayerTimeout : kUnusedTimeout;
+  // A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
+  return has_requested_segment_ ? kPausedPlayerTimeout : kUnusedTimeout;
 }
 
 std::optional<TimePoint> Playback::GetAbandonmentTime() const {
@@ -288,6 +296,11 @@ void Playback::FailOverdueWaiters(TimePoint now) {
   };
   if (!open_waiters_.empty() && now >= open_wait_start_time_ + kWaiterTimeout) {
     for (auto& waiter : std::exchange(open_waiters_, {})) waiter(make_error());
+    // No report remains that would end this ticket.
+    if (is_stopping_) CloseStream();
+  }
+  if (!waiters_after_stop_.empty() && now >= stop_wait_start_time_ + kWaiterTimeout) {
+    for (auto& waiter : std::exchange(waiters_after_stop_, {})) waiter(make_error());
   }
   if (!connection_ || connection_->position_waiters.empty()) return;
   if (now < connection_->position_deadline - kPositionTimeout + kWaiterTimeout) return;
@@ -311,7 +324,9 @@ void Playback::Disconnect(const ApiError& error) {
     if (connection->fetcher) connection->fetcher->FailRequests(error);
     for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
   }
+  const TimePoint wait_start_time = stop_wait_start_time_;
   for (auto& waiter : later_waiters) OpenFiles(std::move(waiter));
+  if (!later_waiters.empty()) open_wait_start_time_ = stop_wait_start_time_ = wait_start_time;
 }
 
 }  // namespace stripecast

@@ -25,6 +25,10 @@ class Playback final : private SessionPool::Observer {
   using Reserver = std::function<Retryable<GatewayReservation>(const proto::PlaybackClaims&)>;
 
   Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserver reserve_gateway);
+  Playback(const Playback&) = delete;
+  Playback& operator=(const Playback&) = delete;
+  // Logs the stream's record if the playback is open, as when the gateway stops.
+  ~Playback() override;
 
   [[nodiscard]] const proto::PlaybackClaims& claims() const { return claims_; }
   [[nodiscard]] bool has_reservation() const { return reservation_.has_value(); }
@@ -109,6 +113,7 @@ class Playback final : private SessionPool::Observer {
   // The ticket does not count toward max_streams, so other requests wait in `waiters_after_stop_` for the next one.
   bool is_stopping_ = false;
   std::vector<Callback<Retryable<PresentationFiles*>>> waiters_after_stop_;
+  TimePoint stop_wait_start_time_;
   std::optional<PlayerExperience> experience_;  // From the first admission on.
   TimePoint use_time_;
   Lifetime lifetime_;  // Ends at Disconnect.

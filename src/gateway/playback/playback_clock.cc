@@ -19,6 +19,7 @@ bool PlaybackClock::Update(const Demand& demand, TimePoint now) {
   playhead_ = std::min(playhead_, limit_);
   const bool has_skipped = std::min(demand.last_release, limit_) - playhead_ >= kMinJump;
   if (has_skipped) playhead_ = std::min(demand.last_release, limit_);
+  if (demand.is_held) limit_ = playhead_;
 
   const Duration jump =
       std::min(std::min(demand.target, limit_) - playhead_, FromSeconds(lead_seconds_.GetBalance(now)));
@@ -27,7 +28,8 @@ bool PlaybackClock::Update(const Demand& demand, TimePoint now) {
     playhead_ += jump;
   }
   PlaybackState state = PlaybackState::kPlaying;
-  if (playhead_ == limit_) state = limit_ == demand.requested_end ? PlaybackState::kPaused : PlaybackState::kStalled;
+  if (playhead_ == limit_)
+    state = demand.is_held || limit_ == demand.requested_end ? PlaybackState::kPaused : PlaybackState::kStalled;
   return std::exchange(state_, state) != state || jump >= kMinJump || has_skipped;
 }
 

@@ -17,6 +17,7 @@ class PlaybackClock {
     Duration received_end{};
     Duration target{};        // The playhead that would serve the player now.
     Duration last_release{};  // The playhead that releases the last received unit.
+    bool is_held = false;     // The playhead only skips the units that were prefetched.
   };
 
   PlaybackClock(Duration playhead, Duration max_lead, TimePoint now);

@@ -34,6 +34,15 @@ TEST(PlaybackClockTest, SkipsPrefetchedUnitsWithoutSpendingTheLead) {
   EXPECT_EQ(clock.playhead(), 58s);
 }
 
+TEST(PlaybackClockTest, SkipsOnlyPrefetchedUnitsWhileItIsHeld) {
+  PlaybackClock clock(0s, 4s, kStart);
+  clock.Update({.requested_end = 1h, .received_end = 8s}, kStart);
+  EXPECT_TRUE(clock.Update({.requested_end = 1h, .received_end = 8s, .target = 6s, .is_held = true}, kStart + 1s));
+  EXPECT_EQ(std::pair(clock.playhead(), clock.state()), std::pair(Duration(1s), PlaybackState::kPaused));
+  clock.Update({.requested_end = 1h, .received_end = 16s, .last_release = 10s, .is_held = true}, kStart + 1min);
+  EXPECT_EQ(clock.playhead(), 10s);
+}
+
 TEST(PlaybackClockTest, StallsUntilTheNextUnitArrives) {
   PlaybackClock clock(0s, 4s, kStart);
   clock.Update({.requested_end = 4s, .received_end = 2s}, kStart);

@@ -14,7 +14,11 @@ constexpr Duration kServedVideoRetention = 300ms;
 // time.
 constexpr Duration kSeekDebounceDelay = 150ms;
 constexpr Duration kRequestTimeout = 25s;
+// A player that still reads a position asks for its next segment within this time.
+constexpr Duration kMaxRequestInterval = 500ms;
 constexpr size_t kMaxRequestCount = 64;
+// The mean bitrate of served segments can exceed that of the stored units, which is reserved.
+constexpr double kBitrateTolerance = 1.1;
 
 std::unexpected<ApiError> MakeUnavailableError(std::string_view cause) {
   return MakeRetryable(MakeError(ErrorCode::kUnavailable, "cannot deliver the segment: {}", cause));
@@ -22,10 +26,12 @@ std::unexpected<ApiError> MakeUnavailableError(std::string_view cause) {
 
 }  // namespace
 
-SegmentFetcher::SegmentFetcher(PlaybackContext context, SessionPool& pool, PresentationFiles& files, bool is_takeover)
+SegmentFetcher::SegmentFetcher(PlaybackContext context, SessionPool& pool, PresentationFiles& files,
+                               uint64_t reserved_bits_per_second, bool is_takeover)
     : loop_(context.runtime.loop),
       pool_(pool),
       files_(files),
+      max_bits_per_second_(static_cast<uint64_t>(kBitrateTolerance * static_cast<double>(reserved_bits_per_second))),
       is_takeover_(is_takeover),
       limiter_(context.link_budget, loop_.Now()),
       timer_(loop_.CreateTimer([this] { DispatchRequests(); })) {}
@@ -67,11 +73,46 @@ void SegmentFetcher::DispatchRequests() {
   for (const PendingRequest& request : requests_) {
     next_time = std::min({next_time, request.expiry_time, TryAwaitFeed(request) ? next_time : StartFeed(request)});
   }
-  for (SessionPool::Session& session : pool_.sessions()) {
-    if (!session.feed) continue;
-    next_time = std::min(next_time, session.feed->UpdateSchedule(session.awaited_end_unit, limiter_, loop_.Now()));
-  }
+  next_time = std::min(next_time, UpdateFeedSchedules());
   if (next_time != TimePoint::max()) timer_->StartAt(next_time);
+}
+
+bool SegmentFetcher::FitsReservation(const PendingRequest& request, const SessionPool::Session& session) {
+  const TimePoint min_use_time = std::max(request.expiry_time - kRequestTimeout, loop_.Now() - kMaxRequestInterval);
+  uint64_t other_bitrate = 0;
+  for (const SessionPool::Session& other : pool_.sessions()) {
+    const bool is_in_use = other.awaited_end_unit != 0 || other.use_time > min_use_time;
+    if (other.feed && other.feed->next_unit() < request.next_unit && is_in_use &&
+        (&other != &session || other.use_time > min_use_time)) {
+      other_bitrate += GetBitrate(other);
+    }
+  }
+  return other_bitrate == 0 || other_bitrate + GetBitrate(session) <= max_bits_per_second_;
+}
+
+uint64_t SegmentFetcher::GetBitrate(const SessionPool::Session& session) const {
+  return files_.presentation().renditions[session.rendition]->mean_bits_per_second;
+}
+
+// The reservation goes first to the feeds that the player waits for, from the earliest position, and then to those that
+// it has used last.
+TimePoint SegmentFetcher::UpdateFeedSchedules() {
+  std::vector<SessionPool::Session*> sessions;
+  for (SessionPool::Session& session : pool_.sessions()) {
+    if (session.feed) sessions.push_back(&session);
+  }
+  std::ranges::sort(sessions, {}, [](const SessionPool::Session* session) {
+    return std::pair(session->awaited_end_unit == 0 ? UINT32_MAX : session->awaited_end_unit,
+                     -session->use_time.time_since_epoch());
+  });
+  TimePoint next_time = TimePoint::max();
+  for (uint64_t bits_per_second = 0; SessionPool::Session * session : sessions) {
+    bits_per_second += GetBitrate(*session);
+    const bool is_reserved = session == sessions.front() || bits_per_second <= max_bits_per_second_;
+    next_time = std::min(next_time,
+                         session->feed->UpdateSchedule(session->awaited_end_unit, is_reserved, limiter_, loop_.Now()));
+  }
+  return next_time;
 }
 
 // A unit holds all tracks, so audio comes from the units that the player's video is about to need, if they have it.
@@ -166,9 +207,12 @@ TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
   session->awaited_end_unit = request.segment.last_unit + 1;
   if (!session->is_open) return TimePoint::max();
   const Rendition& rendition = *files_.presentation().renditions[index];
-  if (!limiter_.TryAcquireSeek(EstimateByteCount(rendition, kViewerBuffer), loop_.Now())) {
+  const uint64_t byte_count = EstimateByteCount(rendition, kViewerBuffer);
+  const TimePoint now = loop_.Now();
+  const bool is_reserved = FitsReservation(request, *session);
+  if (!(is_reserved ? limiter_.TryAcquireSeek(byte_count, now) : limiter_.TryAcquireTransfer(byte_count, now))) {
     session->awaited_end_unit = 0;
-    return limiter_.GetNextSeekTime(loop_.Now());
+    return is_reserved ? limiter_.GetNextSeekTime(now) : std::min(limiter_.next_time(), now + kMaxRequestInterval);
   }
 
   const bool is_first_feed = last_feed_id_ == 0;

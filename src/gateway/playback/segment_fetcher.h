@@ -22,7 +22,8 @@ class SegmentFetcher {
  public:
   // `pool` has a presentation, which is that of `files`. Both must outlive the fetcher. `is_takeover` means that the
   // player already has a buffer.
-  SegmentFetcher(PlaybackContext context, SessionPool& pool, PresentationFiles& files, bool is_takeover);
+  SegmentFetcher(PlaybackContext context, SessionPool& pool, PresentationFiles& files,
+                 uint64_t reserved_bits_per_second, bool is_takeover);
 
   // `done` may run inside this call, and must not call or destroy the fetcher.
   void FetchSegment(SegmentRequest request, Callback<Retryable<BufferList>> done);
@@ -59,12 +60,18 @@ class SegmentFetcher {
   bool TryAwaitFeed(const PendingRequest& request);
   // Returns the time at which to try again, unless an event comes first.
   TimePoint StartFeed(const PendingRequest& request);
+  // Returns whether a feed of `session` for `request` fits beside the earlier positions that the player still reads.
+  bool FitsReservation(const PendingRequest& request, const SessionPool::Session& session);
+  [[nodiscard]] uint64_t GetBitrate(const SessionPool::Session& session) const;
+  // Returns the time for the next call.
+  TimePoint UpdateFeedSchedules();
   // Returns the time of the next expiry.
   TimePoint ExpireServedVideo();
 
   EventLoop& loop_;
   SessionPool& pool_;
   PresentationFiles& files_;
+  uint64_t max_bits_per_second_;  // Of the feeds that the reservation covers.
   bool is_takeover_;
   ExcessLimiter limiter_;
   std::list<PendingRequest> requests_;

@@ -30,7 +30,9 @@ UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options o
       clock_(rendition.timeline.GetStartTime(options.first_unit), GetMaxLead(rendition), now),
       clock_reports_(kMaxClockReportsPerSecond, kMaxClockReportsPerSecond, now),
       next_unit_(options.first_unit),
-      served_end_unit_(options.first_unit) {
+      served_end_unit_(options.first_unit),
+      paid_end_unit_(rendition.timeline.FindUnit(rendition.timeline.GetStartTime(options.first_unit) + kViewerBuffer) +
+                     1) {
   session_.Seek(options.first_unit, /*needs_pre_roll=*/false);
 }
 
@@ -50,7 +52,8 @@ Result<std::vector<BufferList>> UnitFeed::AddUnit(const ReceivedUnit& unit) {
   return fragments;
 }
 
-TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& limiter, TimePoint now) {
+TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved, ExcessLimiter& limiter,
+                                   TimePoint now) {
   if (awaited_end_unit > 0) awaited_end_unit = std::max(awaited_end_unit, options_.startup_end_unit);
   const UnitIndex requested_end_unit = std::max(served_end_unit_, awaited_end_unit);
   if (next_unit_ == options_.first_unit || (!is_clock_running_ && requested_end_unit <= options_.read_ahead_unit)) {
@@ -59,14 +62,23 @@ TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& li
   is_clock_running_ = true;
 
   const Timeline& timeline = rendition_.timeline;
+  paid_end_unit_ = std::max(paid_end_unit_, prefetch_end_unit_);
+  if (!is_reserved && next_unit_ > paid_end_unit_) {
+    const Duration duration = timeline.GetStartTime(next_unit_) - timeline.GetStartTime(paid_end_unit_);
+    limiter.ChargeTransfer(EstimateByteCount(rendition_, duration), now);
+  }
+  paid_end_unit_ = std::max(paid_end_unit_, next_unit_);
+  const bool is_held = !is_reserved && now < limiter.next_time();
   const Duration target = awaited_end_unit > next_unit_ ? timeline.GetReleaseTime(awaited_end_unit - 1) : 0s;
   // A jump past the last received unit would give the next an earlier deadline than other viewers' units have.
-  has_unreported_clock_ |= clock_.Update({.requested_end = timeline.GetStartTime(requested_end_unit),
-                                          .received_end = timeline.GetStartTime(next_unit_),
-                                          .target = std::min(target, timeline.GetStartTime(next_unit_ - 1)),
-                                          .last_release = timeline.GetReleaseTime(next_unit_ - 1)},
-                                         now);
-  TimePoint update_time = clock_.GetNextUpdateTime();
+  has_unreported_clock_ |=
+      clock_.Update({.requested_end = timeline.GetStartTime(requested_end_unit),
+                     .received_end = timeline.GetStartTime(next_unit_),
+                     .target = std::min(is_reserved ? target : 0s, timeline.GetStartTime(next_unit_ - 1)),
+                     .last_release = timeline.GetReleaseTime(next_unit_ - 1),
+                     .is_held = is_held},
+                    now);
+  TimePoint update_time = is_held ? limiter.next_time() : clock_.GetNextUpdateTime();
 
   if (target > clock_.playhead() && awaited_end_unit > prefetch_end_unit_) {
     const bool follows_prefetch = prefetch_end_unit_ != 0 && next_unit_ <= prefetch_end_unit_ + kMinPrefetchWindow;

@@ -30,8 +30,9 @@ class UnitFeed {
   // Notes that the player has taken a fragment of `unit`.
   void RecordServedUnit(UnitIndex unit) { served_end_unit_ = std::max(served_end_unit_, unit + 1); }
   // Tells the nodes what the player needs: it waits for the units before `awaited_end_unit`, or for none if that is 0.
-  // Returns the time for the next call unless the demand changes earlier.
-  TimePoint UpdateSchedule(UnitIndex awaited_end_unit, ExcessLimiter& limiter, TimePoint now);
+  // Unless `is_reserved`, its clock draws spare capacity too. Returns the time for the next call unless the demand
+  // changes earlier.
+  TimePoint UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved, ExcessLimiter& limiter, TimePoint now);
 
   [[nodiscard]] uint64_t id() const { return options_.id; }
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
@@ -49,6 +50,7 @@ class UnitFeed {
   UnitIndex next_unit_;
   UnitIndex look_back_count_ = 0;  // The units before the first that the last attempt has read.
   UnitIndex served_end_unit_;
+  UnitIndex paid_end_unit_;  // The reservation, the seek or a prefetch has covered the units before it.
   UnitIndex prefetch_end_unit_ = 0;
   UnitIndex prefetch_window_ = 0;  // The units that the last prefetch added to the awaited ones.
 };

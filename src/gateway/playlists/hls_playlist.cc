@@ -62,7 +62,8 @@ MediaGroup MakeAudioGroup(const Presentation& presentation, std::string_view bas
   return group;
 }
 
-// Returns one group for each codec if all codecs have the same members, as RFC 8216 4.3.4.1.1 requires; otherwise none.
+// Returns one group for each codec if all can have the same members, as RFC 8216 4.3.4.1.1 requires; otherwise none. An
+// AAC track stands in for one that another codec lacks.
 std::vector<MediaGroup> GroupAudioByCodec(const Presentation& presentation, std::string_view base_url,
                                           std::span<const TrackLocation> tracks) {
   std::map<std::string, std::vector<TrackLocation>> tracks_by_codec;
@@ -75,15 +76,18 @@ std::vector<MediaGroup> GroupAudioByCodec(const Presentation& presentation, std:
     return !first.language.empty() && first.language == second.language && first.name == second.name &&
            first.roles == second.roles;
   };
-  std::vector<TrackChoice> members = ListAudioChoices(presentation, tracks_by_codec.begin()->second);
+  const bool has_aac = tracks_by_codec.contains("aac");
+  const std::vector<TrackChoice> reference =
+      ListAudioChoices(presentation, has_aac ? tracks_by_codec.at("aac") : tracks_by_codec.begin()->second);
   std::vector<MediaGroup> groups;
   for (const auto& [codec_name, locations] : tracks_by_codec) {
     const std::vector<TrackChoice> choices = ListAudioChoices(presentation, locations);
-    if (choices.size() != members.size()) return {};
-    for (TrackChoice& member : members) {
-      const auto match = std::ranges::find_if(choices, std::bind_front(is_same_member, member));
-      if (match == choices.end()) return {};
-      member.location = match->location;
+    if (!has_aac && choices.size() != reference.size()) return {};
+    std::vector<TrackChoice> members = reference;
+    for (const TrackChoice& choice : choices) {
+      const auto member = std::ranges::find_if(members, std::bind_front(is_same_member, choice));
+      if (member == members.end()) return {};
+      member->location = choice.location;
     }
     groups.push_back(MakeAudioGroup(presentation, base_url, codec_name, members));
   }
@@ -113,9 +117,10 @@ MediaGroup MakeSubtitleGroup(const Presentation& presentation, std::string_view 
                     FormatMediaTag(TrackKind::kSubtitles, "subtitles", choice), base_url, choice.location.track);
   }
   for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
-    group.peak_bitrate = std::max(group.peak_bitrate, EstimateWebVttBitrate(*track, presentation.GetDuration()));
+    const SubtitleSegments segments(*track, presentation.GetDuration());
+    group.peak_bitrate = std::max(group.peak_bitrate, segments.peak_bits_per_second());
+    group.mean_bitrate = std::max(group.mean_bitrate, segments.mean_bits_per_second());
   }
-  group.mean_bitrate = group.peak_bitrate;
   return group;
 }
 
@@ -212,9 +217,14 @@ std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition
   return FormatVodPlaylist(presentation.GetMaxSegmentDuration(), body);
 }
 
-std::string WriteSubtitlePlaylist(const Presentation& presentation) {
-  const Duration duration = presentation.GetDuration();
-  return FormatVodPlaylist(duration, fmt::format("#EXTINF:{:.6f},\ncues.vtt\n", ToSeconds(duration)));
+std::string WriteSubtitlePlaylist(const SubtitleSegments& segments) {
+  std::string body;
+  Duration max_duration{};
+  for (size_t index = 0; index < segments.segment_count(); ++index) {
+    body += fmt::format("#EXTINF:{:.6f},\n{}.vtt\n", ToSeconds(segments.GetDuration(index)), index);
+    max_duration = std::max(max_duration, segments.GetDuration(index));
+  }
+  return FormatVodPlaylist(max_duration, body);
 }
 
 }  // namespace stripecast
