@@ -153,3 +153,23 @@ def test_hls_playback_starts_only_after_the_metadata_has_loaded(
     assert page.evaluate_script("playCount") == 0
     browser.execute_script("delete video.readyState; video.dispatchEvent(new Event('loadedmetadata'))")
     assert page.evaluate_script("playCount") == 1
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_seek_before_the_first_frame_of_an_engine_is_stored(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm, engine: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", make_film(60), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "hls")
+    page.evaluate_script("video.pause(), video.currentTime = 50.5")
+    page.wait_for("!video.seeking")
+    stream_id = page.evaluate_script(GET_STREAM_ID)
+    restart_engine_without_media(page, engine, ".m4s")
+    page.wait_for("video.duration > 0")
+    page.evaluate_script("video.currentTime = 10.5")
+    wait_until(
+        lambda: round(look_up_stream(cluster, stream_id)["position_s"]) == 10, "the seek is stored", timeout_s=10
+    )
+    release_media(page)
+    assert 9.9 < page.evaluate_script("video.currentTime") < 10.6

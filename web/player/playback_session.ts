@@ -32,6 +32,8 @@ export class PlaybackSession {
   private positionSeconds: number;
   /** The sum of the relative seeks that wait for the engine's first frame. */
   private pendingSeekSeconds = 0;
+  /** The element's time when the engine was attached. */
+  private attachSeconds = 0;
   private storedSeconds: number;
   private savedPositionSeconds: number | null = null;
   private isPaused = false;
@@ -61,6 +63,7 @@ export class PlaybackSession {
       for (const type of types) target.addEventListener(type, listener, { signal });
     };
     addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
+    addListener(this.video, ["seeking"], () => this.adoptEarlySeek());
     addListener(this.video, ["waiting"], () => {
       if (this.getState() !== this.reportedState) this.reportState();
     });
@@ -125,6 +128,7 @@ export class PlaybackSession {
       signal,
       onError: (error) => void this.recoverFrom(error),
     });
+    this.attachSeconds = this.video.currentTime;
     const handleFirstFrame = (): void => {
       this.getMenus = getMenus;
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
@@ -142,7 +146,21 @@ export class PlaybackSession {
     this.pendingSeekSeconds += seconds;
   }
 
+  /** The seek bar works before the engine's first frame, which an outage can delay until the viewer has left. */
+  private adoptEarlySeek(): void {
+    if (this.getMenus !== null) return;
+    const { currentTime, seeking } = this.video;
+    // The engine itself may seek to the start of a segment.
+    const isNear = Math.abs(currentTime - this.positionSeconds) <= MAX_SEGMENT_SECONDS;
+    if (isNear || (currentTime === this.attachSeconds && !seeking)) return;
+    this.positionSeconds = currentTime;
+    this.pendingSeekSeconds = 0;
+    this.reportState();
+    this.restartEngine(); // It would return to its start position.
+  }
+
   private handleTick(): void {
+    this.adoptEarlySeek();
     this.readVideoState();
     // A pause before the engine's first frame, or a refused autoplay, has had no event that reports it.
     const hasNewState = this.getState() !== this.reportedState;
