@@ -6,9 +6,8 @@
 
 **Fix.** Such a viewer keeps its connections until the nodes close them, and a node records the close without changing the stored position.
 
-**Not fixed.** A viewer that is also destroyed before any connection exists sends nothing, and its reservation ends after the grace for a reconnect. Connections
-would have to outlive their viewer, which needs an owner in the runtime.
+A viewer that was also destroyed at once still sent nothing. Its connections now pass to the runtime, for at most 4 s.
 
 **Cost.** None.
 
-**Test.** `close_before_open_keeps_reservation.py`.
+**Test.** `close_before_open_keeps_reservation.py`, and `known/destroyed_viewer_keeps_reservation.py`, which failed before the second fix.

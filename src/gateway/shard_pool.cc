@@ -8,7 +8,8 @@ ShardPool::ShardPool(Runtime runtime, const KeyRing& keys, const GatewayOptions&
       link_budget_(options.link_mbit, options.takeover_reserve_mbit),
       key_timer_(runtime.loop.CreateTimer([this] { DistributeKeys(); })) {
   for (const Runtime& worker : workers) {
-    shards_.emplace_back(Runtime{worker.loop, worker.transport, runtime.metrics}, keys, options, link_budget_);
+    shards_.emplace_back(Runtime{worker.loop, worker.transport, runtime.metrics, worker.deleter}, keys, options,
+                         link_budget_);
   }
   DistributeKeys();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "io/deferred_deleter.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -11,6 +12,7 @@ struct Runtime {
   EventLoop& loop;
   Transport& transport;
   prometheus::Registry& metrics;
+  DeferredDeleter& deleter;
 };
 
 }  // namespace stripecast

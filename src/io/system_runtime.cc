@@ -40,7 +40,7 @@ class SystemRuntimeImpl final : public SystemRuntime {
         certificate_watcher_(loop_, metrics_, tls_options, tls_),
         transport_(CreateSystemTransport(loop_, tls_, socket_options_)) {}
 
-  Runtime GetRuntime() override { return {loop_, *transport_, metrics_}; }
+  Runtime GetRuntime() override { return {loop_, *transport_, metrics_, deleter_}; }
 
   void SetLinkRate(double link_mbit) override {
     socket_options_.max_unsent_bytes = static_cast<int>(
@@ -66,6 +66,7 @@ class SystemRuntimeImpl final : public SystemRuntime {
   TlsContext tls_;
   CertificateWatcher certificate_watcher_;
   std::unique_ptr<Transport> transport_;
+  DeferredDeleter deleter_{loop_};
 };
 
 }  // namespace

@@ -96,7 +96,7 @@ void CheckHeaderLength(const StringMap& headers) {
 void TestHttp(SimulatedProcess& process, ByteSpan input, std::mt19937_64& random) {
   const std::string bytes = ExpandRepetitions(input, random);
   ScriptedTransport transport(process.loop(), AsBytes(bytes), random);
-  const Runtime runtime{process.loop(), transport, process.runtime().metrics};
+  const Runtime runtime{process.loop(), transport, process.runtime().metrics, process.runtime().deleter};
   const auto server = HttpServer::Listen(runtime, "host:1").value();
   server->SetAuthenticator([](const HttpRequest& request) {
     CheckHeaderLength(request.headers);

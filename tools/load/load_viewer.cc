@@ -74,7 +74,8 @@ void LoadViewer::HandleAnswer(AdmissionResult admission) {
   stream_id_ = admission->stream_id;
   history_.RecordEvent(session_name_, "admitted {} {} {}", FormatId(stream_id_), admission->group.group(),
                        admission->start_time / kGeneratedUnitDuration);
-  const Runtime runtime = {loop_, downlink_ ? *downlink_ : context_.runtime.transport, context_.runtime.metrics};
+  const Runtime runtime = {loop_, downlink_ ? *downlink_ : context_.runtime.transport, context_.runtime.metrics,
+                           context_.runtime.deleter};
   viewer_ = context_.service.StartViewer(runtime, title_, *admission, *this);
 }
 

@@ -15,6 +15,17 @@ constexpr int kUnneededBackoffFactor = 3;
 // silence timeout, so the failover from a silent node finds every connection open. See journal/resume-bursts.md.
 constexpr Duration kDeferralDelay = 350ms;
 
+// Keeps a channel open, and ignores its frames, until its peer closes it.
+struct ClosingChannel final : Channel::Handler {
+  explicit ClosingChannel(std::unique_ptr<Channel> open_channel) : channel(std::move(open_channel)) {
+    channel->SetHandler(*this, kRpcLimits);
+  }
+  void OnFrame(ByteSpan /*message*/, Buffer /*payload*/) override {}
+  void OnClosed(const Error& /*error*/) override { channel.reset(); }
+
+  std::unique_ptr<Channel> channel;
+};
+
 }  // namespace
 
 Buffer GroupLinks::Link::AllocatePayload(ByteSpan bytes, size_t length) {
@@ -158,8 +169,12 @@ void GroupLinks::SetSuspended(bool is_suspended) {
 void GroupLinks::Close(bool flushes_output) {
   is_closed_ = true;
   timer_.StartAt(TimePoint::max());
-  if (flushes_output) return;
-  for (Link& link : links_) link.channel.reset();
+  for (Link& link : links_) {
+    if (flushes_output && link.channel) {
+      runtime_.deleter.DeleteAfter(kAnswerTimeout, std::make_shared<ClosingChannel>(std::move(link.channel)));
+    }
+    link.channel.reset();
+  }
 }
 
 void GroupLinks::Send(SlotIndex slot, const proto::ViewerMessage& message) {

@@ -55,8 +55,8 @@ class GroupLinks {
   // While suspended, closed connections are not opened again.
   void SetSuspended(bool is_suspended);
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  // Closes all connections for good. With `flushes_output`, each stays open until its node has closed it or the links
-  // are destroyed, so that one which is not established yet still delivers its messages.
+  // Closes all connections for good. With `flushes_output`, each stays open for a few seconds, even if the links are
+  // destroyed, so that one which is not established yet still delivers its messages.
   void Close(bool flushes_output = false);
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 

@@ -23,7 +23,7 @@ class SimulatedProcess {
   }
   ~SimulatedProcess() { Kill(); }
 
-  Runtime runtime() { return {loop_, transport_, metrics_}; }
+  Runtime runtime() { return {loop_, transport_, metrics_, deleter_}; }
   SimulatedLoop& loop() { return loop_; }
   Disk& disk() { return *disk_; }
   const CpuMeter& cpu_meter() { return cpu_meter_; }
@@ -46,6 +46,7 @@ class SimulatedProcess {
   SimulatedCpuMeter cpu_meter_{loop_};
   SimulatedTransport transport_{loop_};
   std::unique_ptr<Disk> disk_ = CreateSimulatedDisk(loop_);
+  DeferredDeleter deleter_{loop_};
 };
 
 }  // namespace stripecast

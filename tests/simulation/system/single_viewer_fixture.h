@@ -47,7 +47,7 @@ class SingleViewerFixture : public testing::Test {
     EXPECT_TRUE(world_.Await<IngestResult>(
         [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
 
-    const Runtime runtime{loop, process_.runtime().transport, process_.runtime().metrics};
+    const Runtime runtime{loop, process_.runtime().transport, process_.runtime().metrics, process_.runtime().deleter};
     std::unique_ptr<Viewer> viewer;
     StreamApi(*headends_).AdmitStream({.title = title.name}, [&](const AdmissionResult& grant) {
       viewer = Viewer::Start(runtime, grant.value(), StreamApi(*headends_).CreateGrantRenewer(), {}, events_);
