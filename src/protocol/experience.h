@@ -13,6 +13,9 @@ namespace stripecast {
 inline constexpr int kMaxListedWaitCount = 16;
 // A viewer reports at least this often, and whenever a wait begins or ends.
 inline constexpr Duration kExperienceInterval = 10s;
+inline constexpr Duration kExperiencePollInterval = 1s;
+// A viewer is lost after this many polls without a report, which allows for two lost reports and a reconnect.
+inline constexpr uint32_t kMaxSilentPollCount = 4 * kExperienceInterval / kExperiencePollInterval;
 
 // Returns whether the viewer has stalled, or has waited over 5 s for a start or seek.
 bool IsStalled(const proto::Experience& experience);

@@ -18,20 +18,16 @@ class ExperienceCollector {
   void FillStatus(proto::AdmissionStatus& status) const;
 
  private:
-  struct Entry {
-    proto::StreamExperience stream;
-    // Counted in polls, so that a pause of this process does not count.
-    Duration silence{};
-  };
-
   void PollNodes();
   void AddReport(proto::StreamExperience stream);
   void LogStream(const proto::StreamExperience& stream) const;
 
   StreamContext context_;
   GroupIndex group_;
+  uint64_t collector_id_;
   // By stream id and start_unix_us. An ended viewer stays for a while, because other nodes may have earlier reports.
-  std::map<std::pair<uint64_t, int64_t>, Entry> entries_;
+  // Silence is counted in polls, so that a pause of this process does not count.
+  std::map<std::pair<uint64_t, int64_t>, proto::StreamExperience> entries_;
   uint32_t stalled_viewer_count_ = 0;
   RecentCounter recent_stalls_;
   std::unique_ptr<Timer> timer_;
