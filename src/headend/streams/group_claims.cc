@@ -59,8 +59,8 @@ Task<> GroupClaims::UpdateClaim(GroupIndex group) {
   const GroupView& view = *context_.cluster.FindGroup(group);
   const bool is_owner = view.is_owned;
   const uint32_t read_quorum = GetReadQuorum(view.config.slots_size());
-  const auto is_vacant = [](const proto::ClaimStatus& status) {
-    return status.is_idle() && !status.is_sender_outdated();
+  const auto would_accept = [is_owner](const proto::ClaimStatus& status) {
+    return (is_owner || status.is_idle()) && !status.is_sender_outdated();
   };
 
   // A holder repeats its claim for the nodes that have missed it.
@@ -71,13 +71,11 @@ Task<> GroupClaims::UpdateClaim(GroupIndex group) {
   if (state.highest_number > held_number || (is_outdated && !is_owner)) SetHeldNumber(group, std::nullopt);
   if (state.held_number || is_outdated) co_return {};
 
-  if (!is_owner) {
-    if (std::ranges::none_of(*statuses, is_vacant)) co_return {};
-    // A claim that only some nodes accept would still interrupt the holder.
-    statuses = co_await CallNodes(group, proto::ClaimGroup::QUERY, 0, /*calls_all=*/true);
-    if (std::cmp_less(std::ranges::count_if(*statuses, is_vacant), read_quorum)) co_return {};
-    if (context_.cluster.IsMetadataAvailable()) co_return {};
-  }
+  if (std::ranges::none_of(*statuses, would_accept)) co_return {};
+  // A claim that only some nodes accept would still interrupt the holder.
+  statuses = co_await CallNodes(group, proto::ClaimGroup::QUERY, 0, /*calls_all=*/true);
+  if (std::cmp_less(std::ranges::count_if(*statuses, would_accept), read_quorum)) co_return {};
+  if (!is_owner && context_.cluster.IsMetadataAvailable()) co_return {};
   const uint64_t number = (((state.highest_number >> kRandomBitCount) + 1) << kRandomBitCount) |
                           (context_.loop.GenerateRandom() >> kRandomBitCount);
   const auto kind = is_owner ? proto::ClaimGroup::FORCE : proto::ClaimGroup::ACQUIRE;

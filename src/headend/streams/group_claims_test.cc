@@ -73,6 +73,14 @@ TEST_F(GroupClaimsTest, AHeadendWithAnOutdatedCatalogHoldsNoClaim) {
   EXPECT_TRUE(IsServedBy(1));
 }
 
+TEST_F(GroupClaimsTest, AnOwnerThatReachesTooFewNodesDoesNotInterruptTheClaimant) {
+  for (SlotIndex slot = 2; slot < kGroupSize; ++slot) {
+    headends[0]->process.host().blocked_destinations.insert(fmt::format("node-0-{}", slot));
+  }
+  world.RunFor(10s);
+  for (int second = 0; second < 60; ++second, world.RunFor(1s)) ASSERT_TRUE(IsServedBy(1)) << "after " << second << " s";
+}
+
 TEST_F(GroupClaimsTest, ANewTermEndsAClaim) {
   PauseOwner();
   const Admission admission = AdmitStream().value();

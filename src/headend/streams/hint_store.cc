@@ -35,6 +35,7 @@ void HintStore::HandleExchange(const proto::ExchangeHints& request, const RpcRes
   GroupHints& group = groups_[request.group_id()];
   group.request_time = now;
   for (const proto::StreamRecord& record : request.records()) group.AddRecord(record);
+  if (request.is_notification()) return;
 
   const uint64_t last_sequence = request.store_id() == group.store_id ? request.last_sequence() : 0;
   SlotProgress& progress = group.slots[request.slot()];

@@ -60,7 +60,10 @@ proto::ExchangeHints HintClient::MakeRequest(const std::set<StreamId>& ids) cons
 
 void HintClient::SendUrgentRecords() {
   const std::set<StreamId> ids = std::exchange(urgent_ids_, {});
-  if (IsEnabled()) context_.rpc_client.Notify(claims_.GetHolderAddress(), MakeRequest(ids));
+  if (!IsEnabled()) return;
+  proto::ExchangeHints request = MakeRequest(ids);
+  request.set_is_notification(true);
+  context_.rpc_client.Notify(claims_.GetHolderAddress(), request);
 }
 
 void HintClient::StartExchange() {
@@ -74,7 +77,7 @@ void HintClient::StartExchange() {
         if (page) return StorePage(address, *page);
         unsent_ids_.insert(ids.begin(), ids.end());
         std::erase_if(unsent_ids_, [this](StreamId id) { return !store_.log().entries().contains(id); });
-        FinishExchange(address, /*has_more=*/false);
+        FinishExchange(address, /*has_succeeded=*/false, /*has_more=*/false);
       }));
 }
 
@@ -84,11 +87,11 @@ void HintClient::StorePage(const std::string& address, const proto::HintPage& pa
     last_sequence_ = 0;
     for (const auto& [id, entry] : store_.log().entries()) unsent_ids_.insert(id);
   }
-  if (page.records().empty()) return FinishExchange(address, /*has_more=*/false);
+  if (page.records().empty()) return FinishExchange(address, /*has_succeeded=*/true, /*has_more=*/false);
   auto finish = exchange_lifetime_.Bind(
       [this, address, sequence = page.last_sequence(), has_more = page.has_more()](const Result<>& synced) {
         if (synced) last_sequence_ = sequence;
-        FinishExchange(address, synced && has_more);
+        FinishExchange(address, synced.has_value(), synced && has_more);
       });
   proto::StreamPage records;
   *records.mutable_records() = page.records();
@@ -97,9 +100,10 @@ void HintClient::StorePage(const std::string& address, const proto::HintPage& pa
   }));
 }
 
-void HintClient::FinishExchange(const std::string& address, bool has_more) {
+void HintClient::FinishExchange(const std::string& address, bool has_succeeded, bool has_more) {
   const bool has_new_owner = IsEnabled() && address != claims_.GetHolderAddress();
-  timer_->StartAfter(has_more || has_new_owner ? Duration() : kExchangeInterval);
+  const bool has_backlog = has_succeeded && unsent_ids_.size() >= kMaxRecordCount;
+  timer_->StartAfter(has_more || has_backlog || has_new_owner ? Duration() : kExchangeInterval);
   if (!has_more) settled_address_ = address;
   if (IsSettled()) on_settled_();
 }

@@ -33,7 +33,7 @@ class HintClient {
   void SendUrgentRecords();
   void StartExchange();
   void StorePage(const std::string& address, const proto::HintPage& page);
-  void FinishExchange(const std::string& address, bool has_more);
+  void FinishExchange(const std::string& address, bool has_succeeded, bool has_more);
 
   NodeContext context_;
   const Membership& membership_;
