@@ -78,7 +78,8 @@ TEST_F(GroupClaimsTest, AnOwnerThatReachesTooFewNodesDoesNotInterruptTheClaimant
     headends[0]->process.host().blocked_destinations.insert(fmt::format("node-0-{}", slot));
   }
   world.RunFor(10s);
-  for (int second = 0; second < 60; ++second, world.RunFor(1s)) ASSERT_TRUE(IsServedBy(1)) << "after " << second << " s";
+  for (int second = 0; second < 60; ++second, world.RunFor(1s))
+    ASSERT_TRUE(IsServedBy(1)) << "after " << second << " s";
 }
 
 TEST_F(GroupClaimsTest, ANewTermEndsAClaim) {

@@ -6,6 +6,7 @@
 #include "headend/streams/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/ticket_renditions.h"
 
 namespace stripecast {
@@ -18,9 +19,17 @@ constexpr Duration kReplicaTimeout = 1s;
 constexpr double kLoadJitter = 0.05;
 // A change of owner, and the first reports after a start, take less time.
 constexpr Duration kMinOutageDuration = 3s;
+// After a loss of etcd, each group that is up has registered again by then.
+constexpr Duration kMaxRestoreDuration = 10s;
 constexpr Duration kOutageSampleInterval = 500ms;
 constexpr Duration kSynchronizationTimeout = 6s;
 constexpr Duration kSynchronizationRetryDelay = 100ms;
+
+// `title` must have a current version.
+bool LacksRendition(const proto::TitleRecord& title) {
+  return std::ranges::any_of(RankRenditions(*FindCurrentVersion(title)),
+                             [&title](uint32_t rendition) { return ListServingReplicas(title, rendition).empty(); });
+}
 
 bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
@@ -76,6 +85,7 @@ StreamRouter::StreamRouter(StreamContext context, const PeerMonitor& peers, cons
 
 void StreamRouter::CountOutageDurations() {
   outage_timer_->StartAfter(kOutageSampleInterval);
+  incomplete_duration_ = context_.catalog.CheckComplete() ? Duration() : incomplete_duration_ + kOutageSampleInterval;
   auto previous_durations = std::exchange(outage_durations_, {});
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (std::popcount(group.GetFaultySlots()) > 1)
@@ -88,6 +98,16 @@ bool StreamRouter::IsLastingError(GroupIndex group, const Error& error) const {
     return !error.refusal || error.refusal->resource != Resource::kStartRate;
   const auto outage = outage_durations_.find(group);
   return outage != outage_durations_.end() && outage->second >= kMinOutageDuration;
+}
+
+bool StreamRouter::IsCatalogBeingRestored() const {
+  if (context_.catalog.CheckComplete()) return false;
+  const auto is_missing = [this](const auto& entry) {
+    return !entry.is_removed() && context_.cluster.FindGroup(entry.group()) == nullptr;
+  };
+  const bool is_group_down =
+      !outage_durations_.empty() || std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), is_missing);
+  return incomplete_duration_ < kMaxRestoreDuration || !is_group_down;
 }
 
 void StreamRouter::ConfirmCatalog(Completion<> done) {
@@ -157,6 +177,10 @@ void StreamRouter::ReserveStream(proto::StreamRecord record, bool may_downgrade,
           done(MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced",
                          FormatId(TitleId{record.ticket().title_id()})));
         });
+  }
+  if (ticket.is_adaptive() && LacksRendition(*title) && IsCatalogBeingRestored()) {
+    return done(MakeError(ErrorCode::kUnavailable, "a rendition of \"{}\" is being restored to the catalog; retry",
+                          title->name()));
   }
   ticket.set_topology(topology_);
   ticket.set_has_prefix_xor(ticket.has_prefix_xor() && !context_.options.IsBaseline());
@@ -270,7 +294,9 @@ Task<bool> StreamRouter::SynchronizeGroup(GroupIndex group, proto::StreamRecord 
     const bool is_late = context_.loop.Now() >= deadline;
     // A group that has the reservation keeps a retiring replica for it, so only its own answer settles that.
     const bool has_answered = stored.error().code == ErrorCode::kFailedPrecondition;
-    if ((has_answered || is_late) && !AreReplicasServing(context_.catalog, record.ticket(), group)) co_return false;
+    const bool is_withdrawn =
+        !AreReplicasServing(context_.catalog, record.ticket(), group) && !IsCatalogBeingRestored();
+    if ((has_answered || is_late) && is_withdrawn) co_return false;
     if (is_late && has_answered) co_return MakeError(ErrorCode::kUnavailable, "{}", stored.error().message);
     if (is_late) co_return ForwardError(stored);
     co_await SleepFor(context_.loop, kSynchronizationRetryDelay);

@@ -53,6 +53,8 @@ class StreamRouter {
   void CountOutageDurations();
   // Returns true if `error` of `group` will probably last, so that a viewer is better off without its renditions.
   [[nodiscard]] bool IsLastingError(GroupIndex group, const Error& error) const;
+  // Returns true if the catalog may lack replicas that it will soon have again, as after a loss of etcd.
+  [[nodiscard]] bool IsCatalogBeingRestored() const;
   // Returns whether `group` has a reservation for `record` afterwards.
   Task<bool> SynchronizeGroup(GroupIndex group, proto::StreamRecord record);
   Task<> RunSynchronization(proto::StreamRecord record, RecordCompletion done);
@@ -69,6 +71,7 @@ class StreamRouter {
   proto::Topology topology_;
   Executor execute_locally_;
   std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
+  Duration incomplete_duration_{};                   // Of the catalog.
   std::unique_ptr<Timer> outage_timer_;
   Lifetime lifetime_;
   TaskGroup synchronizations_;

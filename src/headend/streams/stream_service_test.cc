@@ -357,6 +357,18 @@ TEST_F(CatalogRaceTest, AnOwnerReadsTheCatalogBeforeItRejectsAReplica) {
   EXPECT_EQ(PostDuringChange("/v1/streams", R"({"title": "film"})", outdate_catalog), 200);
 }
 
+TEST_F(StreamServiceTest, AnAdaptiveStreamWaitsForARenditionThatIsBeingRestoredUnlessItsGroupIsDown) {
+  proto::TitleInfo& version = *catalog.title.mutable_versions(0);
+  *version.add_renditions() = version.renditions(0);
+  catalog.is_complete = false;
+  const ApiRequest request{"POST", "/v1/streams", {{"title", "film"}, {"is_adaptive", true}}};
+  const Result<Json> early_grant = SendRequest(request);
+  ASSERT_FALSE(early_grant);
+  EXPECT_EQ(early_grant.error().code, ErrorCode::kUnavailable);
+  headends[1]->stamp.add_groups()->set_group(2);
+  EXPECT_EQ(SendRequest(request).value().at("renditions").size(), 1);
+}
+
 TEST_F(StreamServiceTest, TitleIsNotFoundOnlyAfterEveryGroupIsRestored) {
   catalog.title.set_name("another film");
   catalog.is_restored = false;

@@ -58,6 +58,10 @@ struct TestCatalog : CatalogView {
   }
   [[nodiscard]] const proto::TitleRecord* FindById(TitleId) const override { return &title; }
   [[nodiscard]] const proto::TitleRecord* FindByReplica(ReplicaId) const override { return &title; }
+  [[nodiscard]] Result<> CheckComplete() const override {
+    if (is_complete) return {};
+    return MakeError(ErrorCode::kUnavailable, "the catalog is being restored");
+  }
   void Refresh(Completion<> done) override {
     if (!is_etcd_reachable) return done(MakeError(ErrorCode::kUnavailable, "etcd does not answer"));
     if (restored_title) title = *restored_title;
@@ -68,6 +72,7 @@ struct TestCatalog : CatalogView {
   proto::TitleRecord title;
   std::optional<proto::TitleRecord> restored_title;  // Replaces `title` at each refresh.
   bool is_restored = true;
+  bool is_complete = true;
   bool is_etcd_reachable = true;
 };
 
