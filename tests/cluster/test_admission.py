@@ -85,6 +85,39 @@ def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_r
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
 
 
+@pytest.mark.parametrize("mirror_level", [0, 1])
+def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_restart(
+    start_cluster: StartCluster, make_film: MakeFilm, mirror_level: int
+) -> None:
+    # The storage budget fixes the mirror level, since a further layer would add capacity during the test.
+    settings = {"headend.catalog.max_storage_overhead": [1.2, 1.45][mirror_level]}
+    cluster = start_cluster(settings, link_mbit=10, headends=2)
+    cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    backend = Backend(cluster)
+    unmirrored_grants = fill_cluster(backend)
+    wait_until(lambda: list_replicas(cluster, "film")[0]["mirror_level"] == mirror_level, "the mirror layers exist")
+    for grant in unmirrored_grants:
+        backend.call("DELETE", grant["stream_id"])
+    playback = cluster.play("film", "--from", 40)
+    playback.wait_for_unit(20)
+    grants = fill_cluster(backend)
+    assert 10 <= len(grants) <= 50
+
+    cluster.kill_all("headends")
+    cluster.up()
+    for grant in grants:
+        assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
+    # The resumes move the playheads, and with them the forecast, so a few more streams may fit, or a few fewer.
+    assert len(fill_cluster(backend)) <= 0.15 * len(grants)
+    wait_until(
+        lambda: backend.admit(title="film").json.get("error", {}).get("code") == "resource_exhausted", "a refusal", 5
+    )
+    for grant in grants[::2]:
+        assert backend.call("DELETE", grant["stream_id"]).json["state"] == "revoked"
+    wait_until(lambda: fill_cluster(backend), "the released capacity admits a stream", 5)
+    playback.assert_ends_without_stall()
+
+
 def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
     start_cluster: StartCluster, make_film: MakeFilm
 ) -> None:

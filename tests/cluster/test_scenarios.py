@@ -1,7 +1,6 @@
 """Runs the small scenarios, and the scenario runner's own options, on kernel-shaped links."""
 
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -12,8 +11,6 @@ import pytest
 
 from tests.cluster.polling import wait_until
 from tests.cluster.programs import PROGRAM_DIRECTORY, REPOSITORY
-
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios/ci"
 SHORT_RUN_FLAGS = ["--set=scenario.expect={}"] + [

@@ -203,6 +203,32 @@ def test_older_position_is_allowed_only_after_the_own_group_lost_its_quorum() ->
     assert list_broken_promises(events, Observations(quorum_losses=[(1, 5, 8)])) == ["position_violations"]
 
 
+@pytest.mark.parametrize("unit", range(9, 16))
+def test_quorum_loss_allows_no_position_before_the_last_two_units(unit: int) -> None:
+    broken_promises = list_broken_promises(
+        make_start(5) + make_reconnect(9, unit), Observations(quorum_losses=[(0, 5, 8)])
+    )
+    assert broken_promises == ([] if 11 <= unit <= 14 else ["position_violations"])
+
+
+@pytest.mark.parametrize(
+    "congestion, end_events, expected_counts",
+    [
+        pytest.param((5, 10), [(12, "close")], (0, 0), id="stall during the congestion"),
+        pytest.param((20, 25), [(12, "close")], (1, 0), id="stall before it"),
+        pytest.param((5, 10), [], (1, 1), id="never continues"),
+        pytest.param((5, 35), [], (0, 0), id="no time to continue"),
+    ],
+)
+def test_congestion_excuses_only_the_stalls_of_its_time(
+    congestion: tuple[float, float], end_events: Events, expected_counts: tuple[int, int]
+) -> None:
+    scenario = parse_scenario(SCENARIO)
+    context = CheckContext(Library(LIBRARY), Window.from_scenario(scenario), Observations(), [congestion])
+    report = build_report(scenario, check_history(format_history(make_start(2) + end_events), context), Observations())
+    assert (report["stalled_viewers"], report["stalled_viewers_at_end"]) == expected_counts
+
+
 def test_refused_or_unanswered_reconnect_is_reported_unless_no_headend_is_up() -> None:
     events = [*make_start(1), (1, "crash"), (1, "resume")]
     assert list_broken_promises([*events, (1.1, "refused full")]) == ["refused_admitted_viewers"]

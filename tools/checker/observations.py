@@ -28,6 +28,7 @@ class Observations:
     reconstruction_mean_s: float | None = None
     max_reconstruction_ingress_ratio: float | None = None
     rebuild_mbit: float | None = None
+    max_catch_up_s: float | None = None
     degraded_groups_at_end: int | None = None
     storage_overhead: float | None = None
     replica_overhead: float | None = None

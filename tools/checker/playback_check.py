@@ -33,15 +33,17 @@ class PlaybackCheck:
         title: int,
         first_unit: int,
         wait_start: float,
-        waits: list[float] | None,
+        waits: list[float],
+        is_slow: bool,
     ) -> None:
-        """`waits` receives the wait for the first frame. It is None for a slow viewer, which has no slack either."""
+        """`waits` receives the wait for the first frame. A slow or congested viewer has neither waits nor slack."""
         self._context = context
         self._report = report
         self._title = title
         self._first_unit = first_unit
         self._wait_start = wait_start
-        self._waits = waits
+        self._waits = None if is_slow or context.congestions else waits
+        self._is_slow = is_slow
         self._unit_s = context.library.unit_duration_s
         self._unit_count = context.library.get_unit_count(title)
         self._next_received = first_unit
@@ -119,7 +121,7 @@ class PlaybackCheck:
             self._report(self._time, "wrong_units", f"ended before unit {self._next_played} of {self._unit_count}")
 
     def report_stall(self, time: float, description: str) -> None:
-        if self._waits is not None:
+        if self._has_sufficient_downlink(time):
             self._report(time, "stalled_viewers", description)
 
     def end_stall(self) -> None:
@@ -137,12 +139,18 @@ class PlaybackCheck:
             self._record_slack(self._next_received, self._missed_deadline - self._time)
         is_first_frame_late = not self.has_first_frame and self._time - self._wait_start > FIRST_FRAME_TIMEOUT_S
         is_stalled = self._missed_deadline is not None or is_first_frame_late
-        if is_stalled and self._waits is not None and self._time >= self._context.window.end:
-            self._report(self._time, "stalled_viewers_at_end", f"still waits for unit {self._next_played}")
+        if is_stalled and self._has_sufficient_downlink(self._time) and self._time >= self._context.window.end:
+            description = f"still waits for unit {self._next_played}"
+            self._report(self._time, "stalled_viewers_at_end", description)
+            if self._context.congestions:  # The start of its stall was excused.
+                self.report_stall(self._time, description)
         # The units in progress at the end of the window stand for those in progress at its start.
         if self._time < self._context.window.end:
             unplayed_share = min(1.0, max(0.0, self._next_played - self._playhead / self._unit_s))
             self._add_played_bytes(-round(self._playing_length * unplayed_share))
+
+    def _has_sufficient_downlink(self, time: float) -> bool:
+        return not self._is_slow and not self._context.is_congested(time)
 
     def _find_playhead(self, time: float) -> float:
         """Returns the playhead at the earlier `time`. Between two samples the clock can stop, but not start."""

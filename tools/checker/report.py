@@ -87,6 +87,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "reconstruction_mean_s": observations.reconstruction_mean_s,
         "max_reconstruction_ingress_ratio": observations.max_reconstruction_ingress_ratio,
         "rebuild_mbit": observations.rebuild_mbit,
+        "max_catch_up_s": observations.max_catch_up_s,
         "degraded_groups_at_end": observations.degraded_groups_at_end,
         "host_gbit_per_cpu_s": compute_ratio(played_gbit, observations.host_cpu_s),
         "server_gbit_per_cpu_s": compute_ratio(played_gbit, observations.server_cpu_s),

@@ -34,8 +34,12 @@ class RunDirectory:
 
 def check_history_file(library_path: Path, scenario: Scenario, observations: Observations, path: Path) -> Tally:
     try:
-        is_congested = any(event.congests_shard(int(path.name.partition(".")[0])) for event in scenario.congestions)
-        context = CheckContext(open_library(library_path), Window.from_scenario(scenario), observations, is_congested)
+        congestions = [
+            (event.at_s, event.at_s + event.for_s)
+            for event in scenario.congestions
+            if event.congests_shard(int(path.name.partition(".")[0]))
+        ]
+        context = CheckContext(open_library(library_path), Window.from_scenario(scenario), observations, congestions)
         tally = check_history(read_lines(path), context)
     except (OSError, EOFError, ValueError) as error:
         raise ScenarioError(f"cannot check {path}: {error}") from error

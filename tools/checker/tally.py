@@ -9,6 +9,8 @@ from tools.checker.observations import Observations
 from tools.scenario_file import Scenario
 
 SLACK_BINS_PER_SECOND = 100
+# The time in which a viewer replaces the connections that a congestion has silenced, and refills its buffer.
+CONGESTION_RECOVERY_S = 10.0
 
 
 @dataclass(frozen=True, order=True)
@@ -82,8 +84,11 @@ class CheckContext:
     library: Library
     window: Window
     observations: Observations
-    is_path_congested: bool = False  # Every viewer then counts as slow.
+    congestions: list[tuple[float, float]] = field(default_factory=list)  # (start, end) on the viewers' path.
     tally: Tally = field(default_factory=Tally)
+
+    def is_congested(self, time: float) -> bool:
+        return any(start <= time < end + CONGESTION_RECOVERY_S for start, end in self.congestions)
 
     def add_count(self, time: float, column: str, amount: int = 1) -> None:
         """Adds `amount` to the time series and, if `time` is in the window, to the sums."""

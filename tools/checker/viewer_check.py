@@ -8,6 +8,8 @@ from tools.checker.tally import CheckContext, Violation
 RESUME_TIMEOUT_S = 15.0
 # The time in which a viewer regains contact with nodes that have come back.
 RECONTACT_S = 5.0
+# A unit that a fault has delayed is due up to 4 s later, and the runner learns of a fault's end within 1 s.
+MAX_STALL_DELAY_S = 5.0
 
 
 class ViewerCheck:
@@ -25,7 +27,7 @@ class ViewerCheck:
         self._is_resuming = False
         self._allowed_first_units: set[int] = set()
         self._positions: list[tuple[float, int]] = []  # (time, unit) of the start, each play and each seek.
-        self._played_position_index = 0
+        self._play_times = [0.0]  # Of the start and each play.
         self._playback: PlaybackCheck | None = None
         self._watching_since: float | None = None
         self._sender_switch_count = 0
@@ -36,7 +38,7 @@ class ViewerCheck:
             self._playback.advance_clock(time)
 
     def handle_request(self, title: str, unit: str, is_slow: str) -> None:
-        self._title, self._is_slow = int(title), is_slow == "1" or self._context.is_path_congested
+        self._title, self._is_slow = int(title), is_slow == "1"
         self._allowed_first_units = {int(unit)}
         self.handle_resume()
 
@@ -71,7 +73,7 @@ class ViewerCheck:
         self._positions = []
         wait_s = self._context.observations.get_headend_uptime(self._request_time, self._time)
         self._start_playback(int(unit), self._time - wait_s, self._context.tally.start_waits)
-        self._played_position_index = 0
+        self._play_times = [self._time]
 
     def handle_receive(self, unit: str, length: str, checksum: str, delay_us: str, is_reconstructed: str) -> None:
         self._get_playback().receive_unit(int(unit), int(length), int(checksum, 16), int(delay_us) / 1e6)
@@ -81,7 +83,7 @@ class ViewerCheck:
     def handle_play(self, unit: str) -> None:
         self._get_playback().play_unit(int(unit))
         self._context.tally.played_unit_count += 1
-        self._played_position_index = len(self._positions)
+        self._play_times.append(self._time)
         self._positions.append((self._time, int(unit)))
         if self._watching_since is None:
             self._watching_since = self._time
@@ -114,12 +116,12 @@ class ViewerCheck:
 
     def handle_crash(self) -> None:
         """Allows the unit that played last, a seek in progress, and any position since the group lost its quorum."""
-        first_index = self._played_position_index
+        first_time = self._play_times[-1]
         for group, start, end in self._context.observations.quorum_losses:
             if group == self._group and start <= self._time <= end + RECONTACT_S:
-                # The last two positions before the loss cover a seek that was then in progress.
-                first_index = min(first_index, max(0, sum(time < start for time, _ in self._positions) - 2))
-        self._allowed_first_units = {unit - offset for _, unit in self._positions[first_index:] for offset in (0, 1)}
+                first_time = min(first_time, max((time for time in self._play_times if time < start), default=0))
+        units = [unit for time, unit in self._positions if time >= first_time]
+        self._allowed_first_units = {unit - offset for unit in units for offset in (0, 1)}
         self.handle_close()
         self._is_resuming = True
 
@@ -156,9 +158,7 @@ class ViewerCheck:
 
     def _start_playback(self, unit: int, wait_start: float, waits: list[float]) -> None:
         self._positions.append((self._time, unit))
-        self._playback = PlaybackCheck(
-            self._context, self._report, self._title, unit, wait_start, None if self._is_slow else waits
-        )
+        self._playback = PlaybackCheck(self._context, self._report, self._title, unit, wait_start, waits, self._is_slow)
 
     def _end_headend_wait(self) -> None:
         if self._unanswered_since is None:
@@ -185,5 +185,5 @@ class ViewerCheck:
         self._context.add_count(time, report_key)
         self._context.tally.violations.append(Violation(time, report_key, self._viewer, description))
         double_faults = self._context.observations.double_faults
-        if report_key == "stalled_viewers" and not self._overlaps_period(double_faults, time - RECONTACT_S, time):
+        if report_key == "stalled_viewers" and not self._overlaps_period(double_faults, time - MAX_STALL_DELAY_S, time):
             self._report(time, "unexcused_stalled_viewers", description)

@@ -169,7 +169,7 @@ class ScenarioRun:
             failures = [outcome for outcome in await self._load.transfer_titles("read-back", titles) if outcome.error]
             deadline = min(deadline, time.monotonic() + RECOVERY_TIMEOUT_S)
             self._observations.wrong_read_backs += sum(failure.has_wrong_content for failure in failures)
-            excused_groups = self._ledger.groups_beyond_parity
+            excused_groups = self._ledger.list_groups_beyond_parity()
             titles = [
                 failure.title for failure in failures if not failure.groups or set(failure.groups) - excused_groups
             ]
