@@ -64,6 +64,7 @@ class HeadendClientImpl final : public HeadendClient {
     TimePoint start_time;
     std::unique_ptr<Timer> deadline_timer;
     std::unique_ptr<Timer> retry_timer;
+    std::unique_ptr<Timer> attempt_timer;
     size_t failure_count = 0;
     Duration retry_delay = kMinRetryDelay;
     std::string last_failure = "no head-end answered";
@@ -108,6 +109,10 @@ class HeadendClientImpl final : public HeadendClient {
     Server& server = servers_[index];
     server.call_ids.insert(id);
     if (!server.is_probing && !server.probe_timer->IsRunning()) server.probe_timer->StartAfter(kProbeInterval);
+    if (call.request.attempt_timeout) {
+      call.attempt_timer = loop_.CreateTimer([this, id, index] { ExpireAttempt(id, index); });
+      call.attempt_timer->StartAfter(*call.request.attempt_timeout);
+    }
     HttpRequest request{.method = call.request.method,
                         .target = call.request.target,
                         .headers = {{"authorization", "Bearer " + token_}, {"content-type", "application/json"}},
@@ -139,6 +144,7 @@ class HeadendClientImpl final : public HeadendClient {
     if (current_index_ == server_index) current_index_ = (server_index + 1) % servers_.size();
     PendingCall& call = calls_.at(id);
     call.last_failure = failure;
+    call.attempt_timer.reset();
     if (++call.failure_count % servers_.size() != 0) return SendAttempt(id);
     const auto jitter = Duration(loop_.GenerateRandom() % call.retry_delay.count());
     call.retry_timer->StartAfter(call.retry_delay / 2 + jitter);
@@ -160,6 +166,12 @@ class HeadendClientImpl final : public HeadendClient {
                           RetryCall(id, index, response.error().message);
                         }
                       });
+  }
+
+  void ExpireAttempt(uint64_t id, size_t server_index) {
+    std::optional<Duration>& timeout = calls_.at(id).request.attempt_timeout;
+    timeout = timeout.transform([](Duration previous) { return 2 * previous; });
+    RetryCall(id, server_index, fmt::format("{} did not answer", servers_[server_index].url));
   }
 
   void ExpireCall(uint64_t id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,14 +21,18 @@ struct ApiRequest {
   bool is_command = false;
   // Adds the field "age_ms" to the body of each attempt: the time since the first.
   bool sends_age = false;
+  // An attempt without a response after this time, which then doubles, is joined by one on the next head-end. After
+  // packet loss, one connection can be silent for many seconds while its head-end answers probes on another.
+  std::optional<Duration> attempt_timeout;
 };
 
 // Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop. A burst of calls is
 // spread over all head-ends.
 //
 // A call moves to the next head-end at once after a connection error, and within about a second if its head-end stops
-// answering health probes; a slow call on a live head-end is left to finish. kUnavailable and kTimeout responses are
-// retried too, so every request must be idempotent. Destruction drops the pending completions.
+// answering health probes; a slow call on a live head-end is left to finish, unless it has an `attempt_timeout`.
+// kUnavailable and kTimeout responses are retried too, so every request must be idempotent. Destruction drops the
+// pending completions.
 class HeadendClient {
  public:
   static std::unique_ptr<HeadendClient> Create(Runtime runtime, std::vector<std::string> urls, std::string token);

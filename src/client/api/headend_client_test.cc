@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/api/stream_api.h"
 #include "headend/api/json_api.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
@@ -80,6 +81,27 @@ TEST_F(HeadendClientTest, DoesNotRepeatASlowCallOrARefusal) {
   EXPECT_EQ(error.code, ErrorCode::kResourceExhausted);
   EXPECT_EQ(error.retry_after, 1500ms);
   EXPECT_EQ(selected.calls.size() + other.calls.size(), 1U);
+}
+
+TEST_F(HeadendClientTest, RepeatsAnUnansweredResumeOnAnotherHeadendAndAcceptsEitherResponse) {
+  for (FakeHeadend* headend : {&first_, &second_}) {
+    headend->api.AddRoute(
+        "POST",
+        {"/v1/streams/{id}/resume",
+         {"client_id", "sequence", "viewer_epoch", "is_adaptive", "has_separate_audio", "needs_any_two_renditions"}},
+        Role::kIngest, [headend](const ApiCall& call) { headend->calls.push_back(call); });
+  }
+  std::optional<AdmissionResult> result;
+  StreamApi(*client_).ResumeStreamAs(StreamId{1}, {}, [&](AdmissionResult resumed) { result = std::move(resumed); });
+  world_.RunFor(1900ms);
+  ASSERT_EQ(first_.calls.size() + second_.calls.size(), 1U);
+  const FakeHeadend& selected = first_.calls.empty() ? second_ : first_;
+  world_.RunFor(3s);
+  ASSERT_EQ(first_.calls.size(), 1U);
+  ASSERT_EQ(second_.calls.size(), 1U);
+  selected.calls[0].Reply({{"start_s", 7}});
+  world_.RunFor(100ms);
+  EXPECT_EQ(result.value().value().start_time, 7s);
 }
 
 TEST_F(HeadendClientTest, RetriesAnUnavailableResponseUntilTheTimeout) {

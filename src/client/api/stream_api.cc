@@ -10,6 +10,8 @@ namespace stripecast {
 namespace {
 
 constexpr int kMaxResumeAttemptCount = 5;
+// For the requests of a resume. A repeated admission could take a second reservation.
+constexpr Duration kResumeAttemptTimeout = 2s;
 // That of a stream that was never resumed. Assuming it saves a lookup.
 constexpr uint64_t kInitialViewerEpoch = 1;
 
@@ -33,9 +35,14 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    grant.is_paused()};
 }
 
-void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done) {
+void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done,
+                  std::optional<Duration> attempt_timeout = std::nullopt) {
   const bool sends_age = body.contains("age_ms");
-  client.Call({.method = "POST", .target = std::move(target), .body = std::move(body), .sends_age = sends_age},
+  client.Call({.method = "POST",
+               .target = std::move(target),
+               .body = std::move(body),
+               .sends_age = sends_age,
+               .attempt_timeout = attempt_timeout},
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
@@ -62,7 +69,7 @@ void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint6
       AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, is_aborted, std::move(done));
     });
   };
-  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result));
+  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result), kResumeAttemptTimeout);
 }
 
 }  // namespace
@@ -124,7 +131,7 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {
-  CallApi(client_, {.target = GetStreamPath(id)}, std::move(done));
+  CallApi(client_, {.target = GetStreamPath(id), .attempt_timeout = kResumeAttemptTimeout}, std::move(done));
 }
 
 void StreamApi::RevokeStream(StreamId id, Completion<> done) {
