@@ -44,8 +44,9 @@ class GroupLinks {
   GroupLinks(Runtime runtime, Observer& observer);
 
   // Replaces all connections. Those of `unavailable_slots` start out as failed. Those of `deferred_slots` open after a
-  // short delay, or at the next fault.
-  void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots);
+  // short delay, or at the next fault. A positive `connect_delay` defers all of them by that time instead.
+  void Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots,
+               Duration connect_delay = {});
   // Ends that delay for `slots`.
   void OpenDeferredLinks(SlotMask slots = ~SlotMask{0});
   // Adopts the addresses of `config` unless it is outdated, or more nodes have confirmed the present ones.
@@ -127,6 +128,7 @@ class GroupLinks {
   SlotMask suspected_slots_ = 0;
   SlotMask deferred_slots_ = 0;
   TimePoint deferral_end_time_;
+  TimePoint connect_delay_end_time_;
   Duration handshake_time_;
   bool is_suspended_ = false;
   bool is_closed_ = false;

@@ -60,6 +60,13 @@ TEST_F(GroupLinksTest, OpensDeferredLinksOnDemandOrBeforeTheSilenceTimeout) {
   EXPECT_EQ(links.GetFaultySlots(), 0);
 }
 
+TEST_F(GroupLinksTest, OpensNoLinkDuringTheConnectDelay) {
+  links.Connect(config, /*unavailable_slots=*/0b0010, /*deferred_slots=*/0b1100, /*connect_delay=*/5s);
+  EXPECT_EQ(GetAcceptedSlotsAfter(4900ms), 0);
+  EXPECT_EQ(GetAcceptedSlotsAfter(200ms) & 0b1101, 0b1101);
+  EXPECT_EQ(links.GetFaultySlots(), 0b0010);
+}
+
 TEST_F(GroupLinksTest, OpensDeferredLinksAtTheFirstFault) {
   links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0b1100);
   ASSERT_EQ(GetAcceptedSlotsAfter(50ms), 0b0011);

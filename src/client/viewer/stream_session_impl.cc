@@ -163,8 +163,9 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   assembler_.Restart(assembler_.next_unit());
   requester_.Reset();
   timeline_request_count_ = 0;
+  const bool is_opening = GetTimeline().unit_count() == 0;
   links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
-                 GetTimeline().unit_count() == 0 ? grant->deferrable_slots : 0);
+                 is_opening ? grant->deferrable_slots : 0, is_opening ? ticket->connect_delay_ms() * 1ms : 0ms);
   hedging_.Restart();
 }
 

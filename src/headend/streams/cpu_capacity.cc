@@ -14,6 +14,8 @@ constexpr double kMinCalibratedShare = 0.1;
 // The share of the idle CPU time that starts may take, and the media that each sends at once.
 constexpr double kStartShare = 0.7;
 constexpr double kStartSeconds = 6;
+// A burst of resumes leaves no idle time itself, and most of them replace a viewer that has used some.
+constexpr double kMinResumeIdleShare = 0.5;
 // A report and its acknowledgement, on each node.
 constexpr double kMessagesPerStreamSecond = 2;
 // Other processes' use of a node's cores counts in full if it makes the node wait for this share of the time.
@@ -53,6 +55,10 @@ void VisitNodes(const GroupView& group, const auto& visit) {
 Duration CpuCapacity::GetStartInterval(double bits_per_second) const {
   const double byte_count = kStartSeconds * bits_per_second / 8;
   return FromSeconds((idle_seconds_per_connection + (byte_count * idle_seconds_per_byte)) / kStartShare);
+}
+
+Duration CpuCapacity::GetResumeInterval(double bits_per_second) const {
+  return FromSeconds(ToSeconds(GetStartInterval(bits_per_second)) * std::min(idle_share / kMinResumeIdleShare, 1.0));
 }
 
 CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, GroupIndex group) {
@@ -97,6 +103,7 @@ CpuCapacity EstimateCpuCapacity(const std::map<GroupIndex, GroupView>& groups, G
     capacity.stream_mbit += GetStreamMbit(cpu) * (group_size - 1) / live_count;
 
     const double idle_share = std::max(1 - std::max(pool_utilization, cpu.thread_share()), kMinCalibratedShare);
+    capacity.idle_share = std::min(capacity.idle_share, idle_share);
     const double idle_core_count = idle_share * cpu.pool_core_count() * std::max(equal_share, busy_share);
     capacity.idle_seconds_per_connection =
         std::max(capacity.idle_seconds_per_connection, cpu.seconds_per_connection() / idle_core_count);

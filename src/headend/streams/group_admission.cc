@@ -14,7 +14,8 @@ namespace {
 // The stream by which the capacity of an idle group is stated.
 constexpr double kTypicalBitsPerSecond = 4e6;
 constexpr Duration kCopyReserveDuration = 2s;
-constexpr Duration kMaxStartBacklog = 500ms;
+// More frequent resumes of one stream delay no other.
+constexpr Duration kMinResumeInterval = 5s;
 constexpr Duration kCpuUpdateInterval = 250ms;
 
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
@@ -139,11 +140,10 @@ std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservat
   const TimePoint now = context_.loop.Now();
   if (HasStartupBacklog(*context_.cluster.FindGroup(group_)) || !recovery_pacer_.CanAdmit(now))
     return ComputeLoadShare(resources, table_.load()).resource;
-  if (start_backlog_end_time_ > now + kMaxStartBacklog) return Resource::kCpu;
+  if (!start_queue_.CanStart(now)) return Resource::kCpu;
   if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime()))
     return resource;
-  start_backlog_end_time_ =
-      std::max(start_backlog_end_time_, now) + cpu_capacity_.GetStartInterval(reservation.profile.bits_per_second);
+  start_queue_.RecordStart(cpu_capacity_.GetStartInterval(reservation.profile.bits_per_second), now);
   refusals_.RecordAdmission(now);
   recovery_pacer_.RecordAdmission(reservation.profile.bits_per_second / GetGroupRate(resources), now);
   return std::nullopt;
@@ -199,6 +199,16 @@ void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion do
   reservation.pauses_without_connection = PausesWithoutConnection(record.ticket());
   table_.PutReservation(GetStreamId(record), reservation);
   StoreRecord(std::move(record), std::move(done));
+}
+
+Duration GroupAdmission::ScheduleResume(StreamId id) {
+  const Reservation& reservation = *FindReservation(id);
+  const TimePoint now = context_.loop.Now();
+  const Duration delay = std::min(start_queue_.GetResumeDelay(now), context_.options.reconnect_grace / 2);
+  const WallTime issue_time{Duration(reservation.resume_epoch)};  // See GetNextEpoch.
+  if (std::chrono::abs(context_.loop.GetWallTime() - issue_time) >= kMinResumeInterval)
+    start_queue_.RecordStart(cpu_capacity_.GetResumeInterval(reservation.profile.bits_per_second), now);
+  return delay;
 }
 
 void GroupAdmission::StoreRecord(proto::StreamRecord record, RecordCompletion done) {

@@ -6,6 +6,7 @@
 #include "headend/streams/recovery_pacer.h"
 #include "headend/streams/refusal_log.h"
 #include "headend/streams/reservation_tracker.h"
+#include "headend/streams/start_queue.h"
 #include "headend/streams/stream_router.h"
 
 namespace stripecast {
@@ -31,6 +32,8 @@ class GroupAdmission {
   void ReissueTicket(proto::StreamRecord record, RecordCompletion done);
   // Passes the stream's reservation, which must exist, to the ticket of `record`, which another group has issued.
   void AdoptTicket(proto::StreamRecord record, RecordCompletion done);
+  // Queues a resume of the stream, whose reservation must exist, and returns how long its viewer waits to connect.
+  Duration ScheduleResume(StreamId id);
   // Restarts the expiry of the stream's reservation, which must exist.
   void ExtendReservation(StreamId id) { table_.PutReservation(id, *FindReservation(id)); }
   // Ends the stream's reservation, if it has one with at most `resume_epoch`.
@@ -61,7 +64,7 @@ class GroupAdmission {
   AdmissionForecast forecast_;
   CpuCapacity cpu_capacity_;
   RecoveryPacer recovery_pacer_;
-  TimePoint start_backlog_end_time_;  // When the admitted starts will have had their CPU time.
+  StartQueue start_queue_;
   std::unique_ptr<Timer> cpu_timer_;
   TimePoint copy_reserve_end_time_;
   RefusalLog refusals_;

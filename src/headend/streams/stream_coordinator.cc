@@ -386,11 +386,15 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
   if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
+  ticket.clear_connect_delay_ms();
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     // The evicted viewer may still report. Without a reservation it cannot, and it must be able to continue if the new
     // ticket is stored in another group but never granted.
     if (is_new_viewer) record.clear_position_version();
+    // An adaptive stream opens a session with its ticket at every seek.
+    if (is_new_viewer && !ticket.is_adaptive())
+      ticket.set_connect_delay_ms(admission_.ScheduleResume(GetStreamId(record)) / 1ms);
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
   // The new reservation may use other secondary groups, and a revocation would then miss these.

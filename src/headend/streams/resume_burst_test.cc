@@ -1,0 +1,47 @@
+#include "headend/streams/stream_test_fixture.h"
+
+namespace stripecast {
+namespace {
+
+// 30 admitted streams, on nodes whose CPUs serve ten starts or resumes a second.
+class ResumeBurstTest : public StreamServiceTest {
+ protected:
+  void SetUp() override {
+    StreamServiceTest::SetUp();
+    for (SlotView& slot : headends[0]->groups[0].slots) slot.properties.set_link_mbit(1000);
+    for (int index = 0; index < 30; ++index) admissions_.push_back(AdmitStream().value());
+    for (SlotView& slot : headends[0]->groups[0].slots) {
+      slot.status.mutable_cpu()->set_seconds_per_byte(1e-12);
+      slot.status.mutable_cpu()->set_seconds_per_connection(0.07);
+      slot.status.mutable_cpu()->set_pool_core_count(kGroupSize);
+    }
+    world.RunFor(6s);
+  }
+
+  static Duration GetConnectDelay(const StreamGrant& grant) { return ReadTicket(grant).connect_delay_ms() * 1ms; }
+
+  std::vector<Admission> admissions_;
+};
+
+TEST_F(ResumeBurstTest, LaterViewersWaitToConnectAndNewOnesAreRefused) {
+  std::vector<Admission> resumed;
+  for (const Admission& admission : admissions_) {
+    api.ResumeStream(admission.stream_id, [&](const AdmissionResult& result) { resumed.push_back(result.value()); });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return resumed.size() == admissions_.size(); }));
+  std::ranges::sort(resumed, {}, GetConnectDelay);
+  EXPECT_EQ(GetConnectDelay(resumed[14]), 0s);
+  EXPECT_NEAR(ToSeconds(GetConnectDelay(resumed.back())), 1.4, 0.1);
+  EXPECT_TRUE(AdmitStream().error().message.contains("resource=cpu"));
+  world.RunFor(3s);
+  EXPECT_TRUE(AdmitStream());
+}
+
+TEST_F(ResumeBurstTest, AViewerThatResumesInALoopDelaysNoOther) {
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(ResumeStream(admissions_[0]));
+  EXPECT_EQ(GetConnectDelay(ResumeStream(admissions_[1]).value()), 0s);
+  EXPECT_TRUE(AdmitStream());
+}
+
+}  // namespace
+}  // namespace stripecast
