@@ -20,8 +20,19 @@ up to 10 s after the group was last late. After a backlog of 8 s or more, admiss
 A fixed slack of 2 s did better in the first row (138), but stalled 125 viewers in the 8 s of `group_wide_throttle.json`, which the buffers otherwise absorb. More slack,
 or a rate share of 0.7 or 1, stalled no fewer.
 
-**Not fixed.** Stalled viewers still refill from spare capacity, so the last continued 10 s after the capacity had returned in `shortfall_films.json`. Serving them
-first would stall viewers that play.
+**On real processes,** the link's estimate overshot and hedged requests wasted the links; see [K29](delivery-short-throttle-stalls-small-units.md). A stalled viewer could also continue with
+one unit and stall again, because a unit's first slice reported the backlog of the time when it was read. It now reports that of the time when it is sent, and a full buffer is required throughout a shortfall.
+
+| Real runs with TLS, stalled viewers | With the fix above | With these too |
+|---|---|---|
+| `shortfall_with_arrivals.json` (about 440 viewers, 38% do not fit at first) | 162 | 115 |
+| `shortfall_films.json` (390, about 40%) | 191 | 166 |
+
+No run admitted a viewer during a stall. Two runs between those columns failed `shortfall_with_arrivals.json`, each by one viewer's second stall at 72 s against 70.
+
+**Not fixed.** Stalled viewers refill from spare capacity, so the last continued 8 to 10 s after the capacity had returned in `shortfall_films.json`; `open/stalls_outlast_shortfall.json`
+shows it. The links are full throughout that time. Each of 170 viewers needs 6 s of media to continue, about 600 Mbit in all, and a full, degraded group has 40% of its 230 Mbit/s to spare at first and
+a tenth at the end. Serving them first would gain only the 1.5 s of slack that the others have above the guard.
 
 **Cost.** After a shortfall, a group needs up to 30 s to fill again, and refuses viewers meanwhile.
 

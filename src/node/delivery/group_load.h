@@ -17,7 +17,11 @@ struct GroupLoad {
   bool is_late = false;
   // In the same sense, the group is short of capacity.
   bool is_short_of_capacity = false;
-  // These slots reach viewers at full speed.
+  // Most slots are short of capacity, so a reconstruction is no faster than the slot that it replaces.
+  bool are_most_slots_slow = false;
+  // These slots reach viewers.
+  SlotMask reachable_slots = 0;
+  // These do so at full speed.
   SlotMask serving_slots = 0;
   // The streams that were admitted later are shed.
   AdmissionTime admission_cutoff = kNoCutoff;

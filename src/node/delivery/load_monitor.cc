@@ -54,13 +54,18 @@ LoadMonitor::LoadMonitor(EventLoop& loop, Membership& membership, DataPath& data
   timer_->StartAfter(kHeartbeatInterval);
 }
 
-bool LoadMonitor::WasFaulty(SlotIndex slot) const { return update_time_ - fault_times_[slot] < kFaultMemory; }
+WorkClass LoadMonitor::GetChainClass(SlotIndex slot) const {
+  if (update_time_ - unreachable_times_[slot] < kFaultMemory) return WorkClass::kScheduled;
+  if (group_load_.are_most_slots_slow) return WorkClass::kExcess;
+  return update_time_ - fault_times_[slot] < kFaultMemory ? WorkClass::kScheduled : WorkClass::kStartup;
+}
 
 Duration LoadMonitor::EstimateStartupBacklog() const {
   return std::max(
       {GetBacklog(WorkClass::kStartup),
        data_path_.disk_scheduler().queue().GetBacklog({WorkClass::kScheduled, loop_.Now() + kSecondUnitLeadTime}),
-       GetBacklog(WorkClass::kScheduled) - kMaxOvertakenBacklog, is_peer_late_ ? kOverloadBacklog : 0s});
+       GetBacklog(WorkClass::kScheduled) - kMaxOvertakenBacklog,
+       is_peer_late_ || update_time_ < shortfall_end_time_ ? kOverloadBacklog : 0s});
 }
 
 bool LoadMonitor::HasStartupBacklog() const {
@@ -93,6 +98,7 @@ void LoadMonitor::Update() {
   if (group_load_.admission_cutoff != kNoCutoff || (group_load_.is_late && FindSheddingTime())) shedding_time_ = now;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {
     if (!HasSlot(group_load_.serving_slots, slot)) fault_times_[slot] = now;
+    if (!HasSlot(group_load_.reachable_slots, slot)) unreachable_times_[slot] = now;
   }
 
   if (GetBacklog(WorkClass::kStartup) + GetBacklog(WorkClass::kDeferred) == 0s) empty_queue_time_ = now;

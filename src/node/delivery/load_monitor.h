@@ -18,8 +18,10 @@ class LoadMonitor {
               Callback<const proto::NodeLoad&> on_measured);
 
   [[nodiscard]] const GroupLoad& group_load() const { return group_load_; }
-  // Returns whether `slot` has recently failed to serve viewers. Admission reserves reconstructions only for that.
-  [[nodiscard]] bool WasFaulty(SlotIndex slot) const;
+  // Returns the class in which a scheduled unit of `slot` is reconstructed. Admission reserves reconstructions only for
+  // a slot that has recently failed to serve viewers. For another, they use spare slack, or in a shortfall of most
+  // slots only idle capacity.
+  [[nodiscard]] WorkClass GetChainClass(SlotIndex slot) const;
   // See proto::UnitSlice::backlog_ms.
   [[nodiscard]] Duration EstimateStartupBacklog() const;
   // See proto::DeliveryStatus::has_startup_backlog. A backlog of playing streams counts too, since starts wait for it.
@@ -52,6 +54,7 @@ class LoadMonitor {
   TimePoint shedding_start_time_;
   std::optional<TimePoint> shedding_time_;
   std::array<TimePoint, kMaxGroupSize> fault_times_{};
+  std::array<TimePoint, kMaxGroupSize> unreachable_times_{};
   std::unique_ptr<Timer> timer_;
 };
 

@@ -42,15 +42,27 @@ TEST_F(LoadMonitorTest, ALateNodeShedsTheNewestStreamOnlyIfNoExclusionWouldHelp)
 
 TEST_F(LoadMonitorTest, RemembersForTwentySecondsThatASlotReachedNoViewer) {
   world_.RunFor(30s);
-  EXPECT_FALSE(monitor_.WasFaulty(1));
+  EXPECT_EQ(monitor_.GetChainClass(1), WorkClass::kStartup);
   membership_.peer_loads[0].clear_reachable_slot_mask();
   world_.RunFor(1s);
   membership_.peer_loads[0].set_reachable_slot_mask(GetSlotBit(1));
   world_.RunFor(19s);
-  EXPECT_TRUE(monitor_.WasFaulty(1));
-  EXPECT_FALSE(monitor_.WasFaulty(2));
+  EXPECT_EQ(monitor_.GetChainClass(1), WorkClass::kScheduled);
+  EXPECT_EQ(monitor_.GetChainClass(2), WorkClass::kStartup);
   world_.RunFor(2s);
-  EXPECT_FALSE(monitor_.WasFaulty(1));
+  EXPECT_EQ(monitor_.GetChainClass(1), WorkClass::kStartup);
+}
+
+TEST_F(LoadMonitorTest, AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne) {
+  world_.RunFor(30s);
+  membership_.peer_loads[0].set_capacity_share(0.5);
+  world_.RunFor(1s);
+  EXPECT_EQ(monitor_.GetChainClass(1), WorkClass::kScheduled);
+  for (proto::NodeLoad& load : membership_.peer_loads) load.set_capacity_share(0.5);
+  membership_.peer_loads[1].clear_reachable_slot_mask();
+  world_.RunFor(1s);
+  EXPECT_EQ(monitor_.GetChainClass(1), WorkClass::kExcess);
+  EXPECT_EQ(monitor_.GetChainClass(2), WorkClass::kScheduled);
 }
 
 TEST_F(LoadMonitorTest, OnlyALastingQueueOfStartsStopsAdmissions) {

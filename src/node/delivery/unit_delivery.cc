@@ -37,11 +37,12 @@ void UnitDelivery::Update(Priority priority, size_t released_length) {
     priority.deadline += stream_.flow.late_duration() - initial_late_duration_;
     deadline_change = std::chrono::abs(push_.priority.deadline - priority.deadline);
   }
-  const bool is_chain_reserved =
-      !push_.plan.is_reconstructed ||
-      stream_.context.load_monitor.WasFaulty(stream_.schedule.planner().GetStoringSlot(push_.unit));
-  if (std::exchange(is_chain_reserved_, is_chain_reserved) != is_chain_reserved ||
-      priority.work_class != push_.priority.work_class || deadline_change > kMinDeadlineChange) {
+  const WorkClass chain_class =
+      push_.plan.is_reconstructed
+          ? stream_.context.load_monitor.GetChainClass(stream_.schedule.planner().GetStoringSlot(push_.unit))
+          : WorkClass::kScheduled;
+  if (std::exchange(chain_class_, chain_class) != chain_class || priority.work_class != push_.priority.work_class ||
+      deadline_change > kMinDeadlineChange) {
     SetPriority(priority);
   }
   released_length_ = std::max(released_length_, released_length);
@@ -62,8 +63,9 @@ StreamBudgets::Request UnitDelivery::MakeReservationRequest(WorkClass work_class
 Priority UnitDelivery::GetChainPriority() const {
   // The viewer's path, not a node, is the likely cause, so the chain may use only the others' spare slack. Its result
   // keeps the deadline, because it replaces a transfer that was reserved.
-  if (is_chain_reserved_ || push_.priority.work_class != WorkClass::kScheduled) return push_.priority;
-  return {WorkClass::kStartup, start_time_, push_.priority.admission_time};
+  if (chain_class_ == WorkClass::kScheduled || push_.priority.work_class != WorkClass::kScheduled)
+    return push_.priority;
+  return {chain_class_, start_time_, push_.priority.admission_time};
 }
 
 void UnitDelivery::SetPriority(const Priority& priority) {
@@ -138,10 +140,6 @@ void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
   slice.set_xor_begin(xor_units.begin);
   slice.set_xor_end(xor_units.end);
-  if (push_.priority.work_class != WorkClass::kScheduled ||
-      stream_.schedule.schedule().state() == proto::Schedule::STARTING) {
-    slice.set_backlog_ms(stream_.context.load_monitor.EstimateStartupBacklog() / 1ms);
-  }
   const Manifest& manifest = stream_.replica->manifest;
   const UnitIndex last_unit = manifest.timeline.FindUnit(manifest.timeline.GetEndTime(push_.unit) + kViewerBuffer);
   for (UnitIndex unit = push_.unit + 1; unit <= last_unit; ++unit) {
@@ -176,6 +174,13 @@ void UnitDelivery::QueueReleasedBytes() {
 
 void UnitDelivery::SendSlice(size_t offset, size_t length) {
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
+  const LoadMonitor& load_monitor = stream_.context.load_monitor;
+  // The viewer may have stalled since the unit was read, or in a shortfall may stall before it arrives.
+  if (slice.is_first() && (push_.priority.work_class != WorkClass::kScheduled ||
+                           stream_.schedule.schedule().state() == proto::Schedule::STARTING ||
+                           load_monitor.group_load().is_short_of_capacity)) {
+    slice.set_backlog_ms(load_monitor.EstimateStartupBacklog() / 1ms);
+  }
   offset_ += length;
   stream_.channel.Send(slice_message_, data_.Slice(offset, length));
   proto::UnitSlice next_slice;

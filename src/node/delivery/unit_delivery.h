@@ -60,8 +60,8 @@ class UnitDelivery {
   size_t released_length_ = 0;
   size_t queued_length_ = 0;               // The end of the bytes that transfer_ has been given.
   std::optional<TimePoint> min_deadline_;  // See StreamBudgets::ReserveDeadline.
+  WorkClass chain_class_ = WorkClass::kStartup;
   bool is_reserved_ = false;
-  bool is_chain_reserved_ = false;
   bool is_running_ = false;
   bool is_finished_ = false;
   DiskScheduler::OperationId read_id_ = 0;

@@ -44,7 +44,10 @@ class DiskScheduler {
   // Returns the configured rate of the link or the disk, whichever is less.
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
   // Returns the share of that rate which the node achieves, including what it retransmits to congested viewers.
-  [[nodiscard]] double GetCapacityShare() const { return capacity_meter_.rate_share(); }
+  // The link's estimate bounds it, because reads and writes to sockets can run ahead of a slow link for seconds.
+  [[nodiscard]] double GetCapacityShare() const {
+    return std::min(capacity_meter_.rate_share(), egress_.GetEstimatedRate() / max_bytes_per_second_);
+  }
 
  private:
   struct Operation : WorkQueue::Job {

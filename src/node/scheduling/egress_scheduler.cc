@@ -108,6 +108,7 @@ void EgressScheduler::SendPaced(size_t byte_count, Priority priority, std::funct
 
 void EgressScheduler::RecordControlPacket(TimePoint now, size_t length) {
   ChargeLink(static_cast<double>(length), now);
+  estimator_.RecordOverhead(static_cast<double>(length));
 }
 
 size_t EgressScheduler::LimitSliceLength(size_t preferred_length) const {
@@ -186,6 +187,7 @@ void EgressScheduler::SendSlice(Transfer& transfer, TimePoint now) {
 
 void EgressScheduler::RecordWrite(Flow* flow, size_t length, TimePoint now) {
   ChargeLink(static_cast<double>(length) + kSliceOverheadBytes, now);
+  estimator_.RecordOverhead(kSliceOverheadBytes);
   if (flow == nullptr) return;
   if (flow->window_.is_idle()) SchedulePoll(*flow, now);
   if (estimator_.are_viewers_late()) flow->window_.LimitInitialRate(flow->congested_bytes_per_second_, now);

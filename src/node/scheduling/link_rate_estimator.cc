@@ -14,7 +14,14 @@ constexpr double kDecreaseFactor = 0.9;
 constexpr double kInitialGrowth = 0.01;
 constexpr double kGrowthFactor = 1.6;
 // Of the configured rate. It bounds the overshoot, which takes about three intervals to show.
-constexpr double kMaxStepShare = 0.05;
+constexpr double kMaxStepShare = 0.03;
+// Three decreases without a recovery in between confirm that the link is slow.
+constexpr double kMaxConfirmedDecrease = 0.7;
+// Lateness that lasts this long without late peers is that of congested viewers.
+constexpr Duration kEvidenceDuration = 2s;
+// On a slow link, this much lateness shows that the estimate has passed its rate again.
+constexpr double kMinOvershootShare = 0.2;
+constexpr int kMinOvershootPollCount = 3;
 // A link that promptly delivers this multiple of its last limit has recovered, and its estimate doubles at each step.
 constexpr double kRecoveryRatio = 1.25;
 constexpr double kMinRateShare = 0.005;
@@ -39,22 +46,36 @@ bool LinkRateEstimator::Update(TimePoint now) {
   const PollCounts peers = std::exchange(peer_polls_, {});
   const bool are_viewers_late = viewers.late > kMinLateShare * viewers.total;
   const bool was_probing = std::exchange(is_probing_, are_viewers_late);
+  const int late_count = viewers.late + peers.late;
+  const bool has_overshot =
+      late_count >= kMinOvershootPollCount && late_count > kMinOvershootShare * (viewers.total + peers.total);
+  const bool is_limit_confirmed = decrease_ < kMaxConfirmedDecrease;
+  const bool is_above_limit = delivered_bytes_per_second_ > kRecoveryRatio * limited_bytes_per_second_;
   if (was_probing && are_viewers_late && peers.late > kMinLateShare * peers.total) {
     decrease_ = std::min(kDecreaseFactor, decrease_ * decrease_);
-    bytes_per_second_ =
-        std::clamp(kDecreaseFactor * delivered_bytes_per_second_, decrease_ * bytes_per_second_, bytes_per_second_);
-    growth_ = kInitialGrowth;
-    limited_bytes_per_second_ = delivered_bytes_per_second_;
+    Decrease(decrease_ * bytes_per_second_);
+    decreased_bytes_per_second_ = bytes_per_second_;
+    // The sockets' backlog leaves in a burst when the limit ends, while their connections are still late.
+    if (!is_limit_confirmed || !is_above_limit) limited_bytes_per_second_ = delivered_bytes_per_second_;
+    evidence_time_ = now;
+  } else if (has_overshot && is_limit_confirmed && !is_above_limit && now < evidence_time_ + kEvidenceDuration) {
+    Decrease(decreased_bytes_per_second_);
   } else if (was_probing || !are_viewers_late) {
-    const bool has_limit_ended =
-        !are_viewers_late && delivered_bytes_per_second_ > kRecoveryRatio * limited_bytes_per_second_;
-    bytes_per_second_ += has_limit_ended ? bytes_per_second_
-                                         : std::min(growth_ * bytes_per_second_, kMaxStepShare * max_bytes_per_second_);
-    if (bytes_per_second_ >= max_bytes_per_second_) decrease_ = 1;
+    if (late_count == 0) evidence_time_ = now;
+    bytes_per_second_ += is_above_limit && !are_viewers_late
+                             ? bytes_per_second_
+                             : std::min(growth_ * bytes_per_second_, kMaxStepShare * max_bytes_per_second_);
     growth_ = std::min(kGrowthFactor * growth_, 1.0);
+    if (bytes_per_second_ >= max_bytes_per_second_) decrease_ = 1;
   }
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinRateShare * max_bytes_per_second_, max_bytes_per_second_);
   return is_probing_;
+}
+
+void LinkRateEstimator::Decrease(double min_bytes_per_second) {
+  bytes_per_second_ =
+      std::min(std::max(kDecreaseFactor * delivered_bytes_per_second_, min_bytes_per_second), bytes_per_second_);
+  growth_ = kInitialGrowth;
 }
 
 }  // namespace stripecast

@@ -9,12 +9,17 @@ namespace stripecast {
 // A slow link and congested viewers both make many connections late. Only the former also delays the connections to the
 // group's other nodes, so the node then probes those. If many of them are late too, the estimate falls, ever faster,
 // to just below the delivered rate. Otherwise it grows, ever faster, up to the configured rate. A peer that is late by
-// chance thus costs a tenth of the link, however little the congested viewers receive. It does no I/O. Not thread-safe.
+// chance thus costs a tenth of the link, however little the congested viewers receive.
+//
+// A short probe often passes a link that drops other packets. Once the link is known to be slow, new lateness therefore
+// returns the estimate to its last decrease without one. It does no I/O. Not thread-safe.
 class LinkRateEstimator {
  public:
   LinkRateEstimator(double max_bytes_per_second, TimePoint now);
 
   void RecordProgress(const SendWindow::Progress& progress, bool is_peer);
+  // Counts as delivered what the link is charged for besides the polled bytes.
+  void RecordOverhead(double byte_count) { delivered_bytes_ += byte_count; }
   // Call after each batch of RecordProgress. Returns whether the node should now probe its peers.
   bool Update(TimePoint now);
 
@@ -27,12 +32,16 @@ class LinkRateEstimator {
     int late = 0;
   };
 
+  void Decrease(double min_bytes_per_second);
+
   double max_bytes_per_second_;
   double bytes_per_second_;
   double delivered_bytes_per_second_ = 0;
   double limited_bytes_per_second_ = 0;  // The delivered rate at the last decrease.
   double decrease_ = 1;  // The least factor of a decrease. Each one squares it, until the estimate has recovered.
   double growth_ = 0;
+  double decreased_bytes_per_second_ = 0;  // The estimate after the last decrease.
+  TimePoint evidence_time_;                // When peers were last late too, or nothing was.
   bool is_probing_ = false;
   // The rest covers the current interval.
   TimePoint start_time_;

@@ -40,6 +40,24 @@ TEST_F(LinkRateEstimatorTest, RecoversQuicklyOnceTheLinkDeliversMoreThanItsLimit
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
 }
 
+TEST_F(LinkRateEstimatorTest, StaysNearALimitThatOnlyTheViewersShowAgain) {
+  DeliverFor(2s, 0.5, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  double max_share = 0;
+  for (int step = 0; step < 100; ++step) {
+    const double share = estimator_.bytes_per_second() / kLinkRate;
+    max_share = std::max(max_share, share);
+    DeliverFor(150ms, std::min(share, 0.5), /*are_viewers_late=*/share > 0.55, /*are_peers_late=*/false);
+  }
+  EXPECT_LT(max_share, 0.6);
+}
+
+TEST_F(LinkRateEstimatorTest, RecoversFromALimitAlthoughViewersStayCongested) {
+  DeliverFor(2s, 0.5, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  DeliverFor(300ms, 0.45, /*are_viewers_late=*/false, /*are_peers_late=*/false);
+  DeliverFor(6s, 0.45, /*are_viewers_late=*/true, /*are_peers_late=*/false);
+  EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
+}
+
 TEST_F(LinkRateEstimatorTest, LateViewersOnlyCauseProbes) {
   EXPECT_GT(DeliverFor(5s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false), 0);
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
