@@ -150,3 +150,19 @@ def test_encrypted_title_plays_with_its_key(cluster: LocalCluster, browser: WebD
         lambda: browser.execute_script("return video.currentTime > 5.9 && !!video.mediaKeys"), "the title has played"
     )
     assert browser.execute_script("return video.played.end(0) - video.played.start(0)") == pytest.approx(6, abs=0.1)
+
+
+@pytest.mark.parametrize("engine, file_name", [("hls", "film.ts"), ("dash", "film.mkv")])
+def test_audio_stays_in_sync_after_a_gap(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str, file_name: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    tones = "-f lavfi -i \"aevalsrc='0.3*sin(2*PI*t*if(lt(t,7),1000,3000))':d=16:s=48000\" -map 0 -map 2"
+    gap = r"-bsf:a 'noise=drop=between(n\,110\,170)' -pes_payload_size 0"  # From 2.3 s to 3.6 s, inside a unit.
+    cluster.run("ingest", encode_media(tmp_path / file_name, f"{tones} {H264} {AAC} {gap}", 16), "--title", TITLE)
+    page = PlayerPage(browser, cluster, engine)
+    browser.execute_script(
+        "setInterval(() => { if (Math.abs(measureFrequency() - 3000) < 50) window.toneTime ??= video.currentTime }, 20)"
+    )
+    page.wait_for("window.toneTime")
+    assert page.evaluate_script("toneTime") > 6.8

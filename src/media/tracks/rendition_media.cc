@@ -28,6 +28,34 @@ std::vector<TrackFragment> SelectFragments(const std::vector<TrackFragment>& uni
   return fragments;
 }
 
+// A gap in stored audio lengthens the sample before it. Chromium would then play all later audio early, so the gap
+// becomes one between two fragments, which players skip. Encrypted samples stay as their source has them.
+void AppendSplitAtGaps(const TrackFragment& fragment, uint32_t timescale, std::vector<TrackFragment>& output) {
+  constexpr Duration kMinGap = 100ms;  // Longer than the differences among the frames of Vorbis or Opus.
+  std::vector<Sample> sorted = fragment.samples;
+  const auto median = sorted.begin() + (std::ssize(sorted) - 1) / 2;
+  std::ranges::nth_element(sorted, median, {}, &Sample::duration);
+  const auto has_gap = [&](const Sample& sample) {
+    return int64_t{sample.duration} - median->duration >
+           std::max<int64_t>(median->duration, ConvertDurationToTicks(kMinGap, timescale));
+  };
+  if (!fragment.auxiliary_boxes.empty() || !fragment.movie_boxes.empty() || !fragment.encryption_data.empty() ||
+      std::ranges::none_of(fragment.samples, has_gap)) {
+    return output.push_back(fragment);
+  }
+  const std::vector<ByteSpan> frames = fragment.SplitSamples();
+  int64_t time = *fragment.decode_time;
+  for (size_t index = 0; index < frames.size(); time += fragment.samples[index++].duration) {
+    if (index == 0 || has_gap(fragment.samples[index - 1])) {
+      output.push_back(
+          {.track_id = fragment.track_id, .description_index = fragment.description_index, .decode_time = time});
+    }
+    output.back().data.push_back(frames[index]);
+    Sample& sample = output.back().samples.emplace_back(fragment.samples[index]);
+    if (has_gap(sample)) sample.duration = median->duration;
+  }
+}
+
 // The data of `fragments` must be inside `unit_data`.
 BufferList SliceMovieFragment(uint32_t sequence_number, std::span<const TrackFragment> fragments,
                               const Buffer& unit_data) {
@@ -98,9 +126,15 @@ Result<std::vector<BufferList>> TrackExtractor::ExtractTracks(UnitIndex unit, co
       lacks_earlier_unit_ |= byte_count != media_.GetTrack(track).byte_counts(index);
     }
     if (fragments.empty()) continue;
-    outputs[track] = track == kVideoTrack && media_.description().ts_stride() == 0
-                         ? SliceMovieFragment(unit + 1, fragments, unit_data)
-                         : BufferList{WriteMovieFragment(unit + 1, fragments)};
+    if (track == kVideoTrack) {
+      outputs[track] = media_.description().ts_stride() == 0 ? SliceMovieFragment(unit + 1, fragments, unit_data)
+                                                             : BufferList{WriteMovieFragment(unit + 1, fragments)};
+      continue;
+    }
+    std::vector<TrackFragment> runs;
+    for (const TrackFragment& fragment : fragments)
+      AppendSplitAtGaps(fragment, media_.GetMovieTrack(track).timescale, runs);
+    outputs[track] = {WriteMovieFragment(unit + 1, runs)};
   }
   return outputs;
 }
