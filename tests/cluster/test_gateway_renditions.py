@@ -138,9 +138,9 @@ def test_audio_that_only_a_middle_rendition_has_is_reserved(start_cluster: Start
     url = ingest_film(cluster, *films)
     rates_mbit = sorted(rendition["bitrate_mbit"] for rendition in cluster.run_json("titles")[0]["renditions"])
     assert rates_mbit[1] > 1.5 * rates_mbit[0]
-    HlsClient(cluster, url).report_position(0, "stopped")  # The gateway compares the tracks.
-    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_viewers"] == 0, "the first playback has ended")
-    HlsClient(cluster, url).report_position(0, "paused")
+    client = HlsClient(cluster, url)
+    client.report_position(0, "paused")
+    assert client.renditions == [0, 1, 2]
 
     expected_mbit = pytest.approx(rates_mbit[2] + rates_mbit[1], rel=0.03)
     series = "gateway_reserved_bits_per_second"

@@ -171,6 +171,12 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
                                 .has_separate_audio = (*files)->HasSeparateAudio(),
                                 .needs_any_two_renditions = (*files)->HasAudioAboveLowestRendition()};
     }
+    // With two renditions, the lowest is also the second highest.
+    if ((*files)->HasAudioAboveLowestRendition() && !start->adaptivity.needs_any_two_renditions &&
+        std::popcount(start->claims.renditions()) > 2) {
+      start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
+      return LookUpStream(start);  // The resume replaces the reservation.
+    }
     const Duration time_offset = (*files)->presentation().renditions[index]->time_offset;
     start->done(StartedPlayback{start->claims, **files, std::max<Duration>(media_time - time_offset, 0s)});
   });

@@ -65,7 +65,7 @@ class PlaybackStarter {
 
   EventLoop& loop_;
   PlaybackTable& table_;
-  // Of the titles whose audio tracks have been compared. Others also reserve their lowest rendition.
+  // Of the titles whose audio tracks have been compared. Others first reserve their lowest rendition too.
   std::map<TitleVersion, Adaptivity> adaptivities_;
 };
 

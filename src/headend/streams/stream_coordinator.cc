@@ -307,8 +307,11 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
       is_other_admission && (request.is_adaptive() ? !ticket.is_adaptive() : request.rendition() != ticket.rendition());
   // A stopping ticket's reservation may exceed the group's capacity.
   const bool needs_capacity = ticket.is_stopping() && !request.is_stopping();
+  const bool needs_higher_rate =
+      is_new_resume && request.needs_any_two_renditions() && !ticket.needs_any_two_renditions();
   // The polls may not have reported a close yet.
-  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_other_rendition || needs_capacity) {
+  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_higher_rate || needs_other_rendition ||
+      needs_capacity) {
     admission_.ReleaseStream(id, ticket.resume_epoch());
   }
   const Reservation* reservation = admission_.FindReservation(id);
