@@ -14,5 +14,5 @@ enables authentication on nor uses an etcd that has keys outside its cluster's p
 **Cost.** Three upgrade steps. All head-ends need the same key file when they are upgraded. Clusters that share an open etcd must set one
 `etcd.password`. A cluster whose client certificates for etcd have a common name must set `etcd.user = ""`, or get new ones.
 
-**Test.** `KeyRingTest.AFileWithoutAPasswordForEtcdHasOneThatOutlastsARotation` fails without the fix.
+**Test.** `KeyRingTest.AFileWithoutAPasswordForEtcdHasOneThatARotationReplaces` fails without the fix.
 `OpenEtcdTest` runs the check against a real etcd; it does not compile without the fix.

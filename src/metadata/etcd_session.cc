@@ -10,6 +10,7 @@ using nlohmann::json;
 
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kWriteTimeout = 5s;
+constexpr std::string_view kWrongPasswordMessage = "authentication failed";
 
 // The body of an error is {"code": gRPC status, "message": text}.
 Result<json> ParseResponse(const std::string& endpoint, const Result<HttpResponse>& response) {
@@ -32,7 +33,7 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
                      endpoint, response->status);
   }
   const std::string message = body["message"];
-  if (message.contains("user name is empty") || message.contains("authentication failed")) {
+  if (message.contains("user name is empty") || message.contains(kWrongPasswordMessage)) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "etcd at {}: {}; check etcd.user and etcd.password, which clusters that share an etcd must set",
                      endpoint, message);
@@ -54,7 +55,11 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
 }  // namespace
 
 void EtcdSession::StartAttempt(PendingCall call) {
-  if (!options_.password.empty() && token_.empty()) {
+  if (options_.get_default_passwords && unauthenticated_calls_.empty()) {
+    const std::string last_password = std::exchange(passwords_, options_.get_default_passwords()).current;
+    if (passwords_.current != last_password) token_.clear();
+  }
+  if (!passwords_.current.empty() && token_.empty()) {
     unauthenticated_calls_.push_back(std::move(call));
     if (unauthenticated_calls_.size() == 1) Authenticate(options_.user == "root");
     return;
@@ -73,14 +78,30 @@ void EtcdSession::FailAttempt(PendingCall call, const Error& error, bool may_ret
   call.done(MakeError(ErrorCode::kUnavailable, "{}", error.message));
 }
 
-void EtcdSession::Authenticate(bool may_enable_authentication) {
-  const json credentials = {{"name", options_.user}, {"password", options_.password}};
-  SendRequest({"/v3/auth/authenticate", credentials}, [this, may_enable_authentication](Result<json> response) {
+void EtcdSession::AuthenticateWith(size_t password_index, bool may_enable_authentication) {
+  std::vector<std::string> passwords = {passwords_.current};
+  passwords.insert(passwords.end(), passwords_.previous.begin(), passwords_.previous.end());
+  passwords.insert(passwords.end(), passwords_.next.begin(), passwords_.next.end());
+  const json credentials = {{"name", options_.user}, {"password", passwords[password_index]}};
+  SendRequest({"/v3/auth/authenticate", credentials}, [=, this, count = passwords.size()](Result<json> response) {
     if (!response && response.error().code == ErrorCode::kFailedPrecondition && may_enable_authentication) {
-      return options_.is_default_password ? EnableAuthenticationUnlessShared() : EnableAuthentication();
+      return options_.get_default_passwords ? EnableAuthenticationUnlessShared() : EnableAuthentication();
+    }
+    if (!response && response.error().message.contains(kWrongPasswordMessage) && password_index + 1 < count) {
+      return AuthenticateWith(password_index + 1, false);
     }
     if (response && (*response)["token"].is_string()) token_ = (*response)["token"];
+    if (response && password_index > 0 && password_index <= passwords_.previous.size()) return ChangePassword();
     FinishAuthentication(response ? Error{ErrorCode::kUnavailable, "etcd returned no token"} : response.error());
+  });
+}
+
+void EtcdSession::ChangePassword() {
+  spdlog::info("replacing a previous password in etcd");
+  const json credentials = {{"name", options_.user}, {"password", passwords_.current}};
+  SendRequest({"/v3/auth/user/changepw", credentials}, [this](const Result<json>& response) {
+    token_.clear();
+    response ? Authenticate(false) : FinishAuthentication(response.error());
   });
 }
 
@@ -119,7 +140,7 @@ void EtcdSession::EnableAuthenticationUnlessShared() {
 // Other head-ends may run the same steps concurrently, so only the final authentication decides on success.
 void EtcdSession::EnableAuthentication() {
   spdlog::info("enabling authentication in etcd");
-  SendRequest({"/v3/auth/user/add", {{"name", "root"}, {"password", options_.password}}}, [this](const auto&) {
+  SendRequest({"/v3/auth/user/add", {{"name", "root"}, {"password", passwords_.current}}}, [this](const auto&) {
     SendRequest({"/v3/auth/user/grant", {{"user", "root"}, {"role", "root"}}}, [this](const auto&) {
       SendRequest({"/v3/auth/enable", json::object()}, [this](const auto&) { Authenticate(false); });
     });
@@ -141,7 +162,9 @@ void EtcdSession::SendRequest(const EtcdRequest& request, Completion<json> done)
                     body.error().code != ErrorCode::kResourceExhausted) {
                   // A restarted etcd has lost its tokens, and a wiped one its authentication too.
                   if (token == token_) token_.clear();
-                  if (index == endpoint_index_) endpoint_index_ = (index + 1) % options_.endpoints.size();
+                  // The next password goes to the same member, which is known to answer.
+                  if (index == endpoint_index_ && !body.error().message.contains(kWrongPasswordMessage))
+                    endpoint_index_ = (index + 1) % options_.endpoints.size();
                 }
                 done(std::move(body));
               });

@@ -33,7 +33,10 @@ class EtcdSession {
 
   void StartAttempt(PendingCall call);
   void FailAttempt(PendingCall call, const Error& error, bool may_retry);
-  void Authenticate(bool may_enable_authentication);
+  void Authenticate(bool may_enable_authentication) { AuthenticateWith(0, may_enable_authentication); }
+  // Tries `password_index` and the later ones of the current, previous and next passwords.
+  void AuthenticateWith(size_t password_index, bool may_enable_authentication);
+  void ChangePassword();
   void FinishAuthentication(const Error& error);
   void EnableAuthenticationUnlessShared();
   void EnableAuthentication();
@@ -43,6 +46,7 @@ class EtcdSession {
   EtcdOptions options_;
   std::string key_prefix_;
   size_t endpoint_index_ = 0;
+  EtcdPasswords passwords_{.current = options_.password};
   std::string token_;
   std::vector<PendingCall> unauthenticated_calls_;
 };

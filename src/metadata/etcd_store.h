@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,15 +10,21 @@
 
 namespace stripecast {
 
+struct EtcdPasswords {
+  std::string current;
+  std::vector<std::string> previous;  // An etcd that requires one of these is made to require `current`.
+  std::vector<std::string> next;      // Another client may have set one of these already.
+};
+
 struct EtcdOptions {
   std::vector<std::string> endpoints = {"127.0.0.1:2379"};
   // With the user "root" and a password, an etcd that has no authentication yet is given that user and made to require
   // it. An empty password sends no credentials.
   std::string user = "root";
   std::string password;
-  // No operator has chosen `password`, so no other user of the etcd knows it. An etcd that has other keys than this
-  // cluster's is then neither made to require it nor used.
-  bool is_default_password = false;
+  // If set, it replaces `password`, and its result may change. No operator has chosen these, so no other user of the
+  // etcd knows them. An etcd that has other keys than this cluster's is then neither made to require one nor used.
+  std::function<EtcdPasswords()> get_default_passwords;
 
   void VisitFields(auto&& visit) {
     visit("endpoints", endpoints);

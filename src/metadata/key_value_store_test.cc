@@ -57,8 +57,11 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   // The first endpoint refuses connections.
   std::unique_ptr<KeyValueStore> ConnectToEtcd(const std::string& password, const std::string& cluster_id = "test",
                                                bool is_default_password = false) {
-    const EtcdOptions options{
-        .endpoints = {FindFreeAddress(), endpoint_}, .password = password, .is_default_password = is_default_password};
+    EtcdOptions options{.endpoints = {FindFreeAddress(), endpoint_}, .password = password};
+    if (is_default_password) {
+      default_passwords_.current = password;
+      options.get_default_passwords = [this] { return default_passwords_; };
+    }
     return CreateEtcdStore(system_->GetRuntime(), options, cluster_id).value();
   }
 
@@ -89,6 +92,7 @@ class KeyValueStoreTest : public testing::TestWithParam<std::string> {
   MemoryDatabase database_;
   std::string endpoint_;
   std::string directory_;
+  EtcdPasswords default_passwords_;
   std::string initial_password_ = "secret";
   int member_count_ = 1;
   std::string flags_ = "--heartbeat-interval 10 --election-timeout 50";
@@ -156,6 +160,25 @@ TEST_P(EtcdStoreTest, RefusesClientsWithoutThePassword) {
   }
   store_ = ConnectToEtcd("secret");
   EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::IsEmpty());
+}
+
+TEST_P(EtcdStoreTest, ReplacesAPreviousDefaultPasswordButNoNextOne) {
+  const auto is_accepted = [this](const std::string& password) {
+    store_ = ConnectToEtcd(password);
+    return ReadRange(MakePrefixRange("a/")).has_value();
+  };
+  store_ = ConnectToEtcd("secret", "test", /*is_default_password=*/true);
+  ASSERT_TRUE(ReadRange(MakePrefixRange("a/")));
+  default_passwords_ = {.current = "third", .previous = {"second", "secret"}};
+  EXPECT_TRUE(CommitTransaction({.mutations = {{"a/1", "one"}}}));
+  EXPECT_FALSE(is_accepted("secret"));
+  EXPECT_TRUE(is_accepted("third"));
+
+  default_passwords_ = {.previous = {"secret"}, .next = {"third"}};
+  store_ = ConnectToEtcd("second", "test", /*is_default_password=*/true);
+  EXPECT_THAT(ReadValues(MakePrefixRange("a/")), testing::ElementsAre("one"));
+  EXPECT_FALSE(is_accepted("second"));
+  EXPECT_TRUE(is_accepted("third"));
 }
 
 class OpenEtcdTest : public KeyValueStoreTest {

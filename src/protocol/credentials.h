@@ -9,6 +9,8 @@
 
 namespace stripecast {
 
+constexpr Duration kTicketLifetime = 12h;
+
 enum class Role : uint8_t {
   kBackend,  // Admits viewers, reads positions and the catalog, revokes streams.
   kIngest,   // Saves and exports titles.

@@ -31,7 +31,7 @@ TEST(KeyRingTest, OldTokenIsValidUntilItsKeyIsRemoved) {
   EXPECT_EQ(VerifyToken(keys, new_token).value(), Role::kIngest);
 }
 
-TEST(KeyRingTest, AFileWithoutAPasswordForEtcdHasOneThatOutlastsARotation) {
+TEST(KeyRingTest, AFileWithoutAPasswordForEtcdHasOneThatARotationReplaces) {
   const auto generate_old_file = [] {
     KeyRing keys = KeyRing::Generate();
     keys.etcd_password.clear();
@@ -44,8 +44,17 @@ TEST(KeyRingTest, AFileWithoutAPasswordForEtcdHasOneThatOutlastsARotation) {
   EXPECT_EQ(KeyRing::Parse(file)->etcd_password, password);
   EXPECT_NE(KeyRing::Parse(generate_old_file())->etcd_password, password);
   EXPECT_EQ(KeyRing::Parse(keys.DeriveGatewayRing().Serialize())->etcd_password, "");
-  keys.keys.erase(std::exchange(keys.active_key_id, keys.AddKey()));
-  EXPECT_EQ(KeyRing::Parse(keys.Serialize())->etcd_password, password);
+
+  const uint32_t old_key_id = std::exchange(keys.active_key_id, keys.AddKey());
+  keys.RemoveKey(keys.AddKey());
+  EXPECT_EQ(keys.etcd_password, password);
+  const std::vector<std::string> next_passwords = keys.ListNextEtcdPasswords();
+  keys.RemoveKey(old_key_id);
+  const KeyRing rotated = KeyRing::Parse(keys.Serialize()).value();
+  EXPECT_NE(rotated.etcd_password, password);
+  EXPECT_EQ(std::vector{rotated.etcd_password}, next_passwords);
+  EXPECT_EQ(rotated.previous_etcd_passwords, std::vector{password});
+  EXPECT_FALSE(rotated.DeriveGatewayRing().Serialize().contains("etcd"));
 }
 
 TEST(KeyRingTest, ParseNamesTheDefect) {

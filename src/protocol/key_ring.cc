@@ -9,7 +9,9 @@
 #include <openssl/sha.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <stdexcept>
+#include <utility>
 
 #include "base/buffer.h"
 
@@ -44,6 +46,10 @@ void InsertKey(uint32_t key_id, const std::string& secret, KeyRing& ring) {
 const std::string& GetSecret(const KeyRing& ring, uint32_t key_id, KeyScope scope) {
   const KeyRing::Key& key = ring.keys.at(key_id);
   return scope == KeyScope::kGateway ? key.gateway_secret : key.secret;
+}
+
+std::string DeriveEtcdPassword(const std::pair<const uint32_t, KeyRing::Key>& key) {
+  return SignWithKey(key.first, key.second.secret, "etcd password", "");
 }
 
 struct SignedText {
@@ -82,6 +88,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
     KeyRing ring{.cluster_id = json.at("cluster_id"), .active_key_id = json.at("active_key_id")};
     if (json.value("is_for_gateways", false)) ring.scope = KeyScope::kGateway;
     ring.etcd_password = json.value("etcd_password", "");
+    ring.previous_etcd_passwords = json.value("previous_etcd_passwords", std::vector<std::string>());
     for (const auto& entry : json.at("keys")) {
       const uint32_t key_id = entry.at("id");
       std::string key;
@@ -94,8 +101,7 @@ Result<KeyRing> KeyRing::Parse(std::string_view json_text) {
       return MakeError(ErrorCode::kInvalidArgument, "the key file lacks its active key {}", ring.active_key_id);
     }
     if (ring.etcd_password.empty() && ring.scope == KeyScope::kCluster) {
-      const auto& [key_id, key] = *ring.keys.begin();
-      ring.etcd_password = SignWithKey(key_id, key.secret, "etcd password", "");
+      ring.etcd_password = DeriveEtcdPassword(*ring.keys.begin());
     }
     return ring;
   } catch (const nlohmann::json::exception& error) {
@@ -107,6 +113,7 @@ std::string KeyRing::Serialize() const {
   nlohmann::json json{{"format_version", kFormatVersion}, {"cluster_id", cluster_id}, {"active_key_id", active_key_id}};
   if (scope == KeyScope::kGateway) json["is_for_gateways"] = true;
   if (!etcd_password.empty()) json["etcd_password"] = etcd_password;
+  if (!previous_etcd_passwords.empty()) json["previous_etcd_passwords"] = previous_etcd_passwords;
   for (const auto& [key_id, key] : keys) {
     json["keys"].push_back({{"id", key_id}, {"secret", absl::Base64Escape(key.secret)}});
   }
@@ -119,10 +126,23 @@ uint32_t KeyRing::AddKey() {
   return key_id;
 }
 
+void KeyRing::RemoveKey(uint32_t key_id) {
+  if (keys.erase(key_id) == 0 || keys.empty() || key_id > keys.begin()->first || etcd_password.empty()) return;
+  previous_etcd_passwords.insert(previous_etcd_passwords.begin(),
+                                 std::exchange(etcd_password, DeriveEtcdPassword(*keys.begin())));
+}
+
+std::vector<std::string> KeyRing::ListNextEtcdPasswords() const {
+  std::vector<std::string> passwords;
+  std::ranges::transform(keys | std::views::drop(1), std::back_inserter(passwords), DeriveEtcdPassword);
+  return passwords;
+}
+
 KeyRing KeyRing::DeriveGatewayRing() const {
   KeyRing ring = *this;
   ring.scope = KeyScope::kGateway;
   ring.etcd_password.clear();
+  ring.previous_etcd_passwords.clear();
   for (auto& [key_id, key] : ring.keys) key.secret = key.gateway_secret;
   return ring;
 }

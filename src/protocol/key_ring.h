@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -33,6 +34,10 @@ struct KeyRing {
 
   // Adds a random key without activating it, and returns its id.
   uint32_t AddKey();
+  // With the oldest key, `etcd_password` is replaced by one that a file without the next key cannot yield.
+  void RemoveKey(uint32_t key_id);
+  // Returns what `etcd_password` becomes when keys are removed, as they may have been from another server's file.
+  [[nodiscard]] std::vector<std::string> ListNextEtcdPasswords() const;
 
   // Returns the ring for gateways. What it signs is valid only for KeyScope::kGateway.
   [[nodiscard]] KeyRing DeriveGatewayRing() const;
@@ -51,9 +56,11 @@ struct KeyRing {
   uint32_t active_key_id = 0;
   std::map<uint32_t, Key> keys;
   KeyScope scope = KeyScope::kCluster;
-  // The default of the head-ends' etcd.password. It is not rotated, since snapshots of etcd contain its hash. Empty in
-  // the gateways' ring. For a file of version 0.2.0 or earlier, it is derived from the oldest key; Serialize keeps it.
+  // The default of the head-ends' etcd.password. Empty in the gateways' ring. For a file of version 0.2.0 or earlier,
+  // it is derived from the oldest key; Serialize keeps it.
   std::string etcd_password;
+  // Newest first. A restored snapshot of etcd requires the one of its time.
+  std::vector<std::string> previous_etcd_passwords;
 };
 
 }  // namespace stripecast

@@ -73,7 +73,7 @@ struct RemoveKeyCommand : KeyCommand {
     EditKeyFile(context, [&](KeyRing& keys) {
       CheckKeyExists(keys);
       if (key_id == keys.active_key_id) ThrowError("key {} is active; activate another key first", key_id);
-      keys.keys.erase(key_id);
+      keys.RemoveKey(key_id);
     });
   }
 };

@@ -21,9 +21,13 @@ void ServeHeadend(Daemon& daemon, HeadendOptions options) {
   options.process_id = getpid();
   options.url_scheme =
       daemon.GetUrlScheme(options.advertise_host.empty() ? options.http_listen : options.advertise_host);
-  options.etcd.is_default_password = options.etcd.password.empty() && options.etcd.user == "root";
-  if (options.etcd.is_default_password) options.etcd.password = daemon.GetKeys().etcd_password;
-  if (options.etcd.password.empty()) spdlog::warn("etcd.password is empty, so etcd gets no credentials");
+  if (options.etcd.password.empty() && options.etcd.user == "root") {
+    options.etcd.get_default_passwords = [&keys = daemon.GetKeys()] {
+      return EtcdPasswords{keys.etcd_password, keys.previous_etcd_passwords, keys.ListNextEtcdPasswords()};
+    };
+  } else if (options.etcd.password.empty()) {
+    spdlog::warn("etcd.password is empty, so etcd gets no credentials");
+  }
   const auto store = GetValueOrThrow(CreateEtcdStore(daemon.GetRuntime(), options.etcd, daemon.GetKeys().cluster_id));
   const auto headend =
       GetValueOrThrow(Headend::Start(daemon.GetRuntime(), *store, daemon.GetKeys(), std::move(options)));

@@ -79,6 +79,7 @@ void JsonApi::AddRoute(const std::string& method, const ApiEndpoint& endpoint, R
   server_.AddRoute(
       method, endpoint.pattern,
       [this, endpoint, required_role, handler = std::move(handler)](HttpRequest request, HttpResponder responder) {
+        if (!availability_) return responder(EncodeFailure(availability_.error()));
         const auto allowed = AuthorizeRequest(keys_, request, required_role);
         if (!allowed) return responder(EncodeFailure(allowed.error()));
         auto body = ParseInputs(request, endpoint);

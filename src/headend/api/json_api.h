@@ -61,6 +61,10 @@ class JsonApi {
   void AddRoute(const std::string& method, const ApiEndpoint& endpoint, Role required_role,
                 std::function<void(const ApiCall&)> handler);
 
+  // While `availability` has an error, every route answers with it.
+  void SetAvailability(Result<> availability) { availability_ = std::move(availability); }
+  [[nodiscard]] bool is_available() const { return availability_.has_value(); }
+
   // Answers `call` with the response of the head-end at `http_address`. It fails with kUnavailable, which clients
   // retry, if that head-end does not answer within `timeout` or if `call` has already been forwarded once.
   void ForwardCall(const ApiCall& call, const std::string& http_address, Duration timeout = 5s);
@@ -69,6 +73,7 @@ class JsonApi {
   HttpServer& server_;
   const KeyRing& keys_;
   std::unique_ptr<HttpClient> client_;
+  Result<> availability_;
 };
 
 }  // namespace stripecast

@@ -17,7 +17,10 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
     : context_(context),
       loop_(context.runtime.loop),
       spare_delay_(spare_delay),
-      state_{.self = std::move(self), .keys = &context.keys, .start_time = loop_.Now()},
+      state_{.self = std::move(self),
+             .keys = &context.keys,
+             .get_wall_time = [this] { return loop_.GetWallTime(); },
+             .start_time = loop_.Now()},
       store_(context.store, state_.self.name(), state_.records),
       view_(loop_, state_, events_),
       node_poller_(context, state_, [this] { view_.ScheduleRefresh(); }),
@@ -30,6 +33,7 @@ ClusterController::ClusterController(HeadendContext context, proto::HeadendRecor
 
 void ClusterController::StartRound() {
   round_start_time_ = loop_.Now();
+  UpdateAcceptance();
   store_.ReadChanges([this, waiters = std::exchange(state_waiters_, {})](const Result<>& read) mutable {
     for (Completion<>& waiter : waiters) PostResult(loop_, Completion<>(lifetime_.Bind(std::move(waiter))), read);
     if (!read) return FinishRound(read);
@@ -40,6 +44,16 @@ void ClusterController::StartRound() {
     WriteHeartbeat();
     ApplyPolicies();
   });
+}
+
+// Its answers would be refusals of valid tokens, or tickets that no node accepts, so clients must use another head-end.
+void ClusterController::UpdateAcceptance() {
+  const Result<> accepted = state_.CheckCredentialsAreAccepted(loop_.Now());
+  context_.api.SetAvailability(accepted);
+  if (state_.self.is_rejected() == !accepted) return;
+  state_.self.set_is_rejected(!accepted);
+  view_.RecordEvent(accepted ? "headend_accepted" : "headend_rejected",
+                    accepted ? fmt::format("the nodes accept {} again", state_.self.name()) : accepted.error().message);
 }
 
 Result<> ClusterController::CheckNameIsUnique() const {

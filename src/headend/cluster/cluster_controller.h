@@ -60,6 +60,7 @@ class ClusterController {
 
  private:
   void StartRound();
+  void UpdateAcceptance();
   [[nodiscard]] Result<> CheckNameIsUnique() const;
   void WriteHeartbeat();
   void FinishRound(const Result<>& result);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/credentials.h"
 #include "protocol/group_config.h"
 #include "protocol/quorum.h"
 
@@ -12,6 +13,11 @@ namespace {
 
 constexpr uint64_t kHeartbeatTimeoutReadCount = 2;
 constexpr uint64_t kRespondingHeartbeatTimeoutReadCount = 16;
+constexpr Duration kMaxClockLead = kTicketLifetime - 1h;
+
+Duration GetClockOffset(const proto::NodeReport& report, WallTime wall_time) {
+  return WallTime(std::chrono::milliseconds(report.wall_clock_unix_ms())) - wall_time;
+}
 
 }  // namespace
 
@@ -129,6 +135,43 @@ bool ClusterState::HasOtherKeys(const proto::NodeReport& report) const {
                                        !keys->keys.contains(report.active_key_id()));
 }
 
+bool ClusterState::HasLaterClock(const proto::NodeReport& report) const {
+  return report.wall_clock_unix_ms() != 0 && GetClockOffset(report, get_wall_time()) > kMaxClockLead;
+}
+
+Result<> ClusterState::CheckCredentialsAreAccepted(TimePoint now) const {
+  int64_t key_count = std::ranges::count_if(rejected_poll_times,
+                                            [now](const auto& entry) { return now - entry.second < kReportTimeout; });
+  int64_t clock_count = 0;
+  int64_t accepting_count = 0;
+  for (const auto& [id, node] : nodes) {
+    if (now - node.receive_time >= kReportTimeout) continue;
+    ++(HasOtherKeys(node.report) ? key_count : (HasLaterClock(node.report) ? clock_count : accepting_count));
+  }
+  // One node proves nothing, and may merely be the first to answer.
+  if (key_count + clock_count <= std::max<int64_t>(accepting_count, 1)) return {};
+  return MakeError(ErrorCode::kUnavailable, "most nodes have {} than head-end {}; {}",
+                   key_count >= clock_count ? "other keys" : "a far later clock", self.name(),
+                   key_count >= clock_count ? "copy the current key_file to every server" : "correct the clocks");
+}
+
+Duration ClusterState::GetPeerClockOffset(const proto::SlotAssignment& slot,
+                                          std::span<const proto::NodeReport* const> reports) const {
+  std::vector<Duration> offsets;
+  for (const proto::NodeReport* report : reports) {
+    if (report->node_id() != slot.node_id() && report->wall_clock_unix_ms() != 0) {
+      offsets.push_back(GetClockOffset(*report, get_wall_time()));
+    }
+  }
+  if (offsets.empty()) return {};
+  // Of two middle clocks, this head-end's decides.
+  if (offsets.size() % 2 == 0) offsets.emplace_back();
+  std::ranges::sort(offsets);
+  const Duration median = offsets[offsets.size() / 2];
+  // The age of the reports explains a smaller offset.
+  return std::chrono::abs(median) <= kReportTimeout + kControlInterval ? 0s : median;
+}
+
 bool ClusterState::LacksListedMount(const proto::NodeProperties& node) const {
   const proto::NodeEntry* entry = FindNodeEntry(get_catalog_stamp(), node.name());
   return entry != nullptr && entry->node_id() != node.node_id() && LacksMount(node, entry->mount_point());
@@ -151,7 +194,7 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
     if (IsNodeRetired(get_catalog_stamp(), node.node_id()) || LacksListedMount(node)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
-    if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !HasOtherKeys(*report))
+    if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !RefusesViewers(*report))
       spares.push_back({node, report->status().storage()});
   }
   std::ranges::stable_sort(spares, {}, [this](const Spare& spare) {
@@ -162,7 +205,8 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
 
 bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
   const auto record = records.headends.find(name);
-  if (record == records.headends.end() || record->second.value.is_retired()) return false;
+  if (record == records.headends.end() || record->second.value.is_retired() || record->second.value.is_rejected())
+    return false;
   if (record->second.value.instance_id() == self.instance_id()) return true;
 
   return records.read_count - record->second.read_index < (GetHeadendSilence(name, now) < kReportTimeout

@@ -60,6 +60,17 @@ struct ClusterState {
   [[nodiscard]] Result<> CheckGroupsAreCurrent(TimePoint now) const;
   // Returns whether the node would refuse new tokens of this head-end, or this head-end those of the node.
   [[nodiscard]] bool HasOtherKeys(const proto::NodeReport& report) const;
+  // Returns whether the node's clock is so far ahead that tickets of this head-end expire there at once, or nearly.
+  [[nodiscard]] bool HasLaterClock(const proto::NodeReport& report) const;
+  [[nodiscard]] bool RefusesViewers(const proto::NodeReport& report) const {
+    return HasOtherKeys(report) || HasLaterClock(report) || report.has_expired_certificate();
+  }
+  // Fails with kUnavailable if more of the nodes that answer reject this head-end's credentials than accept them.
+  [[nodiscard]] Result<> CheckCredentialsAreAccepted(TimePoint now) const;
+  // Returns how far the median clock of the other nodes in `reports` is ahead of this head-end's. A maintenance period
+  // of `slot` is recorded by that clock, which every owner can read.
+  [[nodiscard]] Duration GetPeerClockOffset(const proto::SlotAssignment& slot,
+                                            std::span<const proto::NodeReport* const> reports) const;
   // Returns whether the stamp has a mount point of an earlier disk of `node`, which `node` lacks.
   [[nodiscard]] bool LacksListedMount(const proto::NodeProperties& node) const;
   // Returns the reachable nodes that no group needs, the least recently assigned or registered first, but those
@@ -77,11 +88,13 @@ struct ClusterState {
 
   proto::HeadendRecord self;
   const KeyRing* keys = nullptr;
+  std::function<WallTime()> get_wall_time;
   TimePoint start_time;
   ClusterRecords records;
   bool is_metadata_available = false;
   TimePoint last_read_time;  // Of `records` from etcd.
   std::map<NodeId, NodeObservation> nodes;
+  std::map<NodeId, TimePoint> rejected_poll_times;  // Of the nodes whose last answer has refused the token.
   // For each group, when a node that does not answer polls last reported it as readable in a registration.
   std::map<GroupIndex, TimePoint> readable_report_times;
   // The spares and rebuilding nodes that have neither a recent report nor a failed poll, as after a start or a pause of

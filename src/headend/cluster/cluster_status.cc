@@ -67,7 +67,7 @@ std::vector<NodeEntry> ListNodes(const ClusterState& state, const ClusterView& v
 }
 
 Duration GetRemainingMaintenance(const NodeEntry& entry, WallTime wall_time) {
-  return entry.group == nullptr ? 0s : GetMaintenanceEnd(entry.group->config.slots(entry.slot)) - wall_time;
+  return entry.group == nullptr ? 0s : GetMaintenanceEnd(*entry.group, entry.slot) - wall_time;
 }
 
 Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {

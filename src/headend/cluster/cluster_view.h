@@ -17,7 +17,8 @@ class CatalogStamp;
 
 struct SlotView {
   proto::NodeProperties properties;
-  proto::NodeStatus status;  // The last one received; empty before the first.
+  proto::NodeStatus status;      // The last one received; empty before the first.
+  Duration peer_clock_offset{};  // See ClusterState::GetPeerClockOffset.
 };
 
 struct GroupView {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "headend/cluster/cluster_view.h"
 #include "protocol/membership.pb.h"
 
 namespace stripecast {
@@ -25,8 +26,12 @@ struct GroupChange {
   std::string event_message;
 };
 
-inline WallTime GetMaintenanceEnd(const proto::SlotAssignment& slot) {
-  return WallTime(std::chrono::seconds(slot.maintenance_end_unix_s()));
+// Both return a time of this head-end's clock.
+inline WallTime GetMaintenanceEnd(const proto::SlotAssignment& slot, Duration peer_clock_offset) {
+  return WallTime(std::chrono::seconds(slot.maintenance_end_unix_s())) - peer_clock_offset;
+}
+inline WallTime GetMaintenanceEnd(const GroupView& group, int slot) {
+  return GetMaintenanceEnd(group.config.slots(slot), group.slots[slot].peer_clock_offset);
 }
 
 // Copies the name, failure domain and addresses of `node` to `slot`, and returns whether any of them differed.

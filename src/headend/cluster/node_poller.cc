@@ -135,6 +135,8 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
 void NodePoller::HandleResponse(NodeId id, Result<proto::NodeReport> response) {
   const TimePoint now = context_.runtime.loop.Now();
   state_.awaited_nodes.erase(id);
+  state_.rejected_poll_times.erase(id);
+  if (!response && response.error().code == ErrorCode::kUnauthenticated) state_.rejected_poll_times[id] = now;
   if (response) {
     failed_nodes_.erase(id);
     UpdateObservation(std::move(*response), now, state_.nodes[id]);

@@ -31,8 +31,9 @@ Result<> CheckSlotClaim(const ClusterState& state, const proto::RegisterNode& re
   const TimePoint report_time = observation == state.nodes.end() ? state.start_time : observation->second.receive_time;
   const bool is_same_node = holder.node_name() == node.name() &&
                             GetAddressHost(holder.internal_address()) == GetAddressHost(node.internal_address());
+  const Duration clock_offset = state.GetPeerClockOffset(holder, state.GetGroupReports(*config, now));
   if (is_same_node || (recorded != nullptr && recorded->internal_address() == node.internal_address()) ||
-      (wall_time >= GetMaintenanceEnd(holder) && now - report_time > spare_delay + kReportTimeout)) {
+      (wall_time >= GetMaintenanceEnd(holder, clock_offset) && now - report_time > spare_delay + kReportTimeout)) {
     return {};
   }
   return MakeError(ErrorCode::kAlreadyExists,

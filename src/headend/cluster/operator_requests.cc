@@ -8,7 +8,7 @@ namespace {
 Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wall_time) {
   for (int other = 0; other < group.config.slots_size(); ++other) {
     std::string_view state;
-    if (GetMaintenanceEnd(group.config.slots(other)) > wall_time) state = "in maintenance";
+    if (GetMaintenanceEnd(group, other) > wall_time) state = "in maintenance";
     if (HasSlot(group.unverified_slots, other)) state = "verifying or repairing its data";
     if (HasSlot(group.GetFaultySlots(), other)) state = "down or rebuilding";
     if (other == slot || state.empty()) continue;
@@ -49,7 +49,8 @@ Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime w
   if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, wall_time); !healthy) return ForwardError(healthy);
   GroupChange change(group.config, "maintenance_started",
                      fmt::format("{} is in maintenance for {} s", name, ToSeconds(duration)));
-  const auto end_time = std::chrono::ceil<std::chrono::seconds>(wall_time + duration);
+  const auto end_time =
+      std::chrono::ceil<std::chrono::seconds>(wall_time + group.slots[slot].peer_clock_offset + duration);
   change.config.mutable_slots(slot)->set_maintenance_end_unix_s(end_time.time_since_epoch().count());
   return change;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <ranges>
 
 #include "protocol/address.h"
 #include "protocol/group_config.h"
@@ -198,7 +199,7 @@ std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& gr
   const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
   if ((group.GetFaultySlots() & ~GetSlotBit(slot)) != 0 || group.unreachable_slots != 0 ||
       failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
-      wall_time_ < GetMaintenanceEnd(assignment) ||
+      wall_time_ < GetMaintenanceEnd(group, slot) ||
       state_.FindReport(NodeId{assignment.node_id()}, now_)->config_version() < assignment.epoch() ||
       std::ranges::count_if(assignment.former_holders(), &proto::FormerHolder::was_rebuilding) >=
           kMaxFailedRebuildCount) {
@@ -209,12 +210,12 @@ std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& gr
 
 // A holder's domain changes when its disk is moved, which must not cost it the slot before a spare can take over.
 std::optional<GroupChange> SparePolicy::SeparateDomains(const GroupView& group, int slot) {
-  const auto is_busy = [this](const proto::SlotAssignment& assignment) {
-    return wall_time_ < GetMaintenanceEnd(assignment) || !assignment.former_holders().empty();
+  const auto is_busy = [&](int index) {
+    return wall_time_ < GetMaintenanceEnd(group, index) || !group.config.slots(index).former_holders().empty();
   };
   const proto::SlotAssignment& assignment = group.config.slots(slot);
   if (!IsDomainOfOtherSlot(group.config, slot, assignment.failure_domain()) || group.GetUnreliableSlots() != 0 ||
-      std::ranges::any_of(group.config.slots(), is_busy)) {
+      std::ranges::any_of(std::views::iota(0, group.config.slots_size()), is_busy)) {
     return std::nullopt;
   }
   const Spare* spare = FindSpare(group, slot, spares_);
@@ -232,7 +233,7 @@ std::optional<GroupChange> SparePolicy::TakeSpare(const GroupView& group, int sl
 }
 
 bool SparePolicy::IsReplacementDue(const GroupView& group, int slot) const {
-  return HasSlot(group.suspected_slots, slot) && wall_time_ >= GetMaintenanceEnd(group.config.slots(slot)) &&
+  return HasSlot(group.suspected_slots, slot) && wall_time_ >= GetMaintenanceEnd(group, slot) &&
          GetSuspicionDuration(group.config, slot, state_.GetGroupReports(group.config, now_)) >= spare_delay_;
 }
 

@@ -67,6 +67,7 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
     } else {
       view.slots[slot].properties = InferSlotProperties(state.records, config, assignment);
     }
+    view.slots[slot].peer_clock_offset = state.GetPeerClockOffset(assignment, reports);
     const auto node = state.nodes.find(id);
     view.slots[slot].status =
         node != state.nodes.end() ? node->second.report.status() : proto::NodeStatus::default_instance();
@@ -82,8 +83,9 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
       view.unverified_slots |= GetSlotBit(slot);
     }
     if (report != nullptr && (is_unrebuilt || assignment.needs_rebuild())) rebuilding_slots |= GetSlotBit(slot);
-    // The group suspects a failed disk only while no other slot is faulty, and cannot see which keys a node has.
-    const bool cannot_serve = report != nullptr && (report->has_unreadable_disk() || state.HasOtherKeys(*report));
+    // The group suspects a failed disk only while no other slot is faulty, and cannot see a node's keys, clock or
+    // certificate.
+    const bool cannot_serve = report != nullptr && (report->has_unreadable_disk() || state.RefusesViewers(*report));
     if (cannot_serve || GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
   if (view.GetFaultySlots() == 0) view.unverified_slots |= FindSlotsWithRepairableDamage(view);
@@ -161,6 +163,9 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
     if (report != nullptr && report->has_unreadable_disk()) cause = "cannot read its disk";
     if (report != nullptr && state_.HasOtherKeys(*report))
       cause = "has other keys than this head-end; copy key_file to it";
+    if (report != nullptr && state_.HasLaterClock(*report))
+      cause = "has a clock that is so far ahead of this head-end's that it rejects tickets; correct the clocks";
+    if (report != nullptr && report->has_expired_certificate()) cause = "has an expired certificate";
     RecordEvent(is_suspected ? "node_suspected" : "node_recovered",
                 fmt::format("group {} slot {}: {} {}", group, slot, assignment.node_name(),
                             is_suspected ? cause : "has recovered"));

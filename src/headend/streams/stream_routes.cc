@@ -17,7 +17,6 @@ namespace {
 using Operation = proto::StreamOperation;
 
 // A viewer needs its ticket to reconnect to a node while every head-end is down.
-constexpr Duration kTicketLifetime = 12h;
 
 // Returns the record of a new stream, without an id or a replica.
 Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const proto::AdmitRequest& request) {

@@ -352,6 +352,8 @@ class MembershipImpl final : public Membership {
     report.set_has_failed_disk(HasFailedDisk());
     for (const auto& [id, key] : context_.keys.keys) report.add_key_ids(id);
     report.set_active_key_id(context_.keys.active_key_id);
+    report.set_wall_clock_unix_ms(loop_.GetWallTime().time_since_epoch() / 1ms);
+    report.set_has_expired_certificate(context_.runtime.transport.HasExpiredCertificate());
     report.set_has_unreadable_disk(HasFailedDisk() && !disk_monitor_->is_readable());
     report.set_is_spare(IsSpare());
     if (config_.group_id() != 0 && config_.slots().empty()) *report.mutable_removed_group() = config_;
