@@ -197,10 +197,12 @@ std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int 
 std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& group, int slot) {
   const proto::SlotAssignment& assignment = group.config.slots(slot);
   const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
+  // The report may have expired since the view was made.
+  const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, now_);
   if ((group.GetFaultySlots() & ~GetSlotBit(slot)) != 0 || group.unreachable_slots != 0 ||
       failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
-      wall_time_ < GetMaintenanceEnd(group, slot) ||
-      state_.FindReport(NodeId{assignment.node_id()}, now_)->config_version() < assignment.epoch() ||
+      wall_time_ < GetMaintenanceEnd(group, slot) || report == nullptr ||
+      report->config_version() < assignment.epoch() ||
       std::ranges::count_if(assignment.former_holders(), &proto::FormerHolder::was_rebuilding) >=
           kMaxFailedRebuildCount) {
     return std::nullopt;
