@@ -227,6 +227,38 @@ TEST_F(GroupOfFourTest, ResumesAnIdleStreamAfterAPowerLossWithOneNodeDeadAndOneD
   EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 
+TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 50s, .is_closed = true}, 0b111);
+  world.RunFor(2h);
+  const SimulatedFileSystem stale_disk = world.GetHost("node-1-1").file_system.CreateSnapshot();
+  nodes[1][0].reset();
+  SetServingGroup(1);
+  ASSERT_TRUE(PrepareRemoval());
+  RemoveGroup(0);
+  const auto restart_node = [this](SlotIndex slot, const std::optional<SimulatedFileSystem>& disk) {
+    nodes[1][slot].reset();
+    if (disk) world.GetHost(fmt::format("node-1-{}", slot)).file_system = *disk;
+    nodes[1][slot].emplace(world, keys, configs[1], slot);
+    world.RunFor(1h);
+  };
+  restart_node(0, std::nullopt);
+  restart_node(2, SimulatedFileSystem());
+  restart_node(0, SimulatedFileSystem());
+  restart_node(1, stale_disk);
+  nodes[1][0].reset();
+  nodes[1][2].reset();
+  const auto page = world.Await<proto::StreamPage>([&](auto done) {
+    proto::FindStreams request;
+    request.set_group_id(configs[1].group_id());
+    request.add_stream_ids(std::to_underlying(admission.stream_id));
+    request.set_includes_archive(true);
+    headends[1]->rpc_client->Call<proto::StreamPage>("node-1-1:1", request, 1s, done);
+  });
+  ASSERT_EQ(page.value().records_size(), 1);
+  EXPECT_EQ(Duration(page->records(0).position_us()), 50s);
+}
+
 TEST_F(GroupOfThreeTest, ResumesWhileARestartedNodeCannotReachOnePeer) {
   const Admission admission = AdmitStream().value();
   world.GetHost("node-0-0").blocked_destinations.insert("node-0-1");

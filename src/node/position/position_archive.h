@@ -47,6 +47,7 @@ class PositionArchive {
   void Open(Completion<> done);
 
   [[nodiscard]] bool HasFile(FileId file) const { return stored_files_[std::to_underlying(file)]; }
+  [[nodiscard]] uint32_t CountFiles() const { return stored_files_.count(); }
   // Returns false only if no recent file has a record of `id`.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const;
   // Returns false only if `file` has no record that matches `request`.

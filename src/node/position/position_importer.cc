@@ -61,6 +61,8 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
+  const int64_t now_unix_ms = context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms;
+  store_.log().AdvanceImportTime(plan_.is_from_other_group ? now_unix_ms : page.import_unix_ms());
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
     if (!imported) return RetrySource(slot);
     if (cursor == 0) return FinishSource(slot);

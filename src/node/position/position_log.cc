@@ -68,6 +68,8 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     }
     catch_up_mark_ = frame->catch_up_mark();
     claim_ = frame->claim();
+    import_unix_ms_ = frame->import_unix_ms();
+    archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
   }
   return {};
@@ -104,6 +106,10 @@ void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {
   ScheduleCommit();
 }
 
+void PositionLog::SetArchiveFileCount(uint32_t file_count) {
+  if (std::exchange(archive_file_count_, file_count) != file_count) ScheduleCommit();
+}
+
 void PositionLog::Sync(Completion<> done) {
   sync_completions_.push_back(std::move(done));
   if (sync_completions_.size() == 1) loop_.Post(lifetime_.Bind([this] { StartCommit(); }));
@@ -117,6 +123,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   proto::PositionFrame frame;
   frame.set_checkpoint_number(checkpoint_number);
   *frame.mutable_catch_up_mark() = catch_up_mark_;
+  frame.set_import_unix_ms(import_unix_ms_);
+  frame.set_archive_file_count(archive_file_count_);
   frame.set_max_start_epoch(max_start_epoch_);
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;
   return frame;

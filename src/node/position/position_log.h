@@ -47,6 +47,12 @@ class PositionLog {
 
   [[nodiscard]] const proto::CatchUpMark& catch_up_mark() const { return catch_up_mark_; }
   void SetCatchUpMark(const proto::CatchUpMark& mark);
+  // See proto::PositionFrame.
+  [[nodiscard]] int64_t import_unix_ms() const { return import_unix_ms_; }
+  // The next commit stores it.
+  void AdvanceImportTime(int64_t unix_ms) { import_unix_ms_ = std::max(import_unix_ms_, unix_ms); }
+  [[nodiscard]] uint32_t archive_file_count() const { return archive_file_count_; }
+  void SetArchiveFileCount(uint32_t file_count);
   [[nodiscard]] uint64_t max_start_epoch() const { return max_start_epoch_; }
   [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
   // The next commit stores it.
@@ -76,6 +82,8 @@ class PositionLog {
   proto::CatchUpMark catch_up_mark_;
   proto::OwnerClaim claim_;
   uint64_t max_start_epoch_ = 0;
+  int64_t import_unix_ms_ = 0;
+  uint32_t archive_file_count_ = 0;
 
   std::vector<EntryHandle> changed_entries_;
   std::vector<Completion<>> sync_completions_;

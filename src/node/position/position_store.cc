@@ -1,5 +1,7 @@
 #include "node/position/position_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 #include <set>
 
@@ -41,8 +43,9 @@ bool MatchesAccountOrLink(const proto::FindStreams& request, std::string_view ac
 
 PositionStore::PositionStore(EventLoop& loop, Disk& disk, Callback<> on_data_loss)
     : loop_(loop),
+      on_data_loss_(std::move(on_data_loss)),
       log_(loop, disk),
-      archive_(loop, disk, std::move(on_data_loss)),
+      archive_(loop, disk, [this] { on_data_loss_(); }),
       archive_timer_(loop.CreateTimer([this] { ArchiveIdleRecords(); })),
       archive_step_(static_cast<uint32_t>(loop.GenerateRandom())) {}
 
@@ -51,6 +54,12 @@ void PositionStore::Open(Completion<> done) {
     if (!opened) return done(std::move(opened));
     log_.Recover([this, done = std::move(done)](Result<> recovered) mutable {
       archive_timer_->StartAfter(kArchiveInterval);
+      if (recovered && archive_.CountFiles() < log_.archive_file_count()) {
+        spdlog::error("{} files of {} are missing; peers will supply their records",
+                      log_.archive_file_count() - archive_.CountFiles(), kPositionDirectory);
+        on_data_loss_();
+      }
+      if (recovered) log_.SetArchiveFileCount(archive_.CountFiles());
       done(std::move(recovered));
     });
   });
@@ -81,6 +90,10 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
 void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done) {
   proto::StreamPage page;
   FileSet files;
+  page.set_import_unix_ms(log_.import_unix_ms());
+  if (WallTime(std::chrono::milliseconds(log_.import_unix_ms())) >= loop_.GetWallTime() - max_age) {
+    max_age = std::max(max_age, kPositionRetention);
+  }
   const WallTime oldest_time = loop_.GetWallTime() - max_age;
   const auto add_file = [&](PositionArchive::FileId file) {
     return archive_.MayHaveUpdateSince(file, oldest_time) && files.insert(file).second;
@@ -219,15 +232,23 @@ void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filte
                     });
 }
 
+void PositionStore::UpdateFile(PositionArchive::FileId file, PositionArchive::Update update,
+                               PositionArchive::FileCompletion done) {
+  archive_.UpdateFile(file, std::move(update),
+                      [this, done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
+                        log_.SetArchiveFileCount(archive_.CountFiles());
+                        done(records);
+                      });
+}
+
 void PositionStore::MergeFiles(FileMap files, Completion<> done) {
   if (files.empty()) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), Result<>());
   auto file = files.extract(files.begin());
-  archive_.UpdateFile(
-      file.key(), {.merged_records = std::move(file.mapped())},
-      [this, files = std::move(files), done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
-        if (!records) return done(ForwardError(records));
-        MergeFiles(std::move(files), std::move(done));
-      });
+  UpdateFile(file.key(), {.merged_records = std::move(file.mapped())},
+             [this, files = std::move(files), done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
+               if (!records) return done(ForwardError(records));
+               MergeFiles(std::move(files), std::move(done));
+             });
 }
 
 void PositionStore::ArchiveIdleRecords() {
@@ -258,7 +279,7 @@ void PositionStore::ArchiveIdleRecords() {
     }
     MoveToBucket(bucket, old_records);
   };
-  archive_.UpdateFile(PositionArchive::GetRecentFile(bucket), std::move(update), std::move(on_updated));
+  UpdateFile(PositionArchive::GetRecentFile(bucket), std::move(update), std::move(on_updated));
 }
 
 // Without `records`, it still drops the bucket's expired ones.
@@ -266,9 +287,9 @@ void PositionStore::MoveToBucket(uint32_t bucket, const StreamRecordMap& records
   auto on_merged = [this, bucket, records](const Result<StreamRecordMap>& merged) {
     archive_timer_->StartAfter(kArchiveInterval);
     if (!merged || records.empty()) return;
-    archive_.UpdateFile(PositionArchive::GetRecentFile(bucket), {.removed_records = records}, [](const auto&) {});
+    UpdateFile(PositionArchive::GetRecentFile(bucket), {.removed_records = records}, [](const auto&) {});
   };
-  archive_.UpdateFile(PositionArchive::GetBucketFile(bucket), {.merged_records = records}, std::move(on_merged));
+  UpdateFile(PositionArchive::GetBucketFile(bucket), {.merged_records = records}, std::move(on_merged));
 }
 
 }  // namespace stripecast

@@ -31,7 +31,8 @@ class PositionStore {
   void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done);
   // Returns true if the archive may have later state of `id` than a record in memory.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
-  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
+  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted, unless an
+  // import from another group is younger.
   void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
   // Returns the page of matching records at request.cursor(). A page reads a bounded number of files. A stream may have
   // several, which the caller merges.
@@ -53,6 +54,8 @@ class PositionStore {
   // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it.
   void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
                  Completion<proto::StreamPage> done);
+  // Calls PositionArchive::UpdateFile, and logs the number of files.
+  void UpdateFile(PositionArchive::FileId file, PositionArchive::Update update, PositionArchive::FileCompletion done);
   // Merges each entry into the archive, in order.
   void MergeFiles(FileMap files, Completion<> done);
   void StoreImportedRecords(const proto::StreamPage& page, Completion<> done);
@@ -60,6 +63,7 @@ class PositionStore {
   void MoveToBucket(uint32_t bucket, const StreamRecordMap& records);
 
   EventLoop& loop_;
+  Callback<> on_data_loss_;
   PositionLog log_;
   PositionArchive archive_;
   std::unique_ptr<Timer> archive_timer_;

@@ -85,6 +85,16 @@ class PositionStoreTest : public testing::Test {
   int data_loss_count = 0;
 };
 
+TEST_F(PositionStoreTest, AFileThatIsMissingAtTheStartIsADataLoss) {
+  WriteRecord(StreamId{1}, 1);
+  world.RunFor(2min);
+  CyclePower();
+  ASSERT_EQ(data_loss_count, 0);
+  ASSERT_TRUE(world.Await([&](auto done) { process->disk().Remove("positions/recent-00", done); }));
+  OpenStore();
+  EXPECT_EQ(data_loss_count, 1);
+}
+
 TEST_F(PositionStoreTest, SyncedRecordsSurviveACrashAndAPowerLossInSuccessiveCheckpoints) {
   for (int round = 1; round < 200; ++round) {
     for (uint64_t index = 0; index < 100; ++index) WriteRecord(MakeId(index), round);
