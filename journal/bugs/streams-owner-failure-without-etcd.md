@@ -16,6 +16,14 @@ its holder. The three problems of the earlier design:
 - A deletion waits only for the configured owner to read it. Nodes therefore refuse a claim whose catalog stamp or group
   configuration is older than theirs. The holder is checked again each second.
 
+**Regressions**, found by an independent model-run test of this fix and repaired:
+
+- A claim of a draining group made its paused owner start over, frozen, until etcd returned. Such groups are not claimed.
+- After a claim, other head-ends relayed through a random node for the rest of the term, so one cut-off node failed some
+  operations. They now call the holder directly.
+
+`APauseOfTheOwnerDoesNotFreezeADrainingGroup` and `OperationsGoToTheHolderDirectly` show them.
+
 **Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
 the last change before it. A draining group stays frozen, since only etcd knows whether it was removed.
 

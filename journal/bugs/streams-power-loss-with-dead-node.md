@@ -32,3 +32,7 @@ quorum; they now write to four and have one more faulty node.
 **Follow-up.** A model-run review noted that the records of 0.2.0 have only three copies. The shorter catch-up now needs a
 disk that has caught up under this version, which has every older record that it stored.
 `StreamServiceTest.TwoDisksWithoutSpareCopiesWaitForTheThirdCopyOfAPosition` keeps the former test's case.
+
+**Left at the upgrade.** If a node is dead at the first start of this version, the group behaves as 0.2.0 did until that
+node returns or is replaced. Its records have three copies, and 0.2.0 promised an error if two of them are on old disks
+and the third is down. `known/upgrade_with_dead_node_blocks_resume.py` shows it.

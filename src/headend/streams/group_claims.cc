@@ -32,9 +32,11 @@ bool GroupClaims::IsHeld(GroupIndex group) const {
   return state != states_.end() && state->second.held_number;
 }
 
-bool GroupClaims::IsClaimed(GroupIndex group) const {
-  const auto state = states_.find(group);
-  return state != states_.end() && state->second.highest_number != 0;
+const std::string& GroupClaims::GetHolderAddress(const proto::GroupConfig& config) const {
+  const auto state = states_.find(config.group());
+  if (context_.cluster.IsMetadataAvailable() || state == states_.end()) return config.owner().rpc_address();
+  const std::string& address = state->second.latest_status.rpc_address();
+  return address.empty() ? config.owner().rpc_address() : address;
 }
 
 void GroupClaims::SetHeldNumber(GroupIndex group, std::optional<uint64_t> number) {
@@ -47,7 +49,9 @@ void GroupClaims::StartUpdates() {
   // Jitter separates head-ends whose claims have split the nodes.
   timer_->StartAfter(kUpdateInterval - Duration(context_.loop.GenerateRandom() % (kUpdateInterval / 5).count()));
   for (const auto& [group, view] : context_.cluster.GetGroups()) {
-    if (!view.is_owned && !IsHeld(group) && context_.cluster.IsMetadataAvailable()) continue;
+    // Each new holder of a draining group needs etcd to learn that it was not removed, its owner included.
+    const bool may_claim = !context_.cluster.IsMetadataAvailable() && !view.config.is_draining();
+    if (!view.is_owned && !IsHeld(group) && !may_claim) continue;
     std::optional<Task<>>& update = states_[group].update;
     if (!update || update->IsDone()) update = UpdateClaim(group);
   }
@@ -114,8 +118,12 @@ Task<std::vector<proto::ClaimStatus>> GroupClaims::CallNodes(GroupIndex group, p
     const auto status = co_await call;
     if (!status) continue;
     statuses.push_back(*status);
-    uint64_t& highest_number = states_.at(group).highest_number;
-    if (status->term() == term) highest_number = std::max(highest_number, status->number());
+    GroupState& state = states_.at(group);
+    if (status->term() == term) state.highest_number = std::max(state.highest_number, status->number());
+    if (std::pair(status->term(), status->number()) >
+        std::pair(state.latest_status.term(), state.latest_status.number())) {
+      state.latest_status = *status;
+    }
   }
   co_return statuses;
 }

@@ -27,13 +27,15 @@ class GroupClaims {
   void HandleOwnership(GroupIndex group, bool is_owned);
 
   [[nodiscard]] bool IsHeld(GroupIndex group) const;
-  // Returns true if a head-end that may not be the configured owner serves `group`. Its nodes know which.
-  [[nodiscard]] bool IsClaimed(GroupIndex group) const;
+  // Returns the RPC address of the head-end that serves the group: its owner, or while etcd is down, the one that
+  // its nodes have named last.
+  [[nodiscard]] const std::string& GetHolderAddress(const proto::GroupConfig& config) const;
 
  private:
   struct GroupState {
     std::optional<uint64_t> held_number;
-    uint64_t highest_number = 0;  // That any node has reported.
+    uint64_t highest_number = 0;       // That any node has reported.
+    proto::ClaimStatus latest_status;  // By term and number.
     std::optional<Task<>> update;
   };
 

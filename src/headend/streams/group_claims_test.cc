@@ -82,6 +82,29 @@ TEST_F(GroupClaimsTest, AnOwnerThatReachesTooFewNodesDoesNotInterruptTheClaimant
     ASSERT_TRUE(IsServedBy(1)) << "after " << second << " s";
 }
 
+TEST_F(GroupClaimsTest, APauseOfTheOwnerDoesNotFreezeADrainingGroup) {
+  configs[0].set_is_draining(true);
+  SetOwner(0, 0);
+  const Admission admission = AdmitStream().value();
+  catalog.is_etcd_reachable = false;
+  PauseOwner();
+  headends[0]->process.SetPaused(false);
+  world.RunFor(3s);
+  EXPECT_TRUE(ResumeStream(admission));
+}
+
+TEST_F(GroupClaimsTest, OperationsGoToTheHolderDirectly) {
+  PauseOwner();
+  const Admission admission = AdmitStream().value();
+  headends[0]->process.SetPaused(false);
+  world.RunFor(3s);
+  for (const auto& slot : configs[0].slots()) headends[1]->process.host().blocked_destinations.insert(slot.node_name());
+  for (const bool has_etcd : {false, true}) {
+    headends[1]->is_metadata_available = has_etcd;
+    EXPECT_TRUE(ResumeStream(admission));
+  }
+}
+
 TEST_F(GroupClaimsTest, ANewTermEndsAClaim) {
   PauseOwner();
   const Admission admission = AdmitStream().value();

@@ -14,8 +14,8 @@ namespace stripecast {
 // sees every write that was requested before it. Destruction drops the pending completions. Not thread-safe.
 class PositionQuorum {
  public:
-  // This head-end must hold `group` under `claim_number`, in one term, for the lifetime of the object. Each read
-  // advances the start clock of `peers`, which must outlive it too.
+  // This head-end must hold `group` under `claim_number`, in one term, for the lifetime of the object. Its recovery
+  // read advances the start clock of `peers`, which must outlive it too.
   PositionQuorum(StreamContext context, PeerMonitor& peers, GroupIndex group, uint64_t claim_number);
 
   [[nodiscard]] const proto::OwnerFence& fence() const { return fence_; }

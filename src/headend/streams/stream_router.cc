@@ -145,8 +145,8 @@ void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operatio
     return execute_locally_(std::move(operation), std::move(done));
   const bool has_alternative = operation.kind() == proto::StreamOperation::SYNCHRONIZE ||
                                (operation.kind() == proto::StreamOperation::RESERVE && !operation.is_last_replica());
-  std::string address = view->config.owner().rpc_address();
-  if (peers_.IsUnreachable(address) || claims_.IsClaimed(operation.group())) {
+  std::string address = claims_.GetHolderAddress(view->config);
+  if (peers_.IsUnreachable(address)) {
     const int slot_count = view->config.slots_size();
     auto slot = static_cast<int>(context_.loop.GenerateRandom() % slot_count);
     for (int step = 1; step < slot_count && HasSlot(view->suspected_slots, slot); ++step)

@@ -59,6 +59,7 @@ void ClaimAcceptor::HandleClaim(const proto::ClaimGroup& request, const RpcRespo
     request_time_ = loop_.Now();
   }
   status.set_number(GetClaimNumber());
+  status.set_rpc_address(GetHolderAddress());
   if (!is_accepted) return responder.Reply(status);
   log_.Sync([responder, status](const Result<>& synced) {
     synced ? responder.Reply(status) : responder.Fail(ForwardError(synced));

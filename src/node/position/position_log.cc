@@ -68,6 +68,8 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     }
     catch_up_mark_ = frame->catch_up_mark();
     claim_ = frame->claim();
+    if (frame->has_start_epoch_lead_us()) start_epoch_lead_us_ = frame->start_epoch_lead_us();
+    expiry_unix_s_ = frame->expiry_unix_s();
     import_unix_ms_ = frame->import_unix_ms();
     archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
@@ -82,7 +84,11 @@ PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
 
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
   const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
-  max_start_epoch_ = std::max(max_start_epoch_, record.ticket().start_epoch());
+  if (record.ticket().start_epoch() > max_start_epoch_) {
+    max_start_epoch_ = record.ticket().start_epoch();
+    const int64_t lead_us = static_cast<int64_t>(max_start_epoch_) - (loop_.GetWallTime().time_since_epoch() / 1us);
+    start_epoch_lead_us_ = std::max(start_epoch_lead_us_.value_or(lead_us), lead_us);
+  }
   if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
   return entry;
 }
@@ -110,6 +116,17 @@ void PositionLog::SetArchiveFileCount(uint32_t file_count) {
   if (std::exchange(archive_file_count_, file_count) != file_count) ScheduleCommit();
 }
 
+void PositionLog::SetExpiryTime(int64_t unix_s) {
+  expiry_unix_s_ = unix_s;
+  ScheduleCommit();
+}
+
+uint64_t PositionLog::EstimateStartClock() const {
+  if (!start_epoch_lead_us_) return max_start_epoch_;
+  const int64_t estimate = (loop_.GetWallTime().time_since_epoch() / 1us) + *start_epoch_lead_us_;
+  return std::max(static_cast<int64_t>(max_start_epoch_), estimate);
+}
+
 void PositionLog::Sync(Completion<> done) {
   sync_completions_.push_back(std::move(done));
   if (sync_completions_.size() == 1) loop_.Post(lifetime_.Bind([this] { StartCommit(); }));
@@ -125,6 +142,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   *frame.mutable_catch_up_mark() = catch_up_mark_;
   frame.set_import_unix_ms(import_unix_ms_);
   frame.set_archive_file_count(archive_file_count_);
+  frame.set_expiry_unix_s(expiry_unix_s_);
+  if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;
   return frame;

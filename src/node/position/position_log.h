@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "io/disk.h"
@@ -53,7 +54,10 @@ class PositionLog {
   void AdvanceImportTime(int64_t unix_ms) { import_unix_ms_ = std::max(import_unix_ms_, unix_ms); }
   [[nodiscard]] uint32_t archive_file_count() const { return archive_file_count_; }
   void SetArchiveFileCount(uint32_t file_count);
-  [[nodiscard]] uint64_t max_start_epoch() const { return max_start_epoch_; }
+  [[nodiscard]] int64_t expiry_unix_s() const { return expiry_unix_s_; }
+  void SetExpiryTime(int64_t unix_s);
+  // See proto::StreamPage.max_start_epoch.
+  [[nodiscard]] uint64_t EstimateStartClock() const;
   [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
   // The next commit stores it.
   void SetClaim(const proto::OwnerClaim& claim) { claim_ = claim; }
@@ -82,6 +86,8 @@ class PositionLog {
   proto::CatchUpMark catch_up_mark_;
   proto::OwnerClaim claim_;
   uint64_t max_start_epoch_ = 0;
+  std::optional<int64_t> start_epoch_lead_us_;
+  int64_t expiry_unix_s_ = 0;
   int64_t import_unix_ms_ = 0;
   uint32_t archive_file_count_ = 0;
 

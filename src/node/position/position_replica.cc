@@ -78,8 +78,8 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
   std::vector<StreamId> ids;
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
   proto::StreamPage additions;
-  additions.set_max_start_epoch(store_.log().max_start_epoch());
   if (request.includes_reserved()) {
+    additions.set_max_start_epoch(store_.log().EstimateStartClock());
     for (const auto& [id, entry] : store_.log().entries()) {
       if (HasReservation(entry->record, request.fence().group())) *additions.add_records() = entry->record;
     }
@@ -172,7 +172,8 @@ void PositionReplica::StartCatchUp() {
                               .skipped_slots = GetSlotBit(*membership_.GetSlot())};
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
-    plan.max_age = mark_age + kClockSkewMargin;
+    // A mark in the future is from a clock that was wrong, so it bounds nothing.
+    if (mark_age > -kClockSkewMargin) plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
   }
   catch_up_ =
       std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });

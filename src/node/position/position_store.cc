@@ -18,6 +18,8 @@ constexpr Duration kRevokedResidency = 1h;
 constexpr Duration kReservationResidency = 24h;
 // Bucket files have no younger record, so the catch-up after a short outage reads none of them.
 constexpr Duration kMinBucketAge = 1h;
+// Less than the slack of kPositionRetention, so a clock that was ahead by less has dropped no promised record.
+constexpr Duration kMaxClockSetback = 24h;
 constexpr int kPageRecordCount = 1000;
 // Few enough for a request's timeout, even if each needs a seek.
 constexpr size_t kPageFileCount = 32;
@@ -60,6 +62,7 @@ void PositionStore::Open(Completion<> done) {
         on_data_loss_();
       }
       if (recovered) log_.SetArchiveFileCount(archive_.CountFiles());
+      if (recovered) CheckClock();
       done(std::move(recovered));
     });
   });
@@ -251,7 +254,18 @@ void PositionStore::MergeFiles(FileMap files, Completion<> done) {
              });
 }
 
+void PositionStore::CheckClock() {
+  const Duration now = loop_.GetWallTime().time_since_epoch();
+  const Duration elapsed = now - std::chrono::seconds(log_.expiry_unix_s());
+  if (elapsed >= -kMaxClockSetback && elapsed < 1h) return;
+  log_.SetExpiryTime(now / 1s);
+  if (elapsed > 0s) return;
+  spdlog::error("the clock has gone back by {} h; peers will supply the positions that expired early", -elapsed / 1h);
+  on_data_loss_();
+}
+
 void PositionStore::ArchiveIdleRecords() {
+  CheckClock();
   const uint32_t step = archive_step_++ % PositionArchive::kBucketCount;
   const uint32_t bucket = (step % PositionArchive::kRecentFileCount * PositionArchive::kBucketsPerRecentFile) +
                           (step / PositionArchive::kRecentFileCount);

@@ -59,6 +59,8 @@ class PositionStore {
   // Merges each entry into the archive, in order.
   void MergeFiles(FileMap files, Completion<> done);
   void StoreImportedRecords(const proto::StreamPage& page, Completion<> done);
+  // Reports a data loss if the wall clock was once so far ahead that records may have expired early.
+  void CheckClock();
   void ArchiveIdleRecords();
   void MoveToBucket(uint32_t bucket, const StreamRecordMap& records);
 
