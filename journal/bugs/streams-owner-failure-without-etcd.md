@@ -21,8 +21,11 @@ its holder. The three problems of the earlier design:
 - A claim of a draining group made its paused owner start over, frozen, until etcd returned. Such groups are not claimed.
 - After a claim, other head-ends relayed through a random node for the rest of the term, so one cut-off node failed some
   operations. They now call the holder directly.
+- An owner that reached a few nodes took those back each second. It now asks first whether a read quorum answers.
+- If the owner was restarted, the claimant had no reports of the nodes, so it admitted beyond their CPUs and with two of
+  them dead. Without etcd, a head-end now polls each group whose reports nobody relays.
 
-`APauseOfTheOwnerDoesNotFreezeADrainingGroup` and `OperationsGoToTheHolderDirectly` show them.
+`group_claims_test.cc` shows the first three, and `takeover/claimant_without_reports_ignores_dead_node.py` the last.
 
 **Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
 the last change before it. A draining group stays frozen, since only etcd knows whether it was removed.

@@ -94,6 +94,13 @@ void NodePoller::PollChangedNodes() {
 bool NodePoller::ShouldPollGroup(const proto::GroupConfig& config) const {
   const std::string& owner_name = config.owner().name();
   if (owner_name == state_.self.name() || unreachable_interval_counts_.contains(config.group())) return true;
+  // Without etcd, this head-end may claim the group from an owner that answers, but has restarted or lost its nodes.
+  const auto lacks_relayed_report = [this](const proto::SlotAssignment& slot) {
+    const auto node = state_.nodes.find(NodeId{slot.node_id()});
+    return node == state_.nodes.end() || node->second.receive_time == node->second.direct_receive_time ||
+           context_.runtime.loop.Now() - node->second.receive_time > 2 * kControlInterval;
+  };
+  if (!state_.is_metadata_available && std::ranges::any_of(config.slots(), lacks_relayed_report)) return true;
   const auto owner = state_.records.headends.find(owner_name);
   return owner == state_.records.headends.end() ||
          state_.GetHeadendSilence(owner_name, context_.runtime.loop.Now()) > 2 * kControlInterval ||
