@@ -13,6 +13,9 @@ of the real unit lengths and slots carries under each single failure.
 last of 56 viewers would wait 48 s. Exempting new streams by the ticket's wall time: with the simulator's clock errors, starts in `flash_crowd.json` waited up to
 10 s, so the viewer's own clock decides that.
 
+A first version let any recent start of the replica lengthen the wait. In the simulated `throttle_after_reconnect.json`, a resume into a range that admission had packed
+more densely then waited 10 s. Only the starts that compete for the same phases count now.
+
 **Cost.** A round trip for each seek, resume and unpause of a popular title, and a wait for the later members of a crowd. Four additive fields in the viewer
 protocol, `OnUnpaused` and `RequestUnpause`. The load viewer records an unpause when playback continues, and an error if that takes 10 s.
 

@@ -10,3 +10,6 @@ unless the group still suspected the node.
 **Cost.** Such a node's connection is replaced, which restarts its hold-down.
 
 **Test.** `GroupLinksTest.AnExcludedNodeCannotKeepItsConnectionBySendingData`, whose plain probe shows the earlier behavior.
+
+**A second path (K58).** One of 3,000 seeds of a later sweep still got bytes 5.1 s after an exclusion. If a probe was unanswered, the exclusion sent none of its own, so the answer to
+the earlier one confirmed it. It now always sends one; `GroupLinksTest.TheAnswerToAnEarlierProbeDoesNotConfirmAnExclusion` shows that.

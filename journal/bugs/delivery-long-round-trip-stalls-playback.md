@@ -25,6 +25,10 @@ measured downlink, and restarts BBR before each such unit. Only a new connection
 The last run also had no stall with 120 and 200 ms at 5.5 Mbit/s, or with 300 ms at 5.1, 8 and 12 Mbit/s. A cold unit takes 3 s of its 3.8 s at 400 ms, so much
 longer paths do not fit a 6 s buffer.
 
-**Cost.** On a long path, a slow node is hedged up to 2 s later during its connection's first unit. The measured rate of a limited downlink rises by at most a tenth with each unit.
+The simulated test with a queue of 100 ms then still failed in 24 of 40 seeds. A loss in the middle of the first unit doubled its measured rate, and the viewer hedged
+senders that were only repairing a loss, which caused more. It now measures from before such a gap, and judges a sender on a long path by its whole transfer. The test
+passed 100 of 100 seeds after that.
+
+**Cost.** On a long path, a slow node is hedged up to 2 s later during its connection's first unit, and up to 1 s later otherwise. The measured rate of a limited downlink rises by at most a tenth with each unit.
 
 **Tests.** `long_round_trip_stalls_playback.py`, and in `ContinuityTest`, `SlowStartsOnALongPathAreNoSlowDownlink` and `TightDownlinksOnALongPathWithAShortQueueDoNotStall`.

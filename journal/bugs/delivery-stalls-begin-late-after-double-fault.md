@@ -12,3 +12,5 @@ shedding, for 4 s more.
 
 **Tests.** `LinkRateEstimatorTest.RecoversQuicklyOnceTheLinkDeliversMoreThanItsLimit`. In two simulated seeds of each file, the last underrun began 1.9 to 3.4 s after the
 throttle, against 4.3 s in the failed run.
+
+**Real runs.** One run of each with TLS passed. The last underrun began at 37.9 s in `dead_and_throttled_node.json` (bound 40) and at 37.6 s in `dead_and_deeply_throttled_node.json` (bound 39).

@@ -24,6 +24,7 @@ struct MissingUnit {
   Duration max_transfer_time{};  // The same, unless the measured bytes may all have been part of a burst.
   Duration time_to_release{};
   Duration time_to_deadline{};
+  Duration missing_duration{};  // The media time of missing_length.
 };
 
 // Returns the time until units[index] is complete if its sender first pauses for `interruption`. It waits for the

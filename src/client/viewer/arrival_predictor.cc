@@ -12,13 +12,22 @@ constexpr double kMinLateShare = 0.25;
 // A handshake takes two or three round trips, and a slow start about six.
 constexpr int kSlowStartHandshakeCount = 3;
 constexpr Duration kMaxSlowStartTime = 2s;
+// Losses may stretch a transfer by this factor, and their repair hold it up for two round trips.
+constexpr double kRepairTolerance = 1.3;
+constexpr Duration kMaxRepairTime = 800ms;
 
 }  // namespace
 
 void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& first_slice, TimePoint now) {
-  transfer_starts_[sender] = {std::min(state_.GetReleaseTime(first_slice.unit()), now), now, CountPayloadBytes(),
+  transfer_starts_[sender] = {first_slice.unit(),
+                              first_slice.unit_length() - first_slice.offset(),
+                              std::min(state_.GetReleaseTime(first_slice.unit()), now),
+                              now,
+                              CountPayloadBytes(),
+                              links_.GetActivity(sender).payload_byte_count,
                               links_.GetActivity(sender).connection_byte_count < first_slice.unit_length() / 2,
-                              (size_t{first_slice.offset()} + first_slice.unit_length()) / 2};
+                              (size_t{first_slice.offset()} + first_slice.unit_length()) / 2,
+                              {now, CountPayloadBytes()}};
   max_unit_length_ = std::max(max_unit_length_, first_slice.unit_length());
   for (const uint32_t length : first_slice.following_unit_lengths())
     max_unit_length_ = std::max(max_unit_length_, length);
@@ -26,7 +35,11 @@ void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& f
 
 void ArrivalPredictor::RecordSlice(SlotIndex sender, size_t end_offset, TimePoint now) {
   TransferStart& start = transfer_starts_[sender];
-  if (!start.middle && end_offset >= start.middle_offset) start.middle = {now, CountPayloadBytes()};
+  // The bytes behind a lost packet appear all at once, and would otherwise count without their time.
+  const bool follows_gap =
+      end_offset >= start.middle_offset / 2 && now - start.last_slice.first > links_.handshake_time() / 4;
+  if (!start.middle && (end_offset >= start.middle_offset || follows_gap)) start.middle = start.last_slice;
+  start.last_slice = {now, CountPayloadBytes()};
 }
 
 void ArrivalPredictor::EndTransfer(SlotIndex sender, TimePoint now) {
@@ -72,6 +85,7 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
     unit.missing_length = length - assembler_.GetReceivedLength(index);
     const auto missing_length = static_cast<double>(unit.missing_length);
     const double real_time_s = ToSeconds(timeline.GetDuration(index)) * missing_length / length;
+    unit.missing_duration = FromSeconds(real_time_s);
     const double measured_s =
         GetDownlinkRate() > 0 ? missing_length / GetDownlinkRate() : kInitialTransferTimeRatio * real_time_s;
     // The slowest sufficient downlink carries a unit in real time.
@@ -88,12 +102,24 @@ Duration ArrivalPredictor::GetPathTime() const {
   return links_.handshake_time() + FromSeconds(max_unit_length_ / std::max(GetDownlinkRate(), 1.0));
 }
 
+size_t ArrivalPredictor::GetUnsentLength(UnitIndex unit, SlotIndex sender) const {
+  const TransferStart& start = transfer_starts_[sender];
+  const size_t sent_length = links_.GetActivity(sender).payload_byte_count - start.sender_byte_count;
+  return start.unit == unit ? start.length - std::min(sent_length, start.length) : 0;
+}
+
 bool ArrivalPredictor::IsLongPath() const { return links_.handshake_time() > kLongHandshakeTime; }
 
-bool ArrivalPredictor::IsInSlowStart(SlotIndex sender, TimePoint now) const {
+bool ArrivalPredictor::IsLimitedByPath(SlotIndex sender, TimePoint now) const {
+  if (!IsLongPath()) return false;
   const TransferStart& start = transfer_starts_[sender];
-  return IsLongPath() && start.is_connection_new &&
-         now - start.time < std::min(kSlowStartHandshakeCount * links_.handshake_time(), kMaxSlowStartTime);
+  const Duration slow_start_time = std::min(kSlowStartHandshakeCount * links_.handshake_time(), kMaxSlowStartTime);
+  if (start.is_connection_new && now - start.time < slow_start_time) return true;
+  if (GetDownlinkRate() == 0) return false;
+  const auto byte_count = static_cast<double>(links_.GetActivity(sender).payload_byte_count - start.sender_byte_count);
+  const Duration idle_time = now - start.time - FromSeconds(kRepairTolerance * byte_count / GetDownlinkRate());
+  return idle_time <
+         std::min(links_.handshake_time(), kMaxRepairTime) + (start.is_connection_new ? GetSlowStartLoss() : 0s);
 }
 
 Duration ArrivalPredictor::GetSlowStartLoss() const {

@@ -29,13 +29,19 @@ class ArrivalPredictor {
   void RecordPartialSlices() const;
   // Returns the missing units that fit in the buffer, and the next two.
   [[nodiscard]] std::vector<MissingUnit> ListMissingUnits(TimePoint now) const;
+  // Returns what `sender` has yet to send of `unit`, which may exceed what is missing; 0 if it is not sending that
+  // unit.
+  [[nodiscard]] size_t GetUnsentLength(UnitIndex unit, SlotIndex sender) const;
+  // Returns when the latest transfer of `sender` began.
+  [[nodiscard]] TimePoint GetTransferStartTime(SlotIndex sender) const { return transfer_starts_[sender].time; }
   [[nodiscard]] double GetDownlinkRate() const { return downlink_.bytes_per_second(); }
   // Returns the time of a handshake plus the transfer of the longest unit so far.
   [[nodiscard]] Duration GetPathTime() const;
   // Returns whether slow starts and the repair of losses take a large part of a unit's time.
   [[nodiscard]] bool IsLongPath() const;
-  // Returns whether the transfer of `sender` is still limited by the slow start of a new connection on a long path.
-  [[nodiscard]] bool IsInSlowStart(SlotIndex sender, TimePoint now) const;
+  // Returns whether the transfer of `sender` has so far been no slower than a slow start and the repair of losses on a
+  // long path explain.
+  [[nodiscard]] bool IsLimitedByPath(SlotIndex sender, TimePoint now) const;
   // Returns the time that a slow start on a long path leaves the downlink idle; zero on a short path.
   [[nodiscard]] Duration GetSlowStartLoss() const;
   // Returns for how long the transfer of `unit` may overlap with the previous one, because it is still in a slow start.
@@ -45,12 +51,17 @@ class ArrivalPredictor {
 
  private:
   struct TransferStart {
+    UnitIndex unit = 0;
+    size_t length = 0;
     TimePoint due_time;
     TimePoint time;
-    size_t payload_byte_count = 0;
+    size_t payload_byte_count = 0;  // Of all senders.
+    size_t sender_byte_count = 0;
     bool is_connection_new = false;
     size_t middle_offset = 0;
-    // When the transfer passed middle_offset, and the payload of all senders by then.
+    // When the last slice arrived, and the payload of all senders by then.
+    std::pair<TimePoint, size_t> last_slice;
+    // The same before the transfer passed middle_offset, or before a loss that held it up shortly before that.
     std::optional<std::pair<TimePoint, size_t>> middle;
   };
 

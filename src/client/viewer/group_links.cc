@@ -49,7 +49,7 @@ void GroupLinks::Link::OnFrame(ByteSpan bytes, Buffer payload) {
 
   if (message.has_notice()) {
     is_group_late = message.notice().is_group_late();
-    probe_time.reset();
+    if (probe_time && --unanswered_probe_count == 0) probe_time.reset();
     owner.StartTimer();
   }
   if (message.has_subscribed()) {
@@ -196,6 +196,7 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
   }
   if (!link.channel || link.probe_time) return;
   link.probe_time = now;
+  link.unanswered_probe_count = 1;
   link.is_fenced = false;
   report.set_is_probe(true);
   link.channel->Send(report);
@@ -203,8 +204,15 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
 }
 
 void GroupLinks::Fence(SlotIndex slot, proto::ViewerMessage report) {
-  Probe(slot, std::move(report));
-  links_[slot].is_fenced = true;
+  Link& link = links_[slot];
+  if (link.probe_time && link.state == LinkState::kSubscribed) {
+    ++link.unanswered_probe_count;
+    report.set_is_probe(true);
+    link.channel->Send(report);
+  } else {
+    Probe(slot, std::move(report));
+  }
+  link.is_fenced = true;
   StartTimer();
 }
 

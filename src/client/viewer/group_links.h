@@ -66,7 +66,8 @@ class GroupLinks {
   // Sends `report` as a probe, unless one is unanswered. It connects first if the backoff allows that. A connection
   // that stays silent fails.
   void Probe(SlotIndex slot, proto::ViewerMessage report);
-  // Like Probe, for a `report` that excludes the slot. Data that arrives before the answer does not extend its timeout.
+  // Like Probe, for a `report` that excludes the slot. Neither data nor the answer to an earlier probe ends
+  // or extends its timeout.
   void Fence(SlotIndex slot, proto::ViewerMessage report);
 
   [[nodiscard]] uint32_t group_size() const { return static_cast<uint32_t>(links_.size()); }
@@ -74,6 +75,7 @@ class GroupLinks {
   [[nodiscard]] std::optional<uint32_t> FindActiveKey() const;
   // The duration of the fastest subscription so far.
   [[nodiscard]] Duration handshake_time() const { return handshake_time_; }
+  [[nodiscard]] SlotMask GetSubscribedSlots() const;
   [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
   [[nodiscard]] SlotMask suspected_slots() const { return suspected_slots_; }
   [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
@@ -100,6 +102,7 @@ class GroupLinks {
     TimePoint first_connect_time;  // Of the attempts that are still unanswered.
     RetryBackoff backoff;
     std::optional<TimePoint> probe_time;  // Of the unanswered probe.
+    int unanswered_probe_count = 0;       // Applies while probe_time is set.
     size_t payload_byte_count = 0;        // Without the incomplete slice.
     size_t initial_byte_count = 0;        // When the connection was opened.
     bool is_fenced = false;               // Applies while probe_time is set.
@@ -114,7 +117,6 @@ class GroupLinks {
   void Disconnect(SlotIndex slot, std::string reason);
   void OpenLink(Link& link, bool is_reconnection);
   void HandleView(Link& link, const proto::GroupView& view);
-  [[nodiscard]] SlotMask GetSubscribedSlots() const;
   void UpdateSuspectedSlots();
   [[nodiscard]] TimePoint GetActionTime(const Link& link) const;
   void StartTimer();

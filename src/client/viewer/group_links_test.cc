@@ -97,6 +97,22 @@ TEST_F(GroupLinksTest, AnExcludedNodeCannotKeepItsConnectionBySendingData) {
   EXPECT_EQ(links.failed_slots() & 0b0011, 0b0010);
 }
 
+TEST_F(GroupLinksTest, TheAnswerToAnEarlierProbeDoesNotConfirmAnExclusion) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  world.RunFor(50ms);
+  const std::array channels{AnswerSubscription(0, config), AnswerSubscription(1, config)};
+  proto::NodeMessage answer;
+  answer.mutable_notice();
+  for (SlotIndex slot = 0; slot < channels.size(); ++slot) {
+    links.Probe(slot, {});
+    links.Fence(slot, {});
+    channels[slot]->Send(answer);
+  }
+  channels[0]->Send(answer);
+  world.RunFor(4500ms);
+  EXPECT_EQ(links.failed_slots() & 0b0011, 0b0010);
+}
+
 TEST_F(GroupLinksTest, AGrantDoesNotReplaceAnAddressThatTheNodesHaveReported) {
   proto::GroupConfig outdated_config = config;
   outdated_config.mutable_slots(3)->set_viewer_address("nodes:9");

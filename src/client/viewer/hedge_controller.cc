@@ -7,6 +7,11 @@ namespace {
 constexpr Duration kOverdueRoundDuration = 1s;
 // The prediction assumes that the sender is alive, and expires after this much silence.
 constexpr Duration kMaxSilence = 750ms;
+// While only one sender has been measured, the downlink is taken to need this share of a unit's media time, and at
+// least kMinUnconfirmedDownlinkTime. With the tolerance of ClassifySender, a sufficient downlink causes no hedged
+// request.
+constexpr double kUnconfirmedDownlinkRatio = 0.8;
+constexpr Duration kMinUnconfirmedDownlinkTime = 800ms;
 
 }  // namespace
 
@@ -50,7 +55,7 @@ std::vector<HedgeController::ExpectedUnit> HedgeController::ListExpectedUnits() 
     }
     const bool is_in_first_buffer =
         state.timeline().GetReleaseTime(unit.index) <= state.timeline().GetStartTime(state.seek_target());
-    units.push_back({unit.index, unit.missing_length, PredictCompletion(missing_units, i),
+    units.push_back({unit.index, unit.missing_length, unit.missing_duration, PredictCompletion(missing_units, i),
                      is_in_first_buffer ? unit.max_transfer_time : 0s, due_time, probe_time});
   }
   return units;
@@ -113,6 +118,13 @@ bool HedgeController::HasSkippedUnit(SlotIndex sender, UnitIndex unit) const {
                      [sender](const auto& entry) { return entry.second.sender == sender; });
 }
 
+bool HedgeController::IsOnlySender(SlotIndex sender) const {
+  for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
+    if (slot != sender && session_.links.GetActivity(slot).payload_byte_count > 0) return false;
+  }
+  return true;
+}
+
 TransferEvidence HedgeController::CollectEvidence(const Round& round, const ExpectedUnit& unit,
                                                   SlotIndex sender) const {
   const TimePoint now = session_.loop.Now();
@@ -122,19 +134,29 @@ TransferEvidence HedgeController::CollectEvidence(const Round& round, const Expe
                             .max_downlink_time = unit.max_downlink_time,
                             .has_answered = activity.has_answered,
                             .is_group_late = activity.is_group_late};
+  // Only a second sender can tell a slow node from a slow downlink.
+  const bool is_first_comparison =
+      session_.predictor.GetDownlinkRate() == 0 && session_.state.planner().ListPlans(unit.index).size() > 1;
+  if (is_first_comparison || (evidence.time_to_deadline < 0s && IsOnlySender(sender))) {
+    const Duration assumed_time = FromSeconds(kUnconfirmedDownlinkRatio * ToSeconds(unit.missing_duration));
+    evidence.downlink_time = std::min(evidence.downlink_time, std::max(assumed_time, kMinUnconfirmedDownlinkTime));
+  }
+  evidence.has_just_begun = session_.predictor.GetTransferStartTime(sender) > round.start_time;
   if (HasSkippedUnit(sender, unit.index)) return evidence;
   // A sender that has an equal share of the downlink could use all of it.
   size_t byte_count = 0;
   for (SlotIndex slot = 0; slot < session_.links.group_size(); ++slot) {
     byte_count += std::min(CountPayloadBytes(round, slot), CountPayloadBytes(round, sender));
   }
+  // A sender that another has overtaken still sends every byte.
+  const size_t length = std::max(unit.missing_length, session_.predictor.GetUnsentLength(unit.index, sender));
   if (byte_count > 0) {
-    evidence.sender_time = FromSeconds(ToSeconds(now - round.start_time) * static_cast<double>(unit.missing_length) /
-                                       static_cast<double>(byte_count));
-    // Its rate doubles with each round trip, and another sender's connection would be no faster.
-    if (session_.predictor.IsInSlowStart(sender, now))
-      evidence.sender_time = std::min(evidence.sender_time, unit.downlink_time);
+    evidence.sender_time =
+        FromSeconds(ToSeconds(now - round.start_time) * static_cast<double>(length) / static_cast<double>(byte_count));
   }
+  // Another sender's connection would be no faster, and the two would cause more losses.
+  if (session_.assembler.HasTransfer(unit.index, sender) && session_.predictor.IsLimitedByPath(sender, now))
+    evidence.sender_time = std::min(evidence.sender_time, unit.downlink_time);
   return evidence;
 }
 

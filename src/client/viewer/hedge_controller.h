@@ -27,6 +27,7 @@ class HedgeController {
   struct ExpectedUnit {
     UnitIndex index = 0;
     size_t missing_length = 0;
+    Duration missing_duration{};
     Duration downlink_time{};
     Duration max_downlink_time{};  // See TransferEvidence.
     TimePoint due_time;            // When its sender should start.
@@ -47,6 +48,8 @@ class HedgeController {
   [[nodiscard]] size_t CountPayloadBytes(const Round& round, SlotIndex slot) const;
   // Returns whether `sender` has begun a later unit but not `unit`, so that its bytes are no progress on `unit`.
   [[nodiscard]] bool HasSkippedUnit(SlotIndex sender, UnitIndex unit) const;
+  // Returns whether no other slot has sent media to this session.
+  [[nodiscard]] bool IsOnlySender(SlotIndex sender) const;
   [[nodiscard]] TransferEvidence CollectEvidence(const Round& round, const ExpectedUnit& unit, SlotIndex sender) const;
   [[nodiscard]] SlotMask FindUnresponsiveSlots(const Round& round, std::span<const ExpectedUnit> units) const;
   void UpdateRequests(const Round& round, const ExpectedUnit& unit, SlotMask unresponsive_slots);

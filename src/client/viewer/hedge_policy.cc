@@ -35,7 +35,8 @@ bool ShouldHedge(const TransferEvidence& evidence, bool is_path_suspect, bool wa
 HedgeOutcome DecideHedgeOutcome(const TransferEvidence& original, const TransferEvidence& hedge) {
   if (ClassifySender(original) == SenderState::kOnTime) return HedgeOutcome::kOriginalWins;
   if (hedge.sender_time == Duration::max()) return HedgeOutcome::kUndecided;
-  return hedge.sender_time < original.sender_time ? HedgeOutcome::kHedgeWins : HedgeOutcome::kOriginalWins;
+  if (hedge.sender_time < original.sender_time) return HedgeOutcome::kHedgeWins;
+  return hedge.has_just_begun ? HedgeOutcome::kUndecided : HedgeOutcome::kOriginalWins;
 }
 
 }  // namespace stripecast

@@ -18,7 +18,8 @@ struct TransferEvidence {
   // takes on the slowest sufficient downlink.
   Duration max_downlink_time{};
   bool has_answered = false;
-  bool is_group_late = false;  // See proto::DeliveryNotice.
+  bool is_group_late = false;   // See proto::DeliveryNotice.
+  bool has_just_begun = false;  // It has sent for only a part of the round, so it is faster than measured.
 };
 
 enum class SenderState : uint8_t {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "protocol/capacity.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -14,7 +15,10 @@ constexpr Duration kMaxAdmissionAge = 1s;
 }  // namespace
 
 bool StartDelayController::RequestStart() {
-  if (state_ == State::kIdle) {
+  if (state_ == State::kIdle && session_.links.is_suspended()) {
+    state_ = State::kReconnecting;
+    session_.links.SetSuspended(false);
+  } else if (state_ == State::kIdle) {
     state_ = NeedsRequest() && SendRequest() ? State::kRequesting : State::kDue;
   }
   return state_ == State::kDue;
@@ -44,10 +48,19 @@ void StartDelayController::HandleAnswer(const proto::StartDelay& answer) {
   timer_.StartAt(start_time);
 }
 
+void StartDelayController::HandleSubscription() {
+  const GroupLinks& links = session_.links;
+  // The new admission has checked the phase.
+  if (is_reconnecting() &&
+      std::cmp_greater_equal(std::popcount(links.GetSubscribedSlots()), GetPositionWriteQuorum(links.group_size()))) {
+    timer_.StartAt(session_.loop.Now());
+  }
+}
+
 bool StartDelayController::NeedsRequest() const {
   const proto::Schedule& schedule = session_.state.schedule();
   const bool is_first_start = schedule.generation() <= 1 && schedule.state() == proto::Schedule::STARTING;
-  return is_enabled_ && !session_.links.is_suspended() && !(is_newly_admitted_ && is_first_start);
+  return is_enabled_ && !(is_newly_admitted_ && is_first_start);
 }
 
 SlotMask StartDelayController::SelectSlot() const {
@@ -72,7 +85,7 @@ bool StartDelayController::SendRequest() {
 }
 
 void StartDelayController::OnTimerExpired() {
-  if (!session_.links.is_closed() && (state_ == State::kWaiting || !SendRequest())) Finish();
+  if (!session_.links.is_closed() && (state_ != State::kRequesting || !SendRequest())) Finish();
 }
 
 void StartDelayController::Finish() {

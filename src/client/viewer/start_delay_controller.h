@@ -5,7 +5,8 @@
 namespace stripecast {
 
 // Asks a node for how long the playhead must stay stopped, so that this viewer does not need each unit at the same time
-// as a crowd of others, and waits for that long. See StartPacer. Not thread-safe.
+// as a crowd of others, and waits for that long. See StartPacer. A stream whose reservation has lapsed first waits for
+// a new one, without which no node would store its position. Not thread-safe.
 class StartDelayController {
  public:
   // `session` must outlive the controller. `on_due` runs when a wait has ended.
@@ -21,9 +22,13 @@ class StartDelayController {
   // See proto::NodeMessage::needs_start_request.
   void EnableRequests();
   void HandleAnswer(const proto::StartDelay& answer);
+  // Call after a node has accepted the subscription.
+  void HandleSubscription();
+
+  [[nodiscard]] bool is_reconnecting() const { return state_ == State::kReconnecting; }
 
  private:
-  enum class State : uint8_t { kIdle, kRequesting, kWaiting, kDue };
+  enum class State : uint8_t { kIdle, kReconnecting, kRequesting, kWaiting, kDue };
 
   [[nodiscard]] bool NeedsRequest() const;
   // Returns the first healthy slot that has not been asked, in an order that all viewers of the replica share.

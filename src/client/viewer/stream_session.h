@@ -84,7 +84,7 @@ class StreamSession {
   [[nodiscard]] virtual Duration GetFailoverBudget() const = 0;
 
   // Call while paused. Returns whether playback may continue now. Otherwise the group is spacing the viewers of this
-  // title, and OnReadyToPlay follows unless Seek or SetPlayback comes first.
+  // title or the stream needs a new reservation, and OnReadyToPlay follows unless Seek or SetPlayback comes first.
   virtual bool RequestUnpause() = 0;
   // States that the playhead is at `playhead` now. It advances in real time while `state` is kPlaying.
   virtual void SetPlayback(Duration playhead, PlaybackState state) = 0;

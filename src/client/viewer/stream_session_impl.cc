@@ -114,6 +114,7 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
   if (message.has_slice()) {
     HandleSlice(slot, message.slice(), payload);
   } else if (message.has_subscribed()) {
+    startup_.start_delay().HandleSubscription();
     HandleSubscribed(message.subscribed());
   } else if (message.has_rejection()) {
     HandleRejection(DecodeError(message.rejection()));
@@ -186,7 +187,7 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   if (is_fenced || (error.code == ErrorCode::kInvalidArgument && is_urgent)) return Fail(error);
   // A stream whose reservation has lapsed during a long pause takes a new one only when it continues.
   if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED &&
-      options_.suspends_when_fenced) {
+      options_.suspends_when_fenced && !startup_.start_delay().is_reconnecting()) {
     return links_.SetSuspended(true);
   }
   if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kFailedPrecondition ||

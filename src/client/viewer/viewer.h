@@ -16,7 +16,8 @@ class ViewerObserver : public StreamObserver {
   virtual void OnUnitPlaying(const ReceivedUnit& unit) = 0;
   // The buffer ran empty at the deadline of `unit`. Playback continues with that unit when it arrives.
   virtual void OnStall(UnitIndex /*unit*/) {}
-  // A pause has ended: within Unpause, or later if the group is spacing the viewers of this title.
+  // A pause has ended: within Unpause, or later if the group is spacing the viewers of this title or the
+  // stream needs a new reservation.
   virtual void OnUnpaused() {}
   // The last unit has played to its end, and the stream is closed.
   virtual void OnEnded() = 0;

@@ -65,6 +65,8 @@ void HealthMonitor::CheckViewerReachability(TimePoint now) {
   if (stall_count - handled_stall_count_ < kMinStalledFlowCount) return viewer_probe_time_.reset();
   const std::vector<proto::NodeLoad> peer_loads = membership_.ListPeerLoads();
   if (2 * std::ranges::count(peer_loads, 0U, &proto::NodeLoad::reachable_slot_mask) >= std::ssize(peer_loads)) {
+    // These stalls say nothing about this node, also if its connections recover later than those of its peers.
+    handled_stall_count_ = stall_count;
     return viewer_probe_time_.reset();
   }
   // The stalled viewers may have lost their own network, while no unit happened to be due for the others.

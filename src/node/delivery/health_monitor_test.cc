@@ -80,6 +80,19 @@ TEST_F(HealthMonitorTest, ViewersThatNoPeerReachesAreNoPartition) {
   PartitionViewers();
   for (proto::NodeLoad& load : membership_.peer_loads) load.clear_reachable_slot_mask();
   EXPECT_FALSE(LagsWithin(5s));
+  // The peers' connections recover first.
+  for (proto::NodeLoad& load : membership_.peer_loads) load.set_reachable_slot_mask(2);
+  EXPECT_FALSE(LagsWithin(2s));
+}
+
+TEST_F(HealthMonitorTest, AMessageFromBeforeAnOutageDoesNotMakeAViewerReachable) {
+  FlowReceiver viewer(node_, data_path_.egress(), "receiver-0", {{WorkClass::kScheduled}, /*initial_byte_count=*/0});
+  viewer.channel().Send(proto::RpcRequest());
+  world_.RunFor(1s);
+  PartitionViewers();
+  viewer.transfer().AddBytes(kReadLength);
+  world_.RunFor(400ms);
+  EXPECT_EQ(membership_.load.reachable_slot_mask(), 0);
 }
 
 TEST_F(HealthMonitorTest, LagsOnlyIfMostReadsFail) {

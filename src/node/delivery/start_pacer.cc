@@ -19,8 +19,8 @@ constexpr double kBurstSeconds = 0.75;
 constexpr double kMinUnreservedShare = 0.1;
 constexpr Duration kSpreadLifetime = 1s;
 constexpr double kSpreadTolerance = 1.1;
-// A start competes with those that were due up to this much earlier.
-constexpr Duration kStartMemory = 2s;
+// A start competes with those that were due up to this much earlier, and whose delay passes this close to its phase.
+constexpr Duration kCompetitionRange = 2s;
 
 }  // namespace
 
@@ -59,11 +59,11 @@ void StartPacer::Member::ApplySchedule(const proto::Schedule& schedule, TimePoin
     phase_ = now - playhead;
     start_time_ = std::min(start_time_, now);
   } else if (schedule.start_delay_us() > 0) {
-    SetStartTime(now + std::min(Duration(schedule.start_delay_us()), kMaxStartDelay), playhead);
+    RecordDelay(std::min(Duration(schedule.start_delay_us()), kMaxStartDelay), playhead, now);
   } else if (HasSlot(schedule.start_request_slots(), own_slot_) &&
              std::exchange(answered_clock_epoch_, clock_epoch_) != clock_epoch_) {
     const Duration delay = pacer_.ComputeDelay(*this, playhead, now);
-    SetStartTime(now + delay, playhead);
+    RecordDelay(delay, playhead, now);
     proto::NodeMessage message;
     message.mutable_start_delay()->set_clock_epoch(clock_epoch_);
     message.mutable_start_delay()->set_delay_us(delay.count());
@@ -78,9 +78,10 @@ void StartPacer::Member::AnnouncePacing() {
   send_(message);
 }
 
-void StartPacer::Member::SetStartTime(TimePoint start_time, Duration playhead) {
-  start_time_ = start_time;
-  phase_ = start_time - playhead;
+void StartPacer::Member::RecordDelay(Duration delay, Duration playhead, TimePoint now) {
+  if (!phase_) requested_phase_ = now - playhead;
+  start_time_ = now + delay;
+  phase_ = start_time_ - playhead;
 }
 
 void StartPacer::UpdatePacing(Crowd& crowd, const ReplicaLayout& replica) const {
@@ -100,6 +101,7 @@ void StartPacer::UpdatePacing(Crowd& crowd, const ReplicaLayout& replica) const 
 Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimePoint now) const {
   Crowd& crowd = *member.crowd_;
   if (!crowd.is_paced) return {};
+  const TimePoint phase = now - playhead;
   std::vector<Duration> phase_offsets;
   double start_count = 0;
   double other_share = total_share_ - member.share_;
@@ -107,8 +109,11 @@ Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimeP
     if (other == &member) continue;
     other_share -= other->share_;
     if (!other->phase_) continue;
-    phase_offsets.push_back(*other->phase_ - (now - playhead));
-    if (other->start_time_ > now - kStartMemory) ++start_count;
+    phase_offsets.push_back(*other->phase_ - phase);
+    if (other->start_time_ > now - kCompetitionRange && other->requested_phase_ < phase + kCompetitionRange &&
+        *other->phase_ > phase - kCompetitionRange) {
+      ++start_count;
+    }
   }
   if (start_count == 0) return {};
 
@@ -135,7 +140,7 @@ Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimeP
   }
   const double streams_per_second = size / ToSeconds(crowd.spread);
   const double burst_count = std::max(1.0, margin_share * kBurstSeconds / crowd.max_unit_seconds);
-  // A single start adds little even to a dense range, so it does not wait for the end of that range.
+  // Admission may have packed a range more densely. A few starts add little to that, so they do not wait for its end.
   const Duration max_delay = std::min(FromSeconds(2 * start_count / streams_per_second), kMaxStartDelay);
   return FindConformingDelay(phase_offsets, streams_per_second, burst_count, max_delay);
 }

@@ -49,7 +49,7 @@ class StartPacer {
     friend class StartPacer;
 
     void AnnouncePacing();
-    void SetStartTime(TimePoint start_time, Duration playhead);
+    void RecordDelay(Duration delay, Duration playhead, TimePoint now);
 
     StartPacer& pacer_;
     const ReplicaLayout& replica_;
@@ -62,7 +62,9 @@ class StartPacer {
     uint64_t clock_epoch_ = 0;
     uint64_t answered_clock_epoch_ = 0;
     std::optional<TimePoint> phase_;
-    TimePoint start_time_ = TimePoint::min();  // Of the last start that has requested a delay.
+    // Of the last start that has requested a delay: when it is due, and its phase without that delay.
+    TimePoint start_time_ = TimePoint::min();
+    TimePoint requested_phase_;
   };
 
   explicit StartPacer(double node_bytes_per_second) : node_bytes_per_second_(node_bytes_per_second) {}

@@ -34,8 +34,6 @@ void EgressScheduler::Flow::SetExpectedRate(double bytes_per_second) {
 }
 
 void EgressScheduler::Flow::RecordProbe(size_t length) {
-  // Short messages since the last poll are no evidence that the viewer is still reachable.
-  if (!is_peer_ && is_idle()) window_.SkipDeliveredBytes(channel_.GetSendStatistics());
   scheduler_.overhead_byte_count_ += static_cast<double>(length);
   scheduler_.RecordWrite(this, length, scheduler_.loop_.Now());
 }
@@ -189,7 +187,11 @@ void EgressScheduler::RecordWrite(Flow* flow, size_t length, TimePoint now) {
   ChargeLink(static_cast<double>(length) + kSliceOverheadBytes, now);
   estimator_.RecordOverhead(kSliceOverheadBytes);
   if (flow == nullptr) return;
-  if (flow->window_.is_idle()) SchedulePoll(*flow, now);
+  if (flow->window_.is_idle()) {
+    SchedulePoll(*flow, now);
+    // Short messages since the last poll are no evidence that the viewer is still reachable.
+    if (!flow->is_peer_) flow->window_.SkipDeliveredBytes(flow->channel_.GetSendStatistics());
+  }
   if (estimator_.are_viewers_late()) flow->window_.LimitInitialRate(flow->congested_bytes_per_second_, now);
   flow->window_.RecordWrite(length, now);
 }

@@ -31,6 +31,7 @@ class FlowReceiver final : private Channel::Handler {
   }
 
   SimulatedHost& host() { return process_.host(); }
+  Channel& channel() { return output_; }
   EgressScheduler::Flow& flow() { return flow_; }
   EgressScheduler::Transfer& transfer() { return transfer_; }
   double TakeReceivedMbit() { return std::exchange(received_byte_count_, 0) * 8e-6; }

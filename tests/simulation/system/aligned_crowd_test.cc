@@ -46,6 +46,18 @@ TEST_F(AlignedCrowdTest, ViewersThatUnpauseTogetherDoNotStall) {
   for (const Player& player : players_) EXPECT_EQ(player.events.unpause_count, 1);
 }
 
+TEST_F(AlignedCrowdTest, ViewersThatUnpauseAtNearbyPositionsDoNotStall) {
+  StartCrowd();
+  for (size_t index = 0; index < players_.size(); ++index) {
+    players_[index].viewer->Pause();
+    players_[index].viewer->Seek(2s * (index % 3));
+  }
+  world_.RunFor(40s);
+  UnpauseAll();
+  world_.RunFor(100s);
+  ExpectContinuity(35);
+}
+
 TEST_F(AlignedCrowdTest, CrowdsOfSeveralTitlesDoNotStallEachOther) {
   StartCrowd(4);
   PauseAt(10s);

@@ -128,5 +128,55 @@ TEST_F(ContinuityTest, AnOutageOfMostViewersDisconnectsNoOtherViewer) {
   }
 }
 
+class SlowFirstSenderTest : public ContinuityTest, public testing::WithParamInterface<std::tuple<SlotIndex, double>> {};
+
+// Until a second node has sent something, the viewer cannot tell such a node from a slow downlink.
+TEST_P(SlowFirstSenderTest, AStartWaitsLessThanSixSeconds) {
+  const auto [slot, rate_share] = GetParam();
+  constexpr double kMbit = 8;
+  SaveTitle(std::vector(6, static_cast<size_t>(3 * kMbit * 1e6 / 8)), 3s);
+  // The node's heartbeats pass, but the viewer's window limits its transfers.
+  constexpr Duration kRoundTrip = 60ms;
+  GetNode(slot).host().network_delay = kRoundTrip / 2;
+  Player& player = StartPlayer();
+  player.process.host().receive_window = static_cast<size_t>(rate_share * kMbit * 1e6 / 8 * ToSeconds(kRoundTrip));
+  const TimePoint start_time = world_.Now();
+  ASSERT_TRUE(world_.RunUntil([&] { return player.events.played_count > 0; }));
+  EXPECT_LT(ToSeconds(world_.Now() - start_time), 6);
+  world_.RunFor(10s);
+  ExpectContinuity(3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, SlowFirstSenderTest,
+                         testing::Combine(testing::Range<SlotIndex>(0, 4), testing::Values(0.22, 0.26, 0.3, 0.35)));
+
+class LapsedReservationTest : public ContinuityFixture {
+ protected:
+  static ClusterPlan MakePlanWithShortPauses() {
+    ClusterPlan plan = MakePlan(4);
+    plan.headend.admission.max_pause = 4s;
+    return plan;
+  }
+
+  LapsedReservationTest() : ContinuityFixture(MakePlanWithShortPauses()) {}
+};
+
+TEST_F(LapsedReservationTest, AnUnpauseWaitsUntilNodesStoreThePositionAgain) {
+  SaveTitle(std::vector<size_t>(30, 10'000), 2s);
+  Player& player = StartPlayer();
+  world_.RunFor(5s);
+  player.viewer->Pause();
+  world_.RunFor(15s);
+  for (SimulatedServer* headend : cluster_.ListServers("headend")) headend->Kill();
+  player.events.played_count = 0;
+  player.viewer->Unpause();
+  world_.RunFor(10s);
+  EXPECT_EQ(player.events.played_count, 0);
+  for (SimulatedServer* headend : cluster_.ListServers("headend")) headend->Start();
+  world_.RunFor(20s);
+  EXPECT_EQ(player.events.unpause_count, 1);
+  ExpectContinuity(5);
+}
+
 }  // namespace
 }  // namespace stripecast

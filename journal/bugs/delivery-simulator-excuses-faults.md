@@ -1,0 +1,13 @@
+# K52: The simulator excuses real faults
+
+**Found by** a reading of the playback checker. **Partly fixed.**
+
+**Cause.** After one pause, any discarded unit that had not arrived was excused for the rest of the playback. The checker's playhead also ran on during a pause, which hid up to 2 s of excess in the buffer.
+
+**Fix.** The playhead stops in a pause. A discarded unit is excused only if it exceeds the buffer and a node has had a fault since the last pause. Faults no longer wait for
+[a slow disk's backlog](delivery-slow-disk-blocks-throughput-probe.md). The stricter checker found only [K58](delivery-excluded-node-keeps-sending.md) in 4,000 seeds.
+
+**What remains.** The random simulation has four viewers and neither TLS nor a gateway, and its congestion window counts bytes.
+
+**K54.** The deleted test of a slow link whose sockets accept the full rate has two successors, `HealthMonitorTest.ASlowLinkLagsAlthoughItsQueueDropsSilently` and `LaggingNodeTest`. Seek loops no longer
+gain a share that could be bounded: they get only spare capacity, which `SeekLoopTest` checks with 24 loops for each node.
