@@ -15,9 +15,13 @@ marks its heartbeat, so that the others take its groups, and answers every route
 head-ends with each other was rejected: one that received step 2 before the nodes received step 1 would have stopped all
 others. Answering 503 for every unknown key id was rejected too, since an invalid token must get 401.
 
-**Cost.** If every head-end has other keys than most nodes, `status` fails too, with a message that names the cause. A
-misconfigured head-end still answers 401 for up to about 2 s after its start, until nodes have answered it.
+**Regression (formation-1),** found by a model-run test of this fix. Spares voted too, so enough spares with an old file stopped
+healthy groups. Only slot holders vote now. A head-end also stands down only while another one is accepted, since the groups
+that have the right keys would otherwise stop with the rest.
+
+**Cost.** A misconfigured head-end still answers 401 for up to about 2 s after its start, until nodes have answered it.
 
 **Tests.** `runbooks/running_owner_with_old_keys_stops_its_group.py` and
 `runbooks/headend_with_old_keys_fails_playbacks.py` in `tests/reproductions` failed before the fix. The first lost a log
 line that read the outdated head-end's status.
+`formation/spares_with_old_keys_stop_healthy_groups.py` shows the regression.

@@ -49,7 +49,7 @@ void ClusterController::StartRound() {
 // Its answers would be refusals of valid tokens, or tickets that no node accepts, so clients must use another head-end.
 void ClusterController::UpdateAcceptance() {
   const Result<> accepted = state_.CheckCredentialsAreAccepted(loop_.Now());
-  context_.api.SetAvailability(accepted);
+  context_.api.SetAvailability(state_.HasOtherAcceptedHeadend(state_.self.name(), loop_.Now()) ? accepted : Result<>());
   if (state_.self.is_rejected() == !accepted) return;
   state_.self.set_is_rejected(!accepted);
   view_.RecordEvent(accepted ? "headend_accepted" : "headend_rejected",

@@ -140,16 +140,21 @@ bool ClusterState::HasLaterClock(const proto::NodeReport& report) const {
 }
 
 Result<> ClusterState::CheckCredentialsAreAccepted(TimePoint now) const {
-  int64_t key_count = std::ranges::count_if(rejected_poll_times,
-                                            [now](const auto& entry) { return now - entry.second < kReportTimeout; });
-  int64_t clock_count = 0;
-  int64_t accepting_count = 0;
-  for (const auto& [id, node] : nodes) {
-    if (now - node.receive_time >= kReportTimeout) continue;
-    ++(HasOtherKeys(node.report) ? key_count : (HasLaterClock(node.report) ? clock_count : accepting_count));
+  int key_count = 0;
+  int clock_count = 0;
+  int accepting_count = 0;
+  for (const proto::GroupConfig* config : GetGroupConfigs()) {
+    for (const proto::SlotAssignment& slot : config->slots()) {
+      const auto rejection = rejected_poll_times.find(NodeId{slot.node_id()});
+      if (rejection != rejected_poll_times.end() && now - rejection->second < kReportTimeout) {
+        ++key_count;
+      } else if (const proto::NodeReport* report = FindReport(NodeId{slot.node_id()}, now)) {
+        ++(HasOtherKeys(*report) ? key_count : (HasLaterClock(*report) ? clock_count : accepting_count));
+      }
+    }
   }
   // One node proves nothing, and may merely be the first to answer.
-  if (key_count + clock_count <= std::max<int64_t>(accepting_count, 1)) return {};
+  if (key_count + clock_count <= std::max(accepting_count, 1)) return {};
   return MakeError(ErrorCode::kUnavailable, "most nodes have {} than head-end {}; {}",
                    key_count >= clock_count ? "other keys" : "a far later clock", self.name(),
                    key_count >= clock_count ? "copy the current key_file to every server" : "correct the clocks");
@@ -204,9 +209,19 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
 }
 
 bool ClusterState::IsHeadendLive(const std::string& name, TimePoint now) const {
+  return HasRecentHeartbeat(name, now) &&
+         !(records.headends.at(name).value.is_rejected() && HasOtherAcceptedHeadend(name, now));
+}
+
+bool ClusterState::HasOtherAcceptedHeadend(const std::string& name, TimePoint now) const {
+  return std::ranges::any_of(records.headends, [&](const auto& entry) {
+    return entry.first != name && !entry.second.value.is_rejected() && HasRecentHeartbeat(entry.first, now);
+  });
+}
+
+bool ClusterState::HasRecentHeartbeat(const std::string& name, TimePoint now) const {
   const auto record = records.headends.find(name);
-  if (record == records.headends.end() || record->second.value.is_retired() || record->second.value.is_rejected())
-    return false;
+  if (record == records.headends.end() || record->second.value.is_retired()) return false;
   if (record->second.value.instance_id() == self.instance_id()) return true;
 
   return records.read_count - record->second.read_index < (GetHeadendSilence(name, now) < kReportTimeout

@@ -65,7 +65,7 @@ struct ClusterState {
   [[nodiscard]] bool RefusesViewers(const proto::NodeReport& report) const {
     return HasOtherKeys(report) || HasLaterClock(report) || report.has_expired_certificate();
   }
-  // Fails with kUnavailable if more of the nodes that answer reject this head-end's credentials than accept them.
+  // Fails with kUnavailable if more slot holders reject this head-end's credentials than accept them.
   [[nodiscard]] Result<> CheckCredentialsAreAccepted(TimePoint now) const;
   // Returns how far the median clock of the other nodes in `reports` is ahead of this head-end's. A maintenance period
   // of `slot` is recorded by that clock, which every owner can read.
@@ -80,7 +80,10 @@ struct ClusterState {
   // A head-end is dead when two reads of etcd show no new heartbeat and it has answered no poll for 2 s, or when its
   // heartbeat alone is absent for about 8 s. Heartbeats age only with rounds in which this head-end has read and
   // written etcd, so an outage of etcd, or a pause of this process, changes nothing.
+  [[nodiscard]] bool HasRecentHeartbeat(const std::string& name, TimePoint now) const;
+  // A head-end that most nodes reject counts as dead too, unless they reject every other one as well.
   [[nodiscard]] bool IsHeadendLive(const std::string& name, TimePoint now) const;
+  [[nodiscard]] bool HasOtherAcceptedHeadend(const std::string& name, TimePoint now) const;
   // Like IsHeadendLive, but while etcd is unavailable it goes by the head-end's responses.
   [[nodiscard]] bool IsHeadendUp(const std::string& name, TimePoint now) const;
   // Returns the time since the last response of the head-end `name`, or since `start_time`.
