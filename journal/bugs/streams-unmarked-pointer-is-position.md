@@ -9,10 +9,12 @@
 **Fix.** The catalog's group directory records that a group was abandoned. It has handed nothing over, so every record
 that names it is a pointer, and the stream gets 404 like the group's others.
 
-**Left.** Nothing stored tells which groups 0.2.0 itself abandoned, or which group took the records of one that was
-removed. An unmarked pointer to a removed group therefore still counts as a position if that group's successor is
-abandoned later.
+The removed groups whose positions it had taken are marked too.
+
+**Left.** Nothing stored tells which groups 0.2.0 itself abandoned. A pointer to one of those is byte for byte a record
+that a removed group has handed over, which must resume, so no test can require an error for it.
 
 **Cost.** A field in the catalog stamp.
 
-**Test.** `StreamServiceTest.AnUnmarkedPointerToAnAbandonedGroupIsNoPosition`.
+**Test.** `StreamServiceTest.AnUnmarkedPointerToAnAbandonedGroupIsNoPosition` and
+`GroupDirectoryTest.AnAbandonmentCoversTheRemovedGroupsWhosePositionsItHad`.

@@ -24,9 +24,21 @@ bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& 
          std::ranges::equal(first.groups(), second.groups(), {}, serialize, serialize);
 }
 
+// Marks the removed groups whose positions `index` has taken: it is their nearest lower group, or else the lowest.
+void AbandonPredecessors(proto::CatalogStamp& stamp, GroupIndex index) {
+  const auto lowest = std::ranges::find_if_not(stamp.groups(), &proto::GroupEntry::is_removed);
+  if (lowest == stamp.groups().end()) return;
+  GroupIndex successor = lowest->group();
+  for (proto::GroupEntry& entry : *stamp.mutable_groups()) {
+    if (!entry.is_removed()) successor = entry.group();
+    if (entry.is_removed() && successor == index) entry.set_is_abandoned(true);
+  }
+}
+
 }  // namespace
 
 void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command, bool is_abandoned) {
+  if (is_abandoned) AbandonPredecessors(*state.mutable_stamp(), index);
   proto::GroupEntry entry;
   entry.set_group(index);
   entry.set_group_id(group_id);
