@@ -7,6 +7,8 @@ namespace {
 
 // Reports correct deadlines by less than this, which is not worth a message to the hops of a chain.
 constexpr Duration kMinDeadlineChange = 100ms;
+// This long before its deadline, a chain no longer waits for idle capacity.
+constexpr Duration kLastChainTime = 1s;
 // A sufficient downlink carries this multiple of the mean bitrate, and each unit in real time.
 constexpr double kMinDownlinkRatio = 1.25;
 
@@ -37,10 +39,12 @@ void UnitDelivery::Update(Priority priority, size_t released_length) {
     priority.deadline += stream_.flow.late_duration() - initial_late_duration_;
     deadline_change = std::chrono::abs(push_.priority.deadline - priority.deadline);
   }
-  const WorkClass chain_class =
+  WorkClass chain_class =
       push_.plan.is_reconstructed
           ? stream_.context.load_monitor.GetChainClass(stream_.schedule.planner().GetStoringSlot(push_.unit))
           : WorkClass::kScheduled;
+  // By then, the first sender's connection has been silent for seconds, and may stay so for as long again.
+  if (chain_class == WorkClass::kExcess && priority.deadline - now < kLastChainTime) chain_class = WorkClass::kScheduled;
   if (std::exchange(chain_class_, chain_class) != chain_class || priority.work_class != push_.priority.work_class ||
       deadline_change > kMinDeadlineChange) {
     SetPriority(priority);
