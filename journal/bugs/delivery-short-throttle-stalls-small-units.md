@@ -11,7 +11,7 @@
 4. The estimate is charged for control packets but was measured without them, so with small units each decrease went a fifth too far.
 
 **Fix.** After three decreases, lateness alone returns the estimate to the last one, for up to 2 s without late peers, and it grows by at most 3% of the link in a step. Control
-packets count as delivered. The capacity share is at most the estimate. While most slots are slow, a chain for one that reaches viewers gets only idle capacity.
+packets count as delivered. The capacity share is at most the estimate. While most slots are slow, a chain for one that reaches viewers gets only idle capacity, until 1 s before its deadline.
 
 | Real runs with TLS on two cores, each row added to the one above | Stalled viewers |
 |---|---|
@@ -20,11 +20,17 @@ packets count as delivered. The capacity share is at most the estimate. While mo
 | The capacity share and the chains | 27 |
 | Control packets | 197 |
 | A return to the last decrease instead; steps of 3% of the link | 1, 32 |
+| A chain gets its deadline in the last second | 34, 1, 61 |
 
-A further run of the last row admitted only half of the viewers, because the hypervisor withheld up to 12 cores, and stalled no one.
+Before the last row, single viewers stalled early and for 7 s behind a silent connection. With it, all stalls began 0.6 to 2.3 s after the throttle's end, while the estimates
+recovered, and the most are a quarter of the 30% that do not fit. So 0.1.0 is still better here. A further run of the fifth row admitted only half of the viewers, because the hypervisor withheld up to 12 cores, and stalled no one.
 
 **Failed attempts.** The second row's return had no timeout. In the simulated `dead_and_deeply_throttled_node.json`, stalls then began until 11 s after the throttle. Its smaller steps also delayed every recovery.
 
-**Cost.** An idle node needs about 5 s instead of 3 s to trust its link again, and its group admits no one meanwhile if a second node does the same.
+**A regression,** found from a lead of the work on slow nodes: the estimate was updated only while the node sent something. Once it bounded the capacity share, a group that all viewers had left
+during a shortfall admitted nobody again. The load measurement now updates it too.
 
-**Tests.** `LinkRateEstimatorTest.StaysNearALimitThatOnlyTheViewersShowAgain`, and `LoadMonitorTest.AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne`.
+**Cost.** An idle node needs up to 10 s to trust its link again, and its group admits no one meanwhile if a second node does the same.
+
+**Tests.** `scenarios/short_link_shortfall.json` is the same run with bounds: half of the viewers that do not fit may stall. `ShortfallTest.AGroupThatAllViewersHaveLeftAdmitsAgain`,
+`LinkRateEstimatorTest.StaysNearALimitThatOnlyTheViewersShowAgain`, and `LoadMonitorTest.AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne`.

@@ -44,7 +44,8 @@ void UnitDelivery::Update(Priority priority, size_t released_length) {
           ? stream_.context.load_monitor.GetChainClass(stream_.schedule.planner().GetStoringSlot(push_.unit))
           : WorkClass::kScheduled;
   // By then, the first sender's connection has been silent for seconds, and may stay so for as long again.
-  if (chain_class == WorkClass::kExcess && priority.deadline - now < kLastChainTime) chain_class = WorkClass::kScheduled;
+  if (chain_class == WorkClass::kExcess && priority.deadline - now < kLastChainTime)
+    chain_class = WorkClass::kScheduled;
   if (std::exchange(chain_class_, chain_class) != chain_class || priority.work_class != push_.priority.work_class ||
       deadline_change > kMinDeadlineChange) {
     SetPriority(priority);

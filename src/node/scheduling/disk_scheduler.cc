@@ -54,6 +54,7 @@ void DiskScheduler::Cancel(OperationId id) {
 }
 
 void DiskScheduler::MeasureServiceRate() {
+  egress_.UpdateEstimate();
   const bool was_busy = !std::exchange(was_queue_empty_, false) && !operations_.empty();
   // The link also carries data from caches, and a hop may read several pieces for one transfer.
   const double sent_bytes = egress_.GetSentByteCount() - std::exchange(sent_byte_count_, egress_.GetSentByteCount());

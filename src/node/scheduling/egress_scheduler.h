@@ -105,6 +105,9 @@ class EgressScheduler {
   // Charges the link for `length` bytes that are not paced. With small units, these add up to a tenth of its rate.
   void RecordControlPacket(TimePoint now, size_t length = kControlPacketLength);
 
+  // Call several times a second, so that the link's estimate also recovers while nothing is sent.
+  void UpdateEstimate() { PollFlows(); }
+
   // Returns `preferred_length`, or less on a link so slow that such a slice would delay urgent traffic.
   [[nodiscard]] size_t LimitSliceLength(size_t preferred_length) const;
   // Returns the length of a probe of a peer: half a slice, without the lower limit that would fill a slow link.
