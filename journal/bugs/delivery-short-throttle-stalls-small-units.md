@@ -30,7 +30,12 @@ recovered, and the most are a quarter of the 30% that do not fit. So 0.1.0 is st
 **A regression,** found from a lead of the work on slow nodes: the estimate was updated only while the node sent something. Once it bounded the capacity share, a group that all viewers had left
 during a shortfall admitted nobody again. The load measurement now updates it too.
 
-**Cost.** An idle node needs up to 10 s to trust its link again, and its group admits no one meanwhile if a second node does the same.
+**Another,** found by the simulated `congested_viewers.json`, which kept 0.35 s of slack against 0.6: congested paths also cause three decreases at times, and healthy links then stayed at two thirds. Such
+links deliver bursts near their full rate, so a limit now counts as confirmed, for the return and for the capacity share, only without an interval above 75%. Five seeds then kept 0.84 to 1.47 s.
+
+**A third,** found by 7 of 300 simulator seeds: a low estimate on a nearly idle node made its group refuse viewers. The estimate now bounds the capacity share only while work is waiting.
+
+**Cost.** An idle node needs up to 10 s to trust its link again.
 
 **Tests.** `scenarios/short_link_shortfall.json` is the same run with bounds: half of the viewers that do not fit may stall. `ShortfallTest.AGroupThatAllViewersHaveLeftAdmitsAgain`,
 `LinkRateEstimatorTest.StaysNearALimitThatOnlyTheViewersShowAgain`, and `LoadMonitorTest.AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne`.

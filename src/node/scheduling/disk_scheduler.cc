@@ -55,14 +55,14 @@ void DiskScheduler::Cancel(OperationId id) {
 
 void DiskScheduler::MeasureServiceRate() {
   egress_.UpdateEstimate();
-  const bool was_busy = !std::exchange(was_queue_empty_, false) && !operations_.empty();
+  was_busy_ = !std::exchange(was_queue_empty_, false) && !operations_.empty();
   // The link also carries data from caches, and a hop may read several pieces for one transfer.
   const double sent_bytes = egress_.GetSentByteCount() - std::exchange(sent_byte_count_, egress_.GetSentByteCount());
   const double payload_bytes = std::max(sent_bytes, std::exchange(started_byte_count_, 0));
   const double overhead_bytes =
       egress_.overhead_byte_count() - std::exchange(overhead_byte_count_, egress_.overhead_byte_count());
-  payload_meter_.EndInterval(payload_bytes, was_busy, loop_.Now());
-  capacity_meter_.EndInterval(payload_bytes + overhead_bytes, was_busy, loop_.Now());
+  payload_meter_.EndInterval(payload_bytes, was_busy_, loop_.Now());
+  capacity_meter_.EndInterval(payload_bytes + overhead_bytes, was_busy_, loop_.Now());
   queue_.set_bytes_per_second(payload_meter_.rate_share() * max_bytes_per_second_);
 }
 

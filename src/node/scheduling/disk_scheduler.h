@@ -44,9 +44,11 @@ class DiskScheduler {
   // Returns the configured rate of the link or the disk, whichever is less.
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
   // Returns the share of that rate which the node achieves, including what it retransmits to congested viewers.
-  // The link's estimate bounds it, because reads and writes to sockets can run ahead of a slow link for seconds.
+  // While work is waiting, the link's estimate bounds it, because reads and writes to sockets can run ahead of a slow
+  // link for seconds.
   [[nodiscard]] double GetCapacityShare() const {
-    return std::min(capacity_meter_.rate_share(), egress_.GetEstimatedRate() / max_bytes_per_second_);
+    if (!was_busy_) return capacity_meter_.rate_share();
+    return std::min(capacity_meter_.rate_share(), egress_.GetConfirmedRate() / max_bytes_per_second_);
   }
 
  private:
@@ -67,6 +69,7 @@ class DiskScheduler {
   int active_read_count_ = 0;
   ServiceRateMeter payload_meter_;
   ServiceRateMeter capacity_meter_;
+  bool was_busy_ = false;           // Throughout the last measured interval.
   bool was_queue_empty_ = true;     // Since the last measurement.
   double started_byte_count_ = 0;   // Since the last measurement.
   double sent_byte_count_ = 0;      // At the last measurement.

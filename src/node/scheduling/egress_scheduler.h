@@ -123,7 +123,10 @@ class EgressScheduler {
   void SetProbeHandler(Callback<> handler) { probe_peers_ = std::move(handler); }
 
   [[nodiscard]] double max_bytes_per_second() const { return max_bytes_per_second_; }
-  [[nodiscard]] double GetEstimatedRate() const { return estimator_.bytes_per_second(); }
+  // Returns the link's estimate if it is known to be slow, and otherwise its configured rate.
+  [[nodiscard]] double GetConfirmedRate() const {
+    return estimator_.IsLimitConfirmed() ? estimator_.bytes_per_second() : max_bytes_per_second_;
+  }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
   // Of the units and partial XORs within streams' reservations.
   [[nodiscard]] double reserved_byte_count() const { return reserved_byte_count_; }

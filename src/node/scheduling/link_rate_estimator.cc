@@ -15,8 +15,11 @@ constexpr double kInitialGrowth = 0.01;
 constexpr double kGrowthFactor = 1.6;
 // Of the configured rate. It bounds the overshoot, which takes about three intervals to show.
 constexpr double kMaxStepShare = 0.03;
-// Three decreases without a recovery in between confirm that the link is slow.
+// Three decreases without a recovery in between confirm that the link is slow, unless it has meanwhile delivered
+// kMaxConfirmedPeakShare of its rate in some interval. The bursts of congested paths do that, and make peers late too.
 constexpr double kMaxConfirmedDecrease = 0.7;
+constexpr double kMaxConfirmedPeakShare = 0.75;
+constexpr double kPeakDecay = 0.98;
 // Lateness that lasts this long without late peers is that of congested viewers.
 constexpr Duration kEvidenceDuration = 2s;
 // On a slow link, this much lateness shows that the estimate has passed its rate again.
@@ -42,6 +45,7 @@ bool LinkRateEstimator::Update(TimePoint now) {
   if (now - start_time_ < kInterval) return false;
   const double sample = std::exchange(delivered_bytes_, 0) / ToSeconds(now - std::exchange(start_time_, now));
   delivered_bytes_per_second_ = std::midpoint(delivered_bytes_per_second_, sample);
+  peak_bytes_per_second_ = decrease_ < 1 ? std::max(sample, kPeakDecay * peak_bytes_per_second_) : 0;
   const PollCounts viewers = std::exchange(viewer_polls_, {});
   const PollCounts peers = std::exchange(peer_polls_, {});
   const bool are_viewers_late = viewers.late > kMinLateShare * viewers.total;
@@ -49,7 +53,7 @@ bool LinkRateEstimator::Update(TimePoint now) {
   const int late_count = viewers.late + peers.late;
   const bool has_overshot =
       late_count >= kMinOvershootPollCount && late_count > kMinOvershootShare * (viewers.total + peers.total);
-  const bool is_limit_confirmed = decrease_ < kMaxConfirmedDecrease;
+  const bool is_limit_confirmed = IsLimitConfirmed();
   const bool is_above_limit = delivered_bytes_per_second_ > kRecoveryRatio * limited_bytes_per_second_;
   if (was_probing && are_viewers_late && peers.late > kMinLateShare * peers.total) {
     decrease_ = std::min(kDecreaseFactor, decrease_ * decrease_);
@@ -70,6 +74,10 @@ bool LinkRateEstimator::Update(TimePoint now) {
   }
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinRateShare * max_bytes_per_second_, max_bytes_per_second_);
   return is_probing_;
+}
+
+bool LinkRateEstimator::IsLimitConfirmed() const {
+  return decrease_ < kMaxConfirmedDecrease && peak_bytes_per_second_ < kMaxConfirmedPeakShare * max_bytes_per_second_;
 }
 
 void LinkRateEstimator::Decrease(double min_bytes_per_second) {

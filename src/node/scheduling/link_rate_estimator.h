@@ -24,6 +24,8 @@ class LinkRateEstimator {
   bool Update(TimePoint now);
 
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
+  // Returns whether the link is known to be slow. Otherwise a low estimate may be due to congested viewers.
+  [[nodiscard]] bool IsLimitConfirmed() const;
   [[nodiscard]] bool are_viewers_late() const { return is_probing_; }
 
  private:
@@ -40,6 +42,7 @@ class LinkRateEstimator {
   double limited_bytes_per_second_ = 0;  // The delivered rate at the last decrease.
   double decrease_ = 1;  // The least factor of a decrease. Each one squares it, until the estimate has recovered.
   double growth_ = 0;
+  double peak_bytes_per_second_ = 0;       // A decaying maximum of the intervals since the first decrease.
   double decreased_bytes_per_second_ = 0;  // The estimate after the last decrease.
   TimePoint evidence_time_;                // When peers were last late too, or nothing was.
   bool is_probing_ = false;

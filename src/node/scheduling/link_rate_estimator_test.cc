@@ -58,6 +58,14 @@ TEST_F(LinkRateEstimatorTest, RecoversFromALimitAlthoughViewersStayCongested) {
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
 }
 
+TEST_F(LinkRateEstimatorTest, ABurstAtNearlyTheFullRateShowsThatTheLinkIsNotSlow) {
+  DeliverFor(900ms, 0.5, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  EXPECT_TRUE(estimator_.IsLimitConfirmed());
+  DeliverFor(150ms, 0.9, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  DeliverFor(600ms, 0.5, /*are_viewers_late=*/true, /*are_peers_late=*/true);
+  EXPECT_FALSE(estimator_.IsLimitConfirmed());
+}
+
 TEST_F(LinkRateEstimatorTest, LateViewersOnlyCauseProbes) {
   EXPECT_GT(DeliverFor(5s, 0.1, /*are_viewers_late=*/true, /*are_peers_late=*/false), 0);
   EXPECT_EQ(estimator_.bytes_per_second(), kLinkRate);
