@@ -31,7 +31,7 @@ class TsSegmentChecker {
       if (programs.streams().size() <= kMaxStreamCount && programs.range_count() <= kMaxPidRangeCount)
         programs.AddPacket(*packet, reader.offset());
     }
-    if (programs.HasSampleEncryption()) return MakeEncryptionError();
+    if (programs.has_sample_encryption()) return MakeEncryptionError();
     if ((file_.size() - framing.first_offset) % framing.stride != 0) {
       return MakeSegmentError(pieces_.back(), "its last MPEG-TS packet is incomplete");
     }

@@ -140,7 +140,7 @@ Result<> ScanPrograms(TsPacketReader reader, ProgramScanner& programs) {
                        kMaxStreamCount, kMaxPidRangeCount);
     }
   }
-  if (programs.HasSampleEncryption()) return MakeEncryptionError();
+  if (programs.has_sample_encryption()) return MakeEncryptionError();
   if (programs.streams().empty())
     return MakeError(ErrorCode::kInvalidArgument, "the MPEG-TS file has no program map table");
   return {};

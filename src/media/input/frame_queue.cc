@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kFrameOverhead = 512;
 // Matroska and FLV round timestamps to 1 ms. Audio that is this close to the end of the previous frame has no gap.
 constexpr Duration kAudioRoundingError = 2ms;
+constexpr size_t kMaxHiddenFrameCount = 600;
 // Chromium drops a frame that follows another by less than 1 ms.
 constexpr Duration kMinFrameDistance = 1100us;
 // DivX and Xvid pack a B-frame with the frame before it, and fill its own packet with an uncoded frame.
@@ -20,6 +21,17 @@ void ReplacePacketData(AVPacket& packet, std::string_view data) {
   av_packet_unref(&packet);
   CheckAllocation(av_new_packet(&packet, static_cast<int>(data.size())));
   std::copy_n(AsBytes(data).data(), data.size(), packet.data);
+}
+
+// `packet` is H.264 in the form of MP4. With start codes, the result may be a false negative.
+bool HasIdrSlice(const AVCodecParameters& codec, const AVPacket& packet) {
+  constexpr int kIdrSliceType = 5;
+  const size_t length_size = GetNalLengthSize(ByteSpan(codec.extradata, codec.extradata_size), /*is_hevc=*/false);
+  for (ByteReader reader(ByteSpan(packet.data, packet.size)); !reader.remainder().empty() && !reader.has_failed();) {
+    const ByteSpan unit = reader.ReadBytes(reader.ReadInteger(length_size));
+    if (!unit.empty() && (unit[0] & 0x1f) == kIdrSliceType) return true;
+  }
+  return false;
 }
 
 uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
@@ -33,15 +45,18 @@ Result<> FrameQueue::AddPacket(Packet packet) {
   const bool is_video = stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
   // The title's edit list hides the pre-roll before time 0.
   const bool is_discarded = (packet->flags & AV_PKT_FLAG_DISCARD) != 0;
-  // No later frame needs those before a keyframe.
   if (!is_video || (packet->flags & AV_PKT_FLAG_KEY) != 0) {
-    hidden_packets_.clear();
+    // No later frame needs those before a keyframe. But at an open GOP, an H.264 decoder keeps its references and
+    // picture order, so it gets the same frames as from the source.
+    const bool keeps_state = codec_id_ == AV_CODEC_ID_H264 && first_shown_gop_index_ && !hidden_packets_.empty() &&
+                             !HasIdrSlice(*stream_.codecpar, *packet);
+    if (!keeps_state || hidden_packets_.size() > kMaxHiddenFrameCount) hidden_packets_.clear();
     PlaceHiddenFrames();
     gop_start_pts_.reset();
     ++gop_index_;
   }
   if (is_discarded && (packet->pts > 0 || first_shown_gop_index_)) {
-    hidden_packets_.push_back(std::move(packet));
+    hidden_packets_.emplace_back(std::move(packet), gop_index_);
     return {};
   }
   if (!is_discarded && !first_shown_gop_index_) first_shown_gop_index_ = gop_index_;
@@ -56,18 +71,18 @@ Result<> FrameQueue::AddPacket(Packet packet) {
 }
 
 void FrameQueue::AppendHiddenFrames(const AVPacket& next_packet) {
-  for (int64_t count = std::ssize(hidden_packets_); Packet & packet : hidden_packets_) {
+  for (int64_t count = std::ssize(hidden_packets_); auto& [packet, gop_index] : hidden_packets_) {
     const int64_t pts = packet->pts;
-    const bool is_pre_roll = pts <= 0 && gop_index_ == first_shown_gop_index_;
+    const bool is_pre_roll = pts <= 0 && gop_index == first_shown_gop_index_;
     const bool needs_new_time =
         !is_pre_roll && pts != AV_NOPTS_VALUE && packet->dts != AV_NOPTS_VALUE && next_packet.dts != AV_NOPTS_VALUE;
-    if (needs_new_time && pts < next_packet.pts) {
+    if (needs_new_time && (pts < next_packet.pts || gop_index != gop_index_)) {
       packet->pts = av_sat_sub64(next_packet.pts, count);
       packet->dts = av_sat_sub64(next_packet.dts, count);
     }
     --count;
     AppendFrame(std::move(packet));
-    if (needs_new_time) unplaced_frames_.push_back({&frames_.back(), gop_index_, pts});
+    if (needs_new_time) unplaced_frames_.push_back({&frames_.back(), gop_index, pts});
   }
   hidden_packets_.clear();
 }

@@ -69,8 +69,8 @@ class FrameQueue {
   std::optional<uint16_t> adts_format_;
   uint32_t timescale_;
   std::deque<Frame> frames_;
-  std::vector<Packet> hidden_packets_;
-  std::string parameter_sets_;  // Once they have changed, they precede each keyframe.
+  std::vector<std::pair<Packet, size_t>> hidden_packets_;  // With their GOP indexes.
+  std::string parameter_sets_;                             // Once they have changed, they precede each keyframe.
   size_t memory_size_ = 0;
   bool is_finished_ = false;
   int64_t min_decode_time_ = 0;

@@ -25,9 +25,16 @@ bool IsValidSection(ByteSpan section) {
          boost::crc<32, 0x04c11db7, UINT32_MAX, 0, false, false>(section.data(), section.size()) == 0;
 }
 
+// The stream types are private, and other systems use them for data.
+bool IsSampleEncrypted(std::string_view format, const PesHeader& header) {
+  return (format == "\xdb" && header.is_video()) || (format == "\xcf" && header.is_audio()) ||
+         format.ends_with("ac3d") || format.ends_with("ec3d");
+}
+
 std::vector<PmtEntry> ParsePmtEntries(ByteSpan bytes) {
   constexpr uint64_t kRegistrationTag = 5;
   constexpr uint64_t kLanguageTag = 10;
+  constexpr uint64_t kPrivateDataTag = 15;
   constexpr uint64_t kExtensionTag = 0x7f;
   constexpr char kOpusLayoutExtension = '\x80';
   // Teletext, subtitles, AC-3, E-AC-3, DTS and AAC in DVB.
@@ -40,6 +47,7 @@ std::vector<PmtEntry> ParsePmtEntries(ByteSpan bytes) {
     for (ByteReader descriptors(reader.ReadBytes(reader.ReadInteger(2) & 0xfff)); !descriptors.remainder().empty();) {
       const uint64_t tag = descriptors.ReadInteger(1);
       const std::string_view body = AsText(descriptors.ReadBytes(descriptors.ReadInteger(1)));
+      if (tag == kPrivateDataTag && (body == "ac3d" || body == "ec3d")) entry.format += body;
       if (tag == kLanguageTag) entry.language = body;
       if (is_private && tag == kRegistrationTag) entry.format += body.substr(0, 4);
       if (is_private && tag == kExtensionTag && body.starts_with(kOpusLayoutExtension)) entry.format += body;
@@ -54,24 +62,18 @@ std::vector<PmtEntry> ParsePmtEntries(ByteSpan bytes) {
 
 void ProgramScanner::AddPacket(const TsPacket& packet, uint64_t offset) {
   offset_ = offset;
-  if (packet.starts_payload && ParsePesHeader(packet.payload)) {
+  if (const std::optional<PesHeader> header = ParsePesHeader(packet.starts_payload ? packet.payload : ByteSpan())) {
     if (const auto index = stream_indexes_.find(packet.pid); index == stream_indexes_.end()) {
       unlisted_offsets_.try_emplace(packet.pid, offset);
-    } else if (auto& data_offset = streams_[index->second].ranges.back().data_offset; !data_offset) {
-      data_offset = pat_offset_;
+    } else {
+      ElementaryStream& stream = streams_[index->second];
+      if (!stream.ranges.back().data_offset) stream.ranges.back().data_offset = pat_offset_;
+      has_sample_encryption_ |= IsSampleEncrypted(stream.format, *header);
     }
   } else if (IsTablePid(packet.pid)) {
     if (packet.pid == 0 && packet.starts_payload) pat_offset_ = offset;
     AddSectionBytes(packet);
   }
-}
-
-bool ProgramScanner::HasSampleEncryption() const {
-  constexpr std::string_view kEncryptedTypes = "\xdb\xcf\xc1\xc2";  // H.264, AAC, AC-3 and E-AC-3.
-  const auto has_data = [](const ElementaryStream::Range& range) { return range.data_offset.has_value(); };
-  return std::ranges::any_of(streams_, [&](const ElementaryStream& stream) {
-    return kEncryptedTypes.contains(stream.format.front()) && std::ranges::any_of(stream.ranges, has_data);
-  });
 }
 
 void ProgramScanner::AddSectionBytes(const TsPacket& packet) {

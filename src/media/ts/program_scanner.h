@@ -35,8 +35,8 @@ class ProgramScanner {
 
   [[nodiscard]] const std::vector<ElementaryStream>& streams() const { return streams_; }
   [[nodiscard]] size_t range_count() const { return range_count_; }
-  // Returns whether any stream with PES packets has a stream type of HLS's SAMPLE-AES.
-  [[nodiscard]] bool HasSampleEncryption() const;
+  // Whether any stream is audio or video with HLS's SAMPLE-AES.
+  [[nodiscard]] bool has_sample_encryption() const { return has_sample_encryption_; }
   // Of the first PMT of each program.
   [[nodiscard]] uint32_t GetFirstPmtPid(size_t program_index) const { return programs_[program_index].first_pmt_pid; }
   [[nodiscard]] bool IsTablePid(uint32_t pid) const { return sections_.contains(pid); }
@@ -65,6 +65,7 @@ class ProgramScanner {
   size_t range_count_ = 0;
   uint64_t offset_ = 0;
   uint64_t pat_offset_ = 0;
+  bool has_sample_encryption_ = false;
 };
 
 }  // namespace stripecast
