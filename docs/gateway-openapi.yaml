@@ -85,7 +85,7 @@ paths:
         "200": {description: The file. A segment beyond the reserved rate waits for spare capacity.}
         default: *error
   /playbacks/{token}/subtitles/{track}/{file}:
-    parameters: [*token, *track, {name: file, in: path, required: true, schema: {type: string, pattern: '^(playlist\.m3u8|cues\.vtt|\d+\.vtt)$'}}]
+    parameters: [*token, *track, {name: file, in: path, required: true, schema: {enum: [playlist.m3u8, cues.vtt]}}]
     get:
       summary: Read a subtitle track's playlist or cues
       responses:

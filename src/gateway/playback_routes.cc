@@ -1,3 +1,4 @@
+#include "gateway/playlists/hls_playlist.h"
 #include "gateway/routes.h"
 #include "protocol/json_fields.h"
 #include "protocol/signed_url.h"
@@ -50,14 +51,9 @@ void SendSubtitleFile(const PlayerCall& call, Playback& playback) {
     const uint32_t track = ParseIndex(call.GetParameter("track"));
     if (track >= files->subtitle_count()) return SendNotFound(call);
     const std::string& file_name = call.GetParameter("file");
-    constexpr const char* kMediaType = "text/vtt; charset=utf-8";
-    if (file_name == "cues.vtt") return call.Reply(kMediaType, {files->GetSubtitleCues(track)});
-    if (file_name == "playlist.m3u8")
-      return call.Reply(GetManifestType(file_name), {files->GetSubtitlePlaylist(track)});
-    const SubtitleSegments& segments = files->GetSubtitleSegments(track);
-    const uint32_t segment = ParseIndex(file_name, ".vtt");
-    if (segment >= segments.segment_count()) return SendNotFound(call);
-    call.ReplyText(kMediaType, segments.WriteSegment(segment));
+    if (file_name == "cues.vtt") return call.Reply("text/vtt; charset=utf-8", {files->GetSubtitleCues(track)});
+    if (file_name != "playlist.m3u8") return SendNotFound(call);
+    call.ReplyText(GetManifestType(file_name), WriteSubtitlePlaylist(files->presentation()));
   }));
 }
 

@@ -36,13 +36,11 @@ class SavedTitle:
 
     def fetch_track(self, playlist_uri: str) -> bytes:
         url = urljoin(self.client.base_url, playlist_uri)
-        names = re.findall(r"init\.mp4|\d+\.m4s|\d+\.vtt", self.client.fetch_body(url).decode())
+        names = re.findall(r"init\.mp4|\d+\.m4s|cues\.vtt", self.client.fetch_body(url).decode())
         return b"".join(self.client.fetch_body(urljoin(url, name)) for name in names)
 
     def fetch_subtitles(self) -> list[str]:
-        """Returns the cues of each track's segments as one file."""
-        texts = [self.fetch_track(tag["URI"]).decode() for tag in self.list_media("SUBTITLES")]
-        return [text.replace("\nWEBVTT\n", "").removesuffix("\n") for text in texts]
+        return [self.fetch_track(tag["URI"]).decode() for tag in self.list_media("SUBTITLES")]
 
     def count_video_frames(self, rendition: int = 0) -> int:
         return count_frames(self.fetch_track(f"{rendition}/0/playlist.m3u8"))

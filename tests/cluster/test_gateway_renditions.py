@@ -138,11 +138,14 @@ def test_audio_that_only_a_middle_rendition_has_is_reserved(start_cluster: Start
     url = ingest_film(cluster, *films)
     rates_mbit = sorted(rendition["bitrate_mbit"] for rendition in cluster.run_json("titles")[0]["renditions"])
     assert rates_mbit[1] > 1.5 * rates_mbit[0]
-    client = HlsClient(cluster, url)
-    client.report_position(0, "paused")
-    assert client.renditions == [0, 1, 2]
-
     expected_mbit = pytest.approx(rates_mbit[2] + rates_mbit[1], rel=0.03)
     series = "gateway_reserved_bits_per_second"
-    wait_until(lambda: sum_metric(cluster, "gateways", series) / 1e6 == expected_mbit, "the gateway reserves both")
-    wait_until(lambda: cluster.get_status()["groups"][0]["admitted_mbit"] == expected_mbit, "the group reserves both")
+    for _ in range(2):  # The gateway knows the tracks only for the second playback.
+        client = HlsClient(cluster, url)
+        client.report_position(0, "paused")
+        assert client.renditions == [0, 1, 2]
+        wait_until(lambda: sum_metric(cluster, "gateways", series) / 1e6 == expected_mbit, "the gateway reserves both")
+        wait_until(lambda: cluster.get_status()["groups"][0]["admitted_mbit"] == expected_mbit, "the group has both")
+        client.report_position(0, "stopped")
+        wait_until(lambda: count_reservations(cluster) == [0], "the playback has ended")
+        wait_until(lambda: sum_metric(cluster, "gateways", series) == 0, "the gateway has released it")

@@ -177,8 +177,8 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
       start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
       return LookUpStream(start);  // The resume replaces the reservation.
     }
-    const Duration time_offset = (*files)->presentation().renditions[index]->time_offset;
-    start->done(StartedPlayback{start->claims, **files, std::max<Duration>(media_time - time_offset, 0s)});
+    const Duration start_time = (*files)->presentation().renditions[index]->FindStartTime(media_time);
+    start->done(StartedPlayback{start->claims, **files, start_time});
   });
 }
 

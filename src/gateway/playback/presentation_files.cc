@@ -83,15 +83,6 @@ Buffer PresentationFiles::GetSubtitleCues(uint32_t track) {
   return GetFile(fmt::format("subtitles/{}", track), [&] { return WriteWebVtt(*subtitles_[track]); });
 }
 
-Buffer PresentationFiles::GetSubtitlePlaylist(uint32_t track) {
-  return GetFile(fmt::format("subtitles/{}/playlist", track),
-                 [&] { return WriteSubtitlePlaylist(GetSubtitleSegments(track)); });
-}
-
-const SubtitleSegments& PresentationFiles::GetSubtitleSegments(uint32_t track) {
-  return subtitle_segments_.try_emplace(track, *subtitles_[track], presentation_.GetDuration()).first->second;
-}
-
 Buffer PresentationFiles::GetFile(const std::string& key, const std::function<std::string()>& write_file) {
   const auto [entry, is_new] = files_.try_emplace(key);
   if (is_new) entry->second = Buffer::CopyFrom(AsBytes(write_file()));

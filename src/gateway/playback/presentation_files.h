@@ -5,7 +5,6 @@
 #include <string>
 
 #include "gateway/playlists/rendition.h"
-#include "gateway/playlists/subtitle_segments.h"
 
 namespace stripecast {
 
@@ -32,8 +31,6 @@ class PresentationFiles {
   // These require an existing track.
   Buffer GetMediaPlaylist(TrackLocation location);
   Buffer GetSubtitleCues(uint32_t track);
-  Buffer GetSubtitlePlaylist(uint32_t track);
-  const SubtitleSegments& GetSubtitleSegments(uint32_t track);
 
  private:
   Buffer GetFile(const std::string& key, const std::function<std::string()>& write_file);
@@ -41,7 +38,6 @@ class PresentationFiles {
   Presentation presentation_;
   std::vector<const proto::SubtitleTrack*> subtitles_;
   std::map<std::tuple<RenditionIndex, TrackIndex, RenditionIndex>, bool> has_same_audio_;
-  std::map<uint32_t, SubtitleSegments> subtitle_segments_;
   std::map<std::string, Buffer> files_;
 };
 

@@ -77,8 +77,16 @@ std::vector<MediaGroup> GroupAudioByCodec(const Presentation& presentation, std:
            first.roles == second.roles;
   };
   const bool has_aac = tracks_by_codec.contains("aac");
-  const std::vector<TrackChoice> reference =
+  std::vector<TrackChoice> reference =
       ListAudioChoices(presentation, has_aac ? tracks_by_codec.at("aac") : tracks_by_codec.begin()->second);
+  // The title's default track may have any codec.
+  for (const TrackChoice& choice : ListAudioChoices(presentation, tracks)) {
+    const auto match = std::ranges::find_if(reference, [&](const TrackChoice& member) {
+      return member.is_autoselected && member.language == choice.language && member.roles == choice.roles;
+    });
+    if (!choice.is_default || match == reference.end()) continue;
+    for (TrackChoice& member : reference) member.is_default = &member == &*match;
+  }
   std::vector<MediaGroup> groups;
   for (const auto& [codec_name, locations] : tracks_by_codec) {
     const std::vector<TrackChoice> choices = ListAudioChoices(presentation, locations);
@@ -117,10 +125,9 @@ MediaGroup MakeSubtitleGroup(const Presentation& presentation, std::string_view 
                     FormatMediaTag(TrackKind::kSubtitles, "subtitles", choice), base_url, choice.location.track);
   }
   for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
-    const SubtitleSegments segments(*track, presentation.GetDuration());
-    group.peak_bitrate = std::max(group.peak_bitrate, segments.peak_bits_per_second());
-    group.mean_bitrate = std::max(group.mean_bitrate, segments.mean_bits_per_second());
+    group.peak_bitrate = std::max(group.peak_bitrate, EstimateWebVttBitrate(*track, presentation.GetDuration()));
   }
+  group.mean_bitrate = group.peak_bitrate;
   return group;
 }
 
@@ -217,14 +224,9 @@ std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition
   return FormatVodPlaylist(presentation.GetMaxSegmentDuration(), body);
 }
 
-std::string WriteSubtitlePlaylist(const SubtitleSegments& segments) {
-  std::string body;
-  Duration max_duration{};
-  for (size_t index = 0; index < segments.segment_count(); ++index) {
-    body += fmt::format("#EXTINF:{:.6f},\n{}.vtt\n", ToSeconds(segments.GetDuration(index)), index);
-    max_duration = std::max(max_duration, segments.GetDuration(index));
-  }
-  return FormatVodPlaylist(max_duration, body);
+std::string WriteSubtitlePlaylist(const Presentation& presentation) {
+  const Duration duration = presentation.GetDuration();
+  return FormatVodPlaylist(duration, fmt::format("#EXTINF:{:.6f},\ncues.vtt\n", ToSeconds(duration)));
 }
 
 }  // namespace stripecast

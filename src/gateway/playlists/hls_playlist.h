@@ -3,7 +3,6 @@
 #include <string>
 
 #include "gateway/playlists/rendition.h"
-#include "gateway/playlists/subtitle_segments.h"
 
 // HLS playlists (RFC 8216). Their URLs are relative and follow the routes in docs/players.md.
 namespace stripecast {
@@ -11,6 +10,6 @@ namespace stripecast {
 // `base_url` leads from the playlist's own URL to the playback's directory.
 std::string WriteMasterPlaylist(const Presentation& presentation, std::string_view base_url);
 std::string WriteMediaPlaylist(const Presentation& presentation, const Rendition& rendition, TrackIndex track);
-std::string WriteSubtitlePlaylist(const SubtitleSegments& segments);
+std::string WriteSubtitlePlaylist(const Presentation& presentation);
 
 }  // namespace stripecast

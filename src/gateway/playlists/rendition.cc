@@ -179,6 +179,17 @@ Duration Presentation::GetMaxSegmentDuration() const {
   return duration;
 }
 
+Duration Rendition::FindStartTime(Duration media_time) const {
+  const UnitIndex unit = timeline.FindUnit(media_time);
+  const std::vector<Segment>& segments = tracks[kVideoTrack].segments;
+  const auto segment = std::ranges::lower_bound(segments, unit, {}, &Segment::last_unit);
+  if (const UnitIndex keyframe_unit = timeline.FindPreRollStart(unit);
+      segment != segments.end() && keyframe_unit < unit && keyframe_unit < segment->first_unit) {
+    media_time = timeline.GetStartTime(keyframe_unit);
+  }
+  return std::max<Duration>(media_time - time_offset, 0s);
+}
+
 Duration Presentation::GetDuration() const {
   const Rendition& lowest = *renditions[FindLowestRendition()];
   return std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;

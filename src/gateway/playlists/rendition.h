@@ -38,6 +38,9 @@ struct Rendition {
   [[nodiscard]] Duration ConvertToMediaTime(Duration presentation_time) const {
     return presentation_time + time_offset;
   }
+  // Returns the presentation time at which a player must start so as to show `media_time`. In a segment without a
+  // keyframe at its start, browsers skip to the next one, so that is the start of the GOP.
+  [[nodiscard]] Duration FindStartTime(Duration media_time) const;
 
   Timeline timeline;
   std::unique_ptr<const RenditionMedia> media;

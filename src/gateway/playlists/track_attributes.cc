@@ -78,6 +78,12 @@ ProtectionSystem DescribeProtectionSystem(const Box& box) {
           absl::Base64Escape(std::string(AsText(box.bytes)))};
 }
 
+std::string FormatCueTime(int64_t time_us) {
+  const int64_t time_ms = time_us / 1000;
+  return fmt::format("{:02}:{:02}:{:02}.{:03}", time_ms / 3'600'000, time_ms / 60'000 % 60, time_ms / 1000 % 60,
+                     time_ms % 1000);
+}
+
 }  // namespace
 
 std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks) {
@@ -176,6 +182,23 @@ std::string FormatUuid(ByteSpan bytes) {
   std::string text;
   for (const size_t size : {4, 2, 2, 2, 6}) text += fmt::format("-{:0{}x}", reader.ReadInteger(size), 2 * size);
   return text.substr(1);
+}
+
+std::string WriteWebVtt(const proto::SubtitleTrack& track) {
+  std::string text = "WEBVTT\n";
+  for (const proto::SubtitleCue& cue : track.cues()) {
+    if (cue.end_us() / 1000 <= cue.start_us() / 1000) continue;  // WebVTT forbids it.
+    text += fmt::format("\n{} --> {}{}{}\n{}\n", FormatCueTime(cue.start_us()), FormatCueTime(cue.end_us()),
+                        cue.settings().empty() ? "" : " ", cue.settings(), cue.text());
+  }
+  return text;
+}
+
+uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration) {
+  constexpr size_t kMaxHeaderSize = 34;  // Of the file, and of a cue.
+  size_t size = kMaxHeaderSize;
+  for (const proto::SubtitleCue& cue : track.cues()) size += kMaxHeaderSize + cue.settings().size() + cue.text().size();
+  return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) / ToSeconds(std::max(duration, 1us))));
 }
 
 }  // namespace stripecast

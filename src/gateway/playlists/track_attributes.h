@@ -49,4 +49,9 @@ std::vector<ProtectionSystem> ListProtectionSystems(const RenditionMedia& media)
 ProtectionSystem MakeCommonProtectionSystem(ByteSpan key_id);
 std::string FormatUuid(ByteSpan bytes);
 
+// Returns a WebVTT file with all cues of `track`.
+std::string WriteWebVtt(const proto::SubtitleTrack& track);
+// Returns an upper bound for the bits per second of that file in a presentation of `duration`.
+uint64_t EstimateWebVttBitrate(const proto::SubtitleTrack& track, Duration duration);
+
 }  // namespace stripecast
