@@ -11,14 +11,14 @@ checked only by reading. Every request with a command number is also dropped onc
 | `PUT`, `DELETE .../drain` | The group's `drain_command` | `ALateRequestDoesNotUndoALaterCommand` |
 | `DELETE /v1/groups/{group}` | Refused below `drain_command`; final, and indexes are not reused | `ARemovalDoesNotFollowALaterDrain` |
 | `POST .../abandon` | Probes the group when it runs, and commits within 6 s of that; final | `AbandonmentGuardTest` |
-| `PUT`, `DELETE .../maintenance` | The slot's `command`. A repetition of the same `PUT` starts the period anew | `leads/paused_headend_ends_later_maintenance.py` |
-| `POST .../replace` | The same; it names the holder, which a first success has removed | `ALateRequestDoesNotUndoALaterCommand` |
+| `PUT`, `DELETE .../maintenance` | The slot's `command`. A repetition succeeds and changes nothing | `leads/paused_headend_ends_later_maintenance.py` |
+| `POST .../replace` | The same | `ARepeatedReplacementSucceeds` |
 | `DELETE /v1/nodes/{name}` | The name's `retirement_command` spares a node that has joined since | `ARetirementSparesTheNodeThatHasRejoinedWithAnEmptyDisk` |
 | `DELETE /v1/headends/{name}`, `/v1/gateways/{name}` | Refused while the server runs, and its next heartbeat lists it again | |
 | `PUT /v1/gateways/{name}` | None. A late one shows old figures until the next, or lists a retired gateway again | |
 | `POST /v1/catalog/rebalance` | Starts nothing at or below `rebalance_command` | `ARebalanceDoesNotStartAgain` |
 | `POST /v1/catalog/restore` | Stores nothing | |
-| `PUT`, `DELETE .../preparation` | The title's `preparation_command`, which a loss of etcd resets | `ALateRequestDoesNotUndoALaterCommand` |
+| `PUT`, `DELETE .../preparation` | The title's `preparation_command`, which its markers keep | `AReleaseDoesNotUndoALaterPreparation` |
 | `DELETE /v1/titles/{name}` | `version`; without it, dropped once its connection has closed | `AbortedRequestTest` |
 | `POST .../ingests` | Publishes nothing, and a surplus ingest expires. A retry after a lost publish names the last version that it saw | `catalog/lost_publish_response_undoes_later_changes.py` |
 | `POST .../publish` | The ingest id: a repetition returns the first result, and an aborted or expired ingest is refused | The same |

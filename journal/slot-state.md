@@ -52,4 +52,5 @@ configuration therefore records where the device number changes along the path. 
 
 With the three old rules restored together, the directed simulations failed as follows: the stale-position test, 12 of the 16 copied-disk
 cases, and 1 of the 8 seeds of the deletion test. The random whole-system simulation also starts copies and makes disks read-only, but
-none of its 300 seeds failed with the old rules, because it has no invariant on a slot's holder and parity hides one confused slot.
+none of its 300 seeds failed with the old rules, because it had no invariant on a slot's holder and parity hides one confused slot.
+[It has one now](bugs/simulator-no-holder-invariant.md).

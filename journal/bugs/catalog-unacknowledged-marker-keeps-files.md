@@ -12,7 +12,8 @@ markers once and erases the replicas of earlier epochs that the catalog lacks.
 
 **Cost.** One more listing of such a group's markers.
 
-**What remains.** K43's other part, a storage overhead of 1.41 against a budget of 1.4 on a starved host, was not
-examined. The manual lets urgent copies exceed the budget.
+**The other part,** a storage overhead of 1.41 against a budget of 1.4 on a starved host, fits a documented rule: a group whose capacity
+falls below its demand gets a copy beyond the budget. `DemandPolicyTest.ExceedsTheBudgetForAGroupWhoseCapacityHasFallenButNotForMereImbalance`
+forces that. The run kept no logs, so it is not proved to be the cause.
 
 **Test.** `CatalogRestoreTest.ErasesAReplicaWhoseOnlyMarkerWasOnAnUnreadNode` failed without the fix.

@@ -13,3 +13,6 @@ and so placed no title there. A first guess, that an ingest's estimate differs f
 **Cost.** Up to about a second for each new cluster.
 
 **Tests.** `test_every_headend_knows_the_new_groups_when_the_cluster_is_ready`.
+
+**Later.** An independent model-run test of the runbooks found the same on an existing directory, where the first fix did not apply. Every start
+now asks each head-end. `tests/reproductions/runbooks/slow/cluster_up_returns_before_headends_are_ready.py`, which restarts a cluster 20 times, passed with that.

@@ -76,6 +76,7 @@ void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& ot
   stamp.set_rebalance_generation(std::max(stamp.rebalance_generation(), other.rebalance_generation()));
   for (const uint64_t node_id : other.retired_node_ids()) AddRetiredNode(stamp, node_id);
   stamp.set_rebalance_command(std::max(stamp.rebalance_command(), other.rebalance_command()));
+  stamp.set_preparation_command(std::max(stamp.preparation_command(), other.preparation_command()));
   for (const proto::NodeEntry& entry : other.nodes()) MergeNodeEntry(stamp, entry);
 }
 
@@ -105,7 +106,7 @@ void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry) {
 }
 
 uint64_t GetLastCommand(const proto::CatalogStamp& stamp) {
-  uint64_t command = stamp.rebalance_command();
+  uint64_t command = std::max(stamp.rebalance_command(), stamp.preparation_command());
   for (const proto::GroupEntry& entry : stamp.groups()) command = std::max(command, entry.removal_command());
   for (const proto::NodeEntry& entry : stamp.nodes()) command = std::max(command, entry.retirement_command());
   return command;

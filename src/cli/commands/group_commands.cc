@@ -1,6 +1,8 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
+#include "cli/commands/text_format.h"
 #include "client/api/catalog_api.h"
+#include "headend/streams/position_exporter.h"
 #include "protocol/membership.pb.h"
 #include "protocol/rpc.h"
 
@@ -112,8 +114,14 @@ struct RemoveCommand {
   void AddOptions(CLI::App& app) { app.add_option("GROUP", group, "The group's index")->required(); }
 
   void Run(CommandContext& context) const {
-    context.OpenSession(Role::kAdmin)
-        .CallApi({.method = "DELETE", .target = fmt::format("/v1/groups/{}", group), .is_command = true});
+    ClientSession& session = context.OpenSession(Role::kAdmin);
+    const ApiRequest request{.method = "DELETE", .target = fmt::format("/v1/groups/{}", group), .is_command = true};
+    Result<Json> result = session.TryCallApi(request);
+    while (!result && result.error().message.contains(kPositionCopyPhrase)) {
+      if (!context.is_json()) PrintDiagnostic(fmt::format("Copying the positions of group {}", group));
+      result = session.TryCallApi(request);
+    }
+    GetValueOrThrow(std::move(result));
     context.PrintResult({{"group", group}}, fmt::format("Removed group {}", group));
   }
 

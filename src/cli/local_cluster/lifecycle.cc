@@ -28,13 +28,9 @@ class ClusterStarter {
     StartAndWait(ProcessKind::kHeadend, [&] { return FindUnhealthyServer(ProcessKind::kHeadend, "/healthz"); });
     StartMissingProcesses(ProcessKind::kGateway);
     StartAndWait(ProcessKind::kNode, [&] { return FindUnregisteredNode(); });
-    const bool has_new_groups = directory_.topology().formed_group_count != directory_.topology().group_count;
     FormNewGroups();
     StartAndWait(ProcessKind::kGateway, [&] { return FindUnhealthyServer(ProcessKind::kGateway, "/healthz"); });
-    const auto find_blocker = [&] {
-      return has_new_groups ? FindUnreadyHeadend() : FindUnreadyGroup(session_.CallApi({.target = "/v1/status"}));
-    };
-    if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, find_blocker)) {
+    if (const Blocker blocker = PollUntilReady(kCatchUpTimeout, [&] { return FindUnreadyHeadend(); })) {
       spdlog::warn("{}; see `stripecast status`", *blocker);
     }
   }
@@ -101,7 +97,7 @@ class ClusterStarter {
     return std::nullopt;
   }
 
-  // Each head-end learns by itself that a new group is ready, and a client may choose any of them.
+  // Each head-end learns by itself that a group is ready, and a client may choose any of them.
   Blocker FindUnreadyHeadend() {
     for (const BackgroundProcess& process : directory_.ListProcesses(ProcessKind::kHeadend)) {
       const auto response = session_.SendHttpRequest(

@@ -49,7 +49,14 @@ Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender
     draft.title.set_preparation_command(command);
     return result;
   };
-  const Result<> updated =
+  const CatalogStore::StateEdit record_command = [command](CatalogStore::StateDraft& draft) {
+    proto::CatalogStamp& stamp = *draft.state.mutable_stamp();
+    stamp.set_preparation_command(std::max(stamp.preparation_command(), command));
+    return Result<>();
+  };
+  Result<> updated = co_await CallAsync(&CatalogStore::UpdateState, context.store, record_command);
+  if (!updated) co_return updated;
+  updated =
       co_await CallAsync(&CatalogStore::UpdateNamedTitle, context.store, name, /*prefers_exact_name=*/false, edit);
   const proto::TitleRecord* title = context.store.FindByName(name);
   if (updated && title != nullptr) co_await marker_sender.SendTitleMarkers(*title);

@@ -93,7 +93,8 @@ RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title
              (IsServing(other) || IsCopying(other)) &&
              std::ranges::count(ListLowerRenditions(title, other.info().rendition()), rendition) != 0;
     });
-    added.replicas.push_back({replica.info().group(), GetPlannedMirrorLevel(replica), is_busy, 0, has_dependent});
+    added.replicas.push_back(
+        {replica.info().group(), GetPlannedMirrorLevel(replica), is_busy, 0, has_dependent, IsCopying(replica)});
   }
   if (added.data_bytes == 0) return nullptr;
   rendition_indexes_[key] = snapshot_.renditions.size();

@@ -259,7 +259,7 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
   // The new version continues one that was replaced or lost, but not one that was deleted.
   const bool is_new_film = GetNamedVersion(title) == 0;
   const proto::TitleInfo* previous = FindVersion(title, GetNamedVersion(title));
-  const uint64_t previous_first_version = previous == nullptr ? 0 : previous->first_version();
+  const uint64_t previous_first_version = previous == nullptr ? title.first_version() : previous->first_version();
   title.set_last_version(GetNextVersion(title));
   title.set_current_version(title.last_version());
   for (proto::ReplicaRecord* replica : replicas) {
@@ -268,6 +268,7 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
   }
   proto::TitleInfo version = MakeVersionInfo(title, title.current_version(), request);
   version.set_first_version(is_new_film ? version.version() : previous_first_version);
+  title.set_first_version(version.first_version());
   return *title.add_versions() = std::move(version);
 }
 
@@ -353,6 +354,8 @@ void MergeMarkers(proto::TitleRecord& title, std::span<const proto::ReplicaMarke
       title.set_marker_revision(marker.revision());
       title.set_prepared_viewer_count(marker.prepared_viewer_count());
     }
+    title.set_preparation_command(std::max(title.preparation_command(), marker.preparation_command()));
+    title.set_first_version(std::max(title.first_version(), marker.first_version()));
     if (marker.has_home_group()) title.set_home_group(marker.home_group());
 
     proto::ReplicaRecord* replica = FindMutableReplica(title, ReplicaId{marker.replica().replica_id()});

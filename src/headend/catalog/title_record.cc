@@ -74,6 +74,8 @@ proto::ReplicaMarker MakeMarker(const proto::TitleRecord& title, const proto::Re
   marker.set_revision(title.revision());
   marker.set_current_version(GetNamedVersion(title));
   marker.set_prepared_viewer_count(title.prepared_viewer_count());
+  marker.set_preparation_command(title.preparation_command());
+  marker.set_first_version(title.first_version());
   marker.set_target_mirror_level(std::max(replica.target_mirror_level(), replica.retained_mirror_level()));
   if (title.has_home_group()) marker.set_home_group(title.home_group());
   return marker;

@@ -143,6 +143,15 @@ void ClusterRoutes::RemoveGroup(const ApiCall& call, uint64_t command) {
 void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan) {
   AddCommandRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
     const std::string name = call.GetParameter("name");
+    const auto is_executed = [this, command] {
+      return command != 0 &&
+             std::ranges::any_of(controller_.state().GetGroupConfigs(), [command](const proto::GroupConfig* config) {
+               return std::ranges::count(config->slots(), command, &proto::SlotAssignment::command) > 0;
+             });
+    };
+    if (is_executed()) {
+      return call.Reply({{"message", fmt::format("command {} has already been executed", command)}});
+    }
     for (const auto& [index, group] : controller_.view().GetGroups()) {
       for (int slot = 0; slot < group.config.slots_size(); ++slot) {
         if (group.config.slots(slot).node_name() != name) continue;
@@ -154,10 +163,11 @@ void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& e
         });
       }
     }
-    const auto holds_slot = [this, name] {
-      return std::ranges::any_of(controller_.state().GetGroupConfigs(), [&](const proto::GroupConfig* config) {
-        return std::ranges::count(config->slots(), name, &proto::SlotAssignment::node_name) > 0;
-      });
+    const auto holds_slot = [this, name, is_executed] {
+      return is_executed() ||
+             std::ranges::any_of(controller_.state().GetGroupConfigs(), [&](const proto::GroupConfig* config) {
+               return std::ranges::count(config->slots(), name, &proto::SlotAssignment::node_name) > 0;
+             });
     };
     FailLookup(call, holds_slot, fmt::format("no node named \"{}\" holds a slot", name));
   });

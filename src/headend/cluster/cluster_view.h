@@ -31,7 +31,7 @@ struct GroupView {
   // The holder serves, but its data may not cover the loss of another slot: it has yet to verify or repair files, or
   // its disk has failed.
   SlotMask unverified_slots = 0;
-  bool has_spare = false;       // A live spare could take at least one of the slots.
+  bool has_spare = false;       // A live spare could take a suspected slot, or any slot if there is none.
   bool may_rebuild = false;     // A rebuild runs or a spare exists, or a node that could show either has yet to answer.
   bool awaits_reports = false;  // This head-end has just started, and several slots have yet to answer.
   bool is_config_outdated = false;  // Its nodes have a later one, as after a restore of etcd.

@@ -27,12 +27,17 @@ GatewayRegistry::GatewayRegistry(HeadendContext context)
 
 Json GatewayRegistry::DescribeGateways() const {
   Json entries = Json::array();
+  TimePoint last_receive_time = TimePoint::min();
+  for (const auto& [name, heartbeat] : gateways_)
+    last_receive_time = std::max(last_receive_time, heartbeat.receive_time);
   const bool has_live_gateway =
       std::ranges::any_of(gateways_, [this](const auto& entry) { return IsLive(entry.first); });
   for (const auto& [name, heartbeat] : gateways_) {
     proto::GatewayStatus status = IsLive(name) ? heartbeat.status : proto::GatewayStatus();
-    // No gateway can take these playbacks over, or report their stalls.
-    if (!has_live_gateway) status.set_stalled_viewers(heartbeat.status.playback_count());
+    // No gateway can take these playbacks over or report their stalls, and none has lived long enough to do so.
+    if (!has_live_gateway && last_receive_time - heartbeat.receive_time < kHeartbeatTimeout) {
+      status.set_stalled_viewers(heartbeat.status.playback_count());
+    }
     Json entry = ConvertMessageToJson(status);
     entry.update({{"name", name}, {"state", IsLive(name) ? "up" : "down"}});
     entries.push_back(std::move(entry));

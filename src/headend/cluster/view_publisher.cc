@@ -90,7 +90,8 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
   }
   if (view.GetFaultySlots() == 0) view.unverified_slots |= FindSlotsWithRepairableDamage(view);
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {
-    view.has_spare = FindSpare(view, slot, spares) != nullptr;
+    const bool is_relevant = view.suspected_slots == 0 || HasSlot(view.suspected_slots, slot);
+    view.has_spare = is_relevant && FindSpare(view, slot, spares) != nullptr;
   }
   view.may_rebuild = view.has_spare || rebuilding_slots != 0 || !state.awaited_nodes.empty();
   const auto admission = state.admission.find(config.group());

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPassTimeout = 1h;
 // After the latest PrepareRemoval.
 constexpr Duration kFreezeTimeout = 30s;
+constexpr Duration kFailureReportDuration = 10s;
 constexpr Duration kConfirmationRetryDelay = 500ms;
 
 }  // namespace
@@ -55,7 +56,11 @@ Result<> PositionExporter::PrepareRemoval() {
     if (has_final_copy_) return {};
     StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { has_final_copy_ = true; });
   }
-  return MakeError(ErrorCode::kUnavailable, "the positions of group {} are being copied to group {}; retry", group_,
+  if (last_failure_ && now - last_failure_->first < kFailureReportDuration) {
+    return MakeError(ErrorCode::kUnavailable, "cannot copy the positions of group {} to group {}: {}", group_,
+                     successor->config.group(), last_failure_->second.message);
+  }
+  return MakeError(ErrorCode::kUnavailable, "the positions of group {} {} {}; retry", group_, kPositionCopyPhrase,
                    successor->config.group());
 }
 
@@ -67,6 +72,7 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
   CallWriteQuorum(context_.rpc_client, successor, request, kPassTimeout,
                   pass_lifetime_.Bind([this, on_copied = std::move(on_copied)](const Result<>& copied) mutable {
                     is_copying_ = false;
+                    if (!copied) last_failure_.emplace(context_.loop.Now(), copied.error());
                     if (copied) on_copied();
                   }));
 }

@@ -7,6 +7,9 @@
 
 namespace stripecast {
 
+// Occurs only in the error of a removal that is making progress, for which a client may wait without a limit.
+constexpr const char* kPositionCopyPhrase = "are being copied to group";
+
 // Copies the stream records of an owned, draining group to its successor before the group is removed.
 //
 // A first pass copies everything while the group still serves. The records are then frozen, and a second pass copies
@@ -33,6 +36,7 @@ class PositionExporter {
 
   std::vector<GroupIndex> known_groups_;  // A pass is valid only while no other group is removed.
   std::optional<TimePoint> full_pass_start_time_;
+  std::optional<std::pair<TimePoint, Error>> last_failure_;  // Of a pass.
   bool is_copying_ = false;
   bool has_final_copy_ = false;
   bool is_frozen_ = false;

@@ -78,6 +78,16 @@ TEST_P(AbandonmentTest, KeepsTheIdAndVersionsOfALostTitle) {
   EXPECT_THAT(run.CallApi("GET", "/v1/titles?prepared=true").value().at("titles"), testing::IsEmpty());
 }
 
+TEST_P(AbandonmentTest, ARestoredTitleDoesNotContinueAFilmThatWasDeletedBefore) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  ASSERT_TRUE(run.CallApi("DELETE", "/v1/titles/film"));
+  run.world.RunFor(5s);
+  ASSERT_EQ(run.IngestFilm(run.second_content, 1).value().title.first_version(), 2);
+  AbandonGroupOne(run, GetParam());
+  EXPECT_GE(run.IngestFilm(run.second_content, 0).value().title.first_version(), 2);
+}
+
 TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) {
   CatalogCluster run;
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));

@@ -76,6 +76,18 @@ TEST_P(LateCommandTest, ARemovalDoesNotFollowALaterDrain) {
   EXPECT_THAT(result.error().message, testing::HasSubstr("the later command"));
 }
 
+TEST_P(LateCommandTest, AReleaseDoesNotUndoALaterPreparation) {
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  ASSERT_TRUE(run.CallApi("PUT", "/v1/titles/film/preparation", {{"viewers", 1}}));
+  EXPECT_FALSE(SendLateRequest("DELETE", "/v1/titles/film/preparation" + query));
+  EXPECT_TRUE(run.CallApi("DELETE", "/v1/titles/film/preparation"));
+}
+
+TEST_P(LateCommandTest, ARepeatedReplacementSucceeds) {
+  ASSERT_TRUE(run.CallApi("POST", "/v1/nodes/node-0/replace" + query));
+  EXPECT_TRUE(SendLateRequest("POST", "/v1/nodes/node-0/replace" + query));
+}
+
 TEST_P(LateCommandTest, ARebalanceDoesNotStartAgain) {
   const auto is_rebalancing = [this] -> bool { return run.CallApi("GET", "/v1/catalog").value().at("is_rebalancing"); };
   ASSERT_TRUE(run.CallApi("POST", "/v1/catalog/rebalance" + query));

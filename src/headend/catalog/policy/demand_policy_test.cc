@@ -91,6 +91,31 @@ TEST(DemandPolicyTest, CopiesFromAGroupThatTheForecastLimitsBelowItsCapacity) {
   EXPECT_EQ(actions.front().group, 1);
 }
 
+// Returns a snapshot at its budget, in which one title makes all the load of group 0, and group 1 is idle.
+DemandSnapshot MakeCrowdSnapshot(double admitted_bitrate, double demand) {
+  const GroupSnapshot group{.capacity = 1000, .level_costs = {1.4, 1.2, 1}, .is_healthy = true, .writable_bytes = 1000};
+  const RenditionSnapshot rendition{
+      .data_bytes = 70, .parity_bytes = 10, .replicas = {{.admitted_bitrate = admitted_bitrate}}, .demand = demand};
+  return {.groups = {group, group}, .renditions = {rendition}, .title_bytes = 70, .base_bytes = 80, .stored_bytes = 96};
+}
+
+TEST(DemandPolicyTest, CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers) {
+  DemandSnapshot snapshot = MakeCrowdSnapshot(/*admitted_bitrate=*/100, /*demand=*/150);
+  snapshot.growth_factor = 4;
+  const auto actions = PlanForDemand({kModelStorageBudget}, snapshot);
+  ASSERT_EQ(actions.size(), 1);
+  EXPECT_EQ(actions.front().kind, Kind::kCopy);
+}
+
+TEST(DemandPolicyTest, ExceedsTheBudgetForAGroupWhoseCapacityHasFallenButNotForMereImbalance) {
+  DemandSnapshot snapshot = MakeCrowdSnapshot(/*admitted_bitrate=*/600, /*demand=*/600);
+  EXPECT_TRUE(PlanForDemand({kModelStorageBudget}, snapshot).empty());
+  snapshot.groups.front().capacity = 700;
+  const auto actions = PlanForDemand({kModelStorageBudget}, snapshot);
+  ASSERT_EQ(actions.size(), 1);
+  EXPECT_EQ(actions.front().kind, Kind::kCopy);
+}
+
 TEST(DemandPolicyTest, FollowsAChangeOfPopularityWithoutOscillating) {
   ClusterModel model = RunModel({.link_bitrate = 350e6, .title_count = 200, .viewer_count = 3500}, 700);
   const double initial_efficiency = model.GetLinkEfficiency();

@@ -50,7 +50,7 @@ struct Plan {
     actions.push_back({kind, rendition.title_id, rendition.rendition, replica.group, replica.mirror_level});
   }
   void AddCopy(RenditionSnapshot& rendition, const ReplicaSnapshot& replica) {
-    rendition.replicas.push_back(replica);
+    rendition.replicas.emplace_back(replica).is_copying = true;
     ++snapshot.groups[replica.group].active_copy_count;
     SpendBytes(replica.group, GetReplicaBytes(rendition, replica.mirror_level));
     AddAction(PolicyAction::Kind::kCopy, rendition, replica);
@@ -68,6 +68,17 @@ struct Plan {
 inline double GetReplicaValue(double bitrate, uint64_t byte_count) {
   constexpr double kEquivalentCostSaving = 0.2;
   return bitrate * kEquivalentCostSaving / static_cast<double>(byte_count);
+}
+
+// Returns whether viewers of `rendition` are refused while `replica` makes most of the `utilization` of its group.
+inline bool HasRefusedCrowd(const DemandSnapshot& snapshot, const RenditionSnapshot& rendition,
+                            const ReplicaSnapshot& replica, double utilization) {
+  constexpr double kMinRefusedShare = 0.002;  // Of the group's capacity.
+  double refused_bitrate = rendition.demand;
+  for (const ReplicaSnapshot& other : rendition.replicas) refused_bitrate -= other.admitted_bitrate;
+  const double capacity = snapshot.groups[replica.group].capacity;
+  return refused_bitrate > kMinRefusedShare * capacity &&
+         replica.admitted_bitrate * GetReplicaCost(snapshot, replica) > utilization * capacity / 2;
 }
 
 PreparationStatus PlanPreparation(Plan& plan, const Preparation& preparation);

@@ -69,7 +69,12 @@ void PlanCopies(Plan& plan) {
     if (!copy) return;
     const GroupIndex target = copy->replica.group;
     const double source_utilization = plan.forecast.utilizations[copy->source];
-    const bool prevents_refusals = source_utilization > 1 && current_utilizations[target] < kUrgentUtilizationRatio &&
+    // A crowd is refused for its start rate long before its group is full.
+    const RenditionSnapshot& rendition = plan.snapshot.renditions[copy->rendition_index];
+    const ReplicaSnapshot& source = *std::ranges::find(rendition.replicas, copy->source, &ReplicaSnapshot::group);
+    const bool is_refusing =
+        source_utilization > 1 || HasRefusedCrowd(plan.snapshot, rendition, source, current_utilizations[copy->source]);
+    const bool prevents_refusals = is_refusing && current_utilizations[target] < kUrgentUtilizationRatio &&
                                    plan.forecast.utilizations[target] < source_utilization * kUrgentUtilizationRatio;
     if (static_cast<double>(copy->byte_count) > plan.GetUnspentBytes() && !prevents_refusals) {
       plan.blocked_additions.push_back({copy->value, copy->byte_count});

@@ -65,6 +65,11 @@ class MirrorPlanner {
     const std::vector<double>& costs = snapshot_.groups[replica.group].level_costs;
     const auto max_level = static_cast<uint32_t>(costs.size() - 1);
     if (replica.mirror_level >= max_level || rendition.demand <= 0) return;
+    // Layers would take the source's idle links from the copies, which admit far more of the crowd.
+    if (std::ranges::any_of(rendition.replicas, &ReplicaSnapshot::is_copying) &&
+        HasRefusedCrowd(snapshot_, rendition, replica, current_utilizations_[replica.group])) {
+      return;
+    }
     const uint32_t level = plan_.settings.has_full_mirrors_only ? max_level : replica.mirror_level + 1;
     const uint64_t byte_count = GetLayerBytes(rendition, replica.mirror_level, level);
     const double bitrate = rendition.demand / static_cast<double>(rendition.replicas.size());
@@ -75,12 +80,9 @@ class MirrorPlanner {
   // A short title with most of a group's viewers fills the busiest link long before the group, and each layer relieves
   // that link. Such a replica may exceed the budget, by one upgrade for each plan, while its viewers are refused.
   [[nodiscard]] bool PreventsRefusals(const RenditionSnapshot& rendition, const ReplicaSnapshot& replica) const {
-    double refused_bitrate = rendition.demand;
-    for (const ReplicaSnapshot& other : rendition.replicas) refused_bitrate -= other.admitted_bitrate;
-    const double capacity = snapshot_.groups[replica.group].capacity;
     const double utilization = current_utilizations_[replica.group];
-    return !replica.is_busy && refused_bitrate > kMajorSaving * capacity && utilization < kMaxSkewedUtilization &&
-           replica.admitted_bitrate * GetReplicaCost(snapshot_, replica) > utilization * capacity / 2;
+    return !replica.is_busy && utilization < kMaxSkewedUtilization &&
+           HasRefusedCrowd(snapshot_, rendition, replica, utilization);
   }
 
   void TryUpgrade(const Upgrade& upgrade) {

@@ -34,6 +34,8 @@ struct ReplicaSnapshot {
   double admitted_bitrate = 0;
   // The group also has a higher rendition of the title, whose viewers use this replica.
   bool has_dependent = false;
+  // The replica is a copy that does not serve yet.
+  bool is_copying = false;
 };
 
 struct RenditionSnapshot {
