@@ -16,6 +16,9 @@ the answers on. Either refuses the request. A probe older than 6 s, as after a p
 **Cost.** An abandonment is retried until 4 s after the last answer of a group that has stopped altogether, and the CLI
 waits up to 2 s for silent nodes. One new RPC, and one optional field of the request.
 
+**Later.** A model-run test of this fix found that a running node with a failed disk made that wait endless, and that two unreadable disks
+under running processes counted as readable, as in 0.2.0. Neither is evidence of life now. Its scripts are in `tests/reproductions/formation`.
+
 **What remains.** A group that can exchange no packet with any head-end or with the client sends them the same zero bytes as
 a destroyed one, so no rule on their side can tell the two apart. `known/isolated_group_is_abandoned.py` shows it.
 

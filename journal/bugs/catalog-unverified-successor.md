@@ -6,9 +6,11 @@
 
 **Cause.** The check of the successor asked each slot only whether it had the files' names.
 
-**Fix.** No replica of a current version is erased while a slot of its successor's group is verifying or repairing files.
+**Fix.** A slot confirms its share only if that is verified and has no known damage, and its disk works.
 
-**Rejected.** Counting such a slot as faulty in `IsReplicaIntact` would list readable titles as damaged.
+**Rejected.** Counting such a slot as faulty in `IsReplicaIntact` would list readable titles as damaged. The first fix waited for
+every file of the group; a model-run test found that one title without an intact manifest then blocked every drain into that group
+(`formation/lost_manifest_blocks_drain_of_other_group.py`).
 
 **Cost.** Drains and reclamation wait for that verification.
 

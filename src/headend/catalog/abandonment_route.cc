@@ -162,8 +162,12 @@ Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
     };
     for (int slot = 0; slot < group->config.slots_size(); ++slot) {
       const proto::SlotAssignment& assignment = group->config.slots(slot);
-      if (assignment.needs_rebuild() && HasSlot(group->unrebuilt_slots & ~group->unreachable_slots, slot) &&
-          std::ranges::none_of(assignment.former_holders(), is_running)) {
+      const proto::NodeReport* report =
+          controller_.state().FindReport(NodeId{assignment.node_id()}, context_.loop.Now());
+      const bool lacks_data =
+          report != nullptr &&
+          (report->has_unreadable_disk() || (assignment.needs_rebuild() && HasSlot(group->unrebuilt_slots, slot)));
+      if (lacks_data && std::ranges::none_of(assignment.former_holders(), is_running)) {
         probe.set_empty_slots(probe.empty_slots() | GetSlotBit(slot));
       }
     }
@@ -179,15 +183,15 @@ void AbandonmentRoute::AddIndirectEvidence(GroupIndex index, proto::GroupProbe& 
   probe.set_is_reported_readable(report_time != state.readable_report_times.end() && is_recent(report_time->second));
   for (const NodeObservation& node : state.nodes | std::views::values) {
     const proto::NodeReport& report = node.report;
-    if (report.is_spare() || report.group() != index || !node.direct_receive_time ||
+    if (report.is_spare() || report.group() != index || report.has_failed_disk() || !node.direct_receive_time ||
         !is_recent(*node.direct_receive_time)) {
       continue;
     }
-    probe.set_awaits_registration(probe.answering_slots() == 0 && context_.cluster.FindGroup(index) != nullptr);
-    if (context_.cluster.FindGroup(index) == nullptr && report.has_config() &&
-        std::popcount(report.connected_slots()) + 2 >= report.config().slots_size()) {
-      probe.set_is_reported_readable(true);
-    }
+    const GroupView* group = context_.cluster.FindGroup(index);
+    const int slot_count = (group != nullptr ? group->config : report.config()).slots_size();
+    if (slot_count == 0 || std::popcount(report.connected_slots()) + 2 < slot_count) continue;
+    if (group == nullptr) probe.set_is_reported_readable(true);
+    if (group != nullptr && probe.answering_slots() == 0) probe.set_awaits_registration(true);
   }
 }
 

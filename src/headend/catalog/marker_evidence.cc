@@ -47,10 +47,10 @@ Task<> CheckReplicaIsDurable(RpcClient& client, proto::GroupConfig group, Replic
     *request.mutable_target() = GetSlotTarget(group, slot);
     const auto presence =
         co_await CallRpc<proto::ReplicaPresence>(client, GetSlotAddress(group, slot), request, kRequestTimeout);
-    is_durable = presence && presence->is_stored();
+    is_durable = presence && presence->is_stored() && presence->is_verified();
   }
   if (is_durable) co_return {};
-  co_return MakeError(ErrorCode::kUnavailable, "replica {} lacks commit markers or a slot's share in group {}",
+  co_return MakeError(ErrorCode::kUnavailable, "replica {} lacks commit markers or a slot's verified share in group {}",
                       FormatId(id), group.group());
 }
 
@@ -97,12 +97,11 @@ Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::Tit
                                  const proto::ReplicaRecord& replica) {
   std::vector<Task<>> checks;
   for (const proto::ReplicaRecord* other : ListServingReplicas(title, replica.info().rendition())) {
-    // A slot that has yet to verify or repair its files may have only the names of this replica's.
-    if (!context.IsIntact(*other) || context.cluster.FindGroup(other->info().group())->unverified_slots != 0) continue;
+    if (!context.IsIntact(*other)) continue;
     const proto::GroupConfig& group = context.cluster.FindGroup(other->info().group())->config;
     checks.push_back(CheckReplicaIsDurable(context.headend.rpc_client, group, GetReplicaId(*other)));
   }
-  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact and verified replica");
+  Result<> result = MakeError(ErrorCode::kUnavailable, "its rendition has no other intact replica");
   for (const Task<>& check : checks) {
     if (!result) result = co_await check;
   }

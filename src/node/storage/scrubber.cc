@@ -104,6 +104,14 @@ bool Scrubber::HasUnverifiedData() const {
                              [this](const auto& entry) { return context_.marker_log.IsCommitted(entry.first); });
 }
 
+bool Scrubber::IsVerified(ReplicaId id) const {
+  const auto is_flag_of_replica = [&](const ReplicaFile& flag) {
+    return flag.key.id == id && context_.store.CheckKey(flag.key);
+  };
+  return is_disk_suspect_.has_value() && !unverified_replicas_.contains(id) &&
+         std::ranges::none_of(context_.directory.flags(), is_flag_of_replica);
+}
+
 Task<> Scrubber::RunVerification(ReplicaId id) {
   // Damage that one scrub finds needs a second, and the end of its repair a third. More indicate a failing disk.
   constexpr int kUndelayedScrubCount = 3;

@@ -36,6 +36,8 @@ class Scrubber {
 
   // Returns whether a committed replica is unverified, or has damage that a repair may yet remove.
   [[nodiscard]] bool HasUnverifiedData() const;
+  // Returns whether the replica is not unverified and has no known damage.
+  [[nodiscard]] bool IsVerified(ReplicaId id) const;
 
  private:
   void RecordDamage(ReplicaId id, std::optional<PieceId> piece);

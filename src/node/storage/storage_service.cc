@@ -272,6 +272,8 @@ class StorageServiceImpl final : public StorageService {
   Task<proto::ReplicaPresence> ProbeReplica(ReplicaId id) {
     proto::ReplicaPresence presence;
     presence.set_is_stored(context_.store.HasReplica(id));
+    presence.set_is_verified(scrubber_.IsVerified(id) && context_.membership.IsHealthy() &&
+                             slot_state_->file_checker.HasCheckedManifests());
     co_return presence;
   }
 

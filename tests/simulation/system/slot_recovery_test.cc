@@ -280,7 +280,12 @@ TEST_F(SlotRecoveryTest, NoReplicaIsErasedInFavorOfOneWithUnverifiedFiles) {
   }
   world.RunFor(20s);
   const SimulatedFileSystem& source = cluster->servers.ListSlotHolders(1).front()->host().file_system;
-  const size_t file_count = source.ListDirectory("replicas")->size();
+  const auto count_source_replicas = [&] {
+    return std::ranges::count_if(source.ListDirectory("replicas").value(),
+                                 [](const FileInfo& file) { return file.name.ends_with(".layer0"); });
+  };
+  const DiskCluster::Files intact_files = cluster->ReadFiles(0, ".layer0");
+  ASSERT_EQ(count_source_replicas(), intact_files.size());
   SimulatedServer& holder = cluster->GetHolder(0);
   cluster->OverwriteLayers(0);
   ASSERT_TRUE(cluster->ReplaceHolder(0));
@@ -290,9 +295,13 @@ TEST_F(SlotRecoveryTest, NoReplicaIsErasedInFavorOfOneWithUnverifiedFiles) {
   ASSERT_EQ(&cluster->GetHolder(0), &holder);
 
   ASSERT_TRUE(cluster->CallApi("PUT", "/v1/groups/1/drain"));
-  const auto has_erased = [&] { return source.ListDirectory("replicas")->size() < file_count; };
-  ASSERT_TRUE(world.RunUntil(has_erased));
-  EXPECT_EQ(cluster->GetRedundancy(0), "full");
+  for (const TimePoint deadline = world.Now() + 10min; count_source_replicas() > 0;) {
+    ASSERT_LT(world.Now(), deadline);
+    world.RunFor(50ms);
+    DiskCluster::Files files = cluster->ReadFiles(0, ".layer0");
+    const auto is_corrupt = [&files](const auto& intact) { return files[intact.first] != intact.second; };
+    ASSERT_GE(count_source_replicas(), std::ranges::count_if(intact_files, is_corrupt));
+  }
 }
 
 TEST_F(SlotRecoveryTest, AHolderWithAFullDiskAndAllOfItsDataKeepsItsSlot) {

@@ -1,0 +1,12 @@
+# K52 (partly open): The simulator has no invariant on a slot's holder
+
+**Found by** a model-run review of the journal.
+
+**Symptom.** 300 random seeds passed with three known bugs restored, one of which let a copied disk share its slot.
+
+**Cause.** Parity hides one confused slot from the viewers, which were all that was checked.
+
+**Fix.** `HolderCheck` fails a seed if two processes serve one slot for 4 s while a majority of the group reaches both. It sends nothing
+and draws no random value, so the seeds keep their faults. K52's other gaps remain.
+
+**Cost.** One accessor in `Node`.
