@@ -27,7 +27,8 @@ longer paths do not fit a 6 s buffer.
 
 The simulated test with a queue of 100 ms then still failed in 24 of 40 seeds. A loss in the middle of the first unit doubled its measured rate, and the viewer hedged
 senders that were only repairing a loss, which caused more. It now measures from before such a gap, and judges a sender on a long path by its whole transfer. The test
-passed 100 of 100 seeds after that.
+passed 100 of 100 seeds after that. The lower estimate made real paths of 400 ms stall again in 4 of 4 runs, because each postponement was longer than the last. Before a
+cold connection, the viewer now assumes at least 4/3 of real time; eight real paths of 200 to 400 ms then had no stall.
 
 **Cost.** On a long path, a slow node is hedged up to 2 s later during its connection's first unit, and up to 1 s later otherwise. The measured rate of a limited downlink rises by at most a tenth with each unit.
 

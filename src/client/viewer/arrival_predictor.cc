@@ -12,6 +12,7 @@ constexpr double kMinLateShare = 0.25;
 // A handshake takes two or three round trips, and a slow start about six.
 constexpr int kSlowStartHandshakeCount = 3;
 constexpr Duration kMaxSlowStartTime = 2s;
+constexpr Duration kMaxRampUpTime = 1500ms;
 // Losses may stretch a transfer by this factor, and their repair hold it up for two round trips.
 constexpr double kRepairTolerance = 1.3;
 constexpr Duration kMaxRepairTime = 800ms;
@@ -130,7 +131,8 @@ Duration ArrivalPredictor::GetRampUpTime(UnitIndex unit) const {
   if (GetSlowStartLoss() == 0s || unit >= state_.timeline().unit_count()) return 0s;
   const size_t byte_count = links_.GetActivity(state_.planner().PlanUnit(unit).sender).connection_byte_count;
   // The last round trips of a slow start carry too much to share a queue with another unit.
-  return byte_count < state_.GetUnitLength(unit) / 2 ? GetSlowStartLoss() * 3 / 4 : 0s;
+  if (byte_count >= state_.GetUnitLength(unit) / 2) return 0s;
+  return std::max(GetSlowStartLoss() * 3 / 4, std::min(links_.handshake_time() * 9 / 8, kMaxRampUpTime));
 }
 
 Duration ArrivalPredictor::GetProbeTimeout() const {

@@ -55,7 +55,12 @@ void UnitRequester::AbortSlowTransfers() {
 void UnitRequester::PostponeNextRelease() {
   if (session_.state.schedule().state() != proto::Schedule::PLAYING) return;
   const TimePoint now = session_.loop.Now();
-  const std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(now);
+  std::vector<MissingUnit> units = session_.predictor.ListMissingUnits(now);
+  // A measurement that includes slow starts is too low, and each release would be later than the one before.
+  for (MissingUnit& unit : units) {
+    if (session_.predictor.GetRampUpTime(unit.index + 1) > 0s)
+      unit.transfer_time = std::min(unit.transfer_time, unit.missing_duration * 3 / 4);
+  }
   const auto next = std::ranges::find_if(units, [](const MissingUnit& unit) { return unit.time_to_release > 0s; });
   if (next == units.end()) return;
   const Duration delay =

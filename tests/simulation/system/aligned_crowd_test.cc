@@ -83,8 +83,13 @@ TEST_F(AlignedCrowdTest, ACancelledOrReplacedUnpauseLeavesTheViewerInItsLastStat
   PauseAt(10s);
   UnpauseAll();
   world_.RunFor(1s);
-  const Player& paused = players_[kCrowdSize - 1];
-  const Player& seeking = players_[kCrowdSize - 2];
+  std::vector<const Player*> waiting_players;
+  for (const Player& player : players_) {
+    if (player.events.unpause_count == 0) waiting_players.push_back(&player);
+  }
+  ASSERT_GE(waiting_players.size(), 2);
+  const Player& paused = *waiting_players.front();
+  const Player& seeking = *waiting_players.back();
   paused.viewer->Pause();
   seeking.viewer->Seek(100s);
   world_.RunFor(40s);
