@@ -13,7 +13,10 @@ No product satisfies the first row, so the model was corrected, in `tests/reprod
 - Revoking the link that last resumed a stream *must* now revoke it. After a resume without a response, it may.
 - A 404 that says the title "is now another one" is accepted only if that title may have been absent at some time since
   the stream began.
+- A new rule requires that a stream which had stopped before its title's deletion does not resume.
 
 Its clients, faults, limits and other rules are unchanged.
 
-**Runs.** 300 s each, with all faults unless stated.
+**Runs** of 300 s with all faults, on successive commits: seeds 301, 303, 304 and 305 had no violation, and 306 had one, a
+bug ([streams-list-without-owner-is-stale.md](streams-list-without-owner-is-stale.md)). Seed 302, with groups of three and
+only faults of etcd, head-ends, old disks, partitions and power, had none.

@@ -1,6 +1,8 @@
 """The position promise, on real processes."""
 
+import os
 import shutil
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -72,15 +74,22 @@ def test_reservation_outlasts_an_outage_of_every_headend_and_etcd(
 def test_another_headend_serves_a_group_whose_owner_fails_while_etcd_is_down(
     start_cluster: Callable[..., LocalCluster], make_film: Callable[..., Path]
 ) -> None:
-    cluster = start_cluster(group_size=4, headends=3, gateways=0)
+    cluster = start_cluster({"headend.admission.reconnect_grace_s": 12}, group_size=4, headends=3, gateways=0)
     cluster.run("ingest", make_film(), "--title", "film")
     owner = get_server(cluster, cluster.get_status()["groups"][0]["owner"])
-    other_urls = [url for url in cluster.headend_urls if url != owner["url"]]
+    others = [headend for headend in cluster.get_status()["headends"] if headend["url"] != owner["url"]]
+    other_urls = [headend["url"] for headend in others]
     backend = Backend(cluster)
     stream_id = backend.admit(title="film", start_s=10).json["stream_id"]
     time.sleep(1)  # Every head-end reads the last change of the catalog.
     cluster.kill_all("metadata")
+    # The outage lasts longer than the grace, and must not count toward it.
+    for headend in others:
+        os.kill(headend["pid"], signal.SIGSTOP)
     kill_process(owner["pid"])
+    time.sleep(16)
+    for headend in others:
+        os.kill(headend["pid"], signal.SIGCONT)
     for url in other_urls:
         stream_url = f"{url}/v1/streams/{stream_id}"
         wait_until(lambda: cluster.request("GET", stream_url).status == 200, f"{url} finds the stream", 30)
@@ -88,6 +97,7 @@ def test_another_headend_serves_a_group_whose_owner_fails_while_etcd_is_down(
         assert cluster.request("POST", f"{stream_url}/resume").json["start_s"] == 10
     new_id = cluster.request("POST", f"{other_urls[0]}/v1/streams", {"title": "film", "start_s": 4}).json["stream_id"]
     cluster.up()
+    assert backend.call("GET", stream_id).json["state"] == "playing"
     assert backend.call("POST", stream_id, "resume").json["start_s"] == 10
     assert backend.call("POST", new_id, "resume").json["start_s"] == 4
 

@@ -943,6 +943,18 @@ class Checker:
             event = {**event, "start": stream.creation_time}
         self.check_title_read(rule, event, event["title"], [None])
 
+    def check_film_is_not_deleted(self, event, stream):
+        """Only a reservation, which ends with a stop, lets a stream resume after its film's deletion."""
+        if stream.stop_time is None or self.list_faults(stream.stop_time, event["end"]):
+            return
+        is_deleted = any(
+            write["film"] is None
+            and write["status"] == 200
+            and stream.stop_time + 2 < write["start"] < write["end"] < event["start"]
+            for write in self.writes[stream.title]
+        )
+        self.check_condition("POS-5 stream of a deleted film does not resume", not is_deleted, event)
+
     def check_titles(self):
         film_by_version, title_ids = {}, {}
         for event in self.select_events("get_title", "list_titles", "export"):
@@ -1113,6 +1125,7 @@ class Checker:
             self.check_title_read("CAT-3 admitted title exists", event, event["title"], range(11))
         if stream and status == 200:
             self.check_position("POS-1 gateway resume", event, stream, event["position_s"])
+            self.check_film_is_not_deleted(event, stream)
             stream.resume_link_ids = {event["link_id"]}
         elif stream:
             if status in (0, 503, 504):

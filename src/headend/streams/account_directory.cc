@@ -58,6 +58,14 @@ Task<RecordList> AccountDirectory::FindStreams(proto::FindStreams request) {
   auto found = co_await SearchGroups(context_, request);
   if (!found->completeness) co_return ForwardError(found->completeness);
   if (!request.includes_archive()) found = co_await ConfirmActiveStreams(std::move(found->streams));
+  if (!found->completeness) {
+    // An owner has not answered. The copy in memory may be a pointer, or precede a state that has been archived.
+    proto::FindStreams lookup;
+    lookup.set_includes_archive(true);
+    for (const proto::StreamRecord& record : found->streams) lookup.add_stream_ids(record.ticket().stream_id());
+    found = co_await SearchGroups(context_, lookup);
+    if (!found->completeness) co_return ForwardError(found->completeness);
+  }
   std::set<StreamId> revocation_ids;
   for (const proto::StreamRecord& record : found->streams) {
     for (const StreamId id : ListRevocationIds(record.ticket())) revocation_ids.insert(id);

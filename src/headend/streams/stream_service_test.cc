@@ -556,6 +556,10 @@ TEST_F(StreamServiceTest, AStreamLimitIgnoresAnEndedStreamThatANodeStillReports)
   world.GetHost("headend-0").blocked_destinations.clear();
   world.RunFor(10s);
   EXPECT_EQ(count_listed_streams(), 1);
+  catalog.is_restored = false;  // Keeps the new owner from answering.
+  SetOwner(0, 0);
+  EXPECT_EQ(count_listed_streams(), 1);
+  catalog.is_restored = true;
 
   ASSERT_TRUE(AttachViewer(admit_stream(2)));
   world.RunFor(5s);
