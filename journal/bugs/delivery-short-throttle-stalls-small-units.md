@@ -23,7 +23,7 @@ packets count as delivered. The capacity share is at most the estimate. While mo
 | A chain gets its deadline in the last second | 34, 1, 61 |
 
 Before the last row, single viewers stalled early and for 7 s behind a silent connection. With it, all stalls began 0.6 to 2.3 s after the throttle's end, while the estimates
-recovered, and the most are a quarter of the 30% that do not fit. So 0.1.0 is still better here. A further run of the fifth row admitted only half of the viewers, because the hypervisor withheld up to 12 cores, and stalled no one.
+recovered, and the most are a quarter of the 30% that do not fit. On four cores, one run before these changes stalled only 2 and a later one none, so the count also depends on the host. A further run of the fifth row admitted only half of the viewers, because the hypervisor withheld up to 12 cores, and stalled no one.
 
 **Failed attempts.** The second row's return had no timeout. In the simulated `dead_and_deeply_throttled_node.json`, stalls then began until 11 s after the throttle. Its smaller steps also delayed every recovery.
 

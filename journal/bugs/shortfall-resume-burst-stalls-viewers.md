@@ -15,7 +15,7 @@ timeouts would repeat the request.
 | Paced | 0 | 3.18 | 7.8 |
 | `crowd_resumes_in_phase.json` on two cores, two of its six bursts: before | 0 | 0.18 | 7.5 |
 | *Not kept:* handshakes on threads with nice 10, and for a tenth of the loop's time | 267 | -2.85 | 5.2 |
-| All six bursts: paced | 6 | -0.03 | 9.0 |
+| All six bursts: paced; two runs | 6, 11 | -0.03, -0.98 | 9.0, 9.8 |
 | *Not kept:* paced, with those threads, while the hypervisor withheld up to 14 cores | 327 | -5.35 | 10.6 |
 
 A low priority for handshakes is the obvious remedy, and wrong. First frames come sooner, and the other six connections of viewers that already play starve.

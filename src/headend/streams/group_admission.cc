@@ -17,6 +17,12 @@ constexpr Duration kCopyReserveDuration = 2s;
 // More frequent resumes of one stream delay no other.
 constexpr Duration kMinResumeInterval = 5s;
 constexpr Duration kCpuUpdateInterval = 250ms;
+// After a double fault, nodes need this long to report the backlog of the stalled viewers. Above this load, those
+// viewers would wait for the capacity that new ones take.
+constexpr Duration kOutageHoldDuration = 3s;
+constexpr double kMinOutageHoldLoad = 0.5;
+
+int CountFaultySlots(const GroupView& group) { return std::popcount(group.suspected_slots | group.unrebuilt_slots); }
 
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
 // the capacity that ending streams release, so new viewers must not take it.
@@ -49,6 +55,8 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
 void GroupAdmission::UpdateCpuCapacity() {
   cpu_timer_->StartAfter(kCpuUpdateInterval);
   cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
+  if (CountFaultySlots(*context_.cluster.FindGroup(group_)) > 1)
+    outage_hold_end_time_ = context_.loop.Now() + kOutageHoldDuration;
   recovery_pacer_.Update(HasStartupBacklog(*context_.cluster.FindGroup(group_)), context_.loop.Now());
 }
 
@@ -101,7 +109,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }
   const GroupView& view = *context_.cluster.FindGroup(group_);
-  if (const int faulty_count = std::popcount(view.suspected_slots | view.unrebuilt_slots); faulty_count > 1) {
+  if (const int faulty_count = CountFaultySlots(view); faulty_count > 1) {
     return done(MakeError(ErrorCode::kUnavailable,
                           "group {} has {} faulty slots and admits no stream; start their nodes", group_,
                           faulty_count));
@@ -140,6 +148,10 @@ std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservat
   const TimePoint now = context_.loop.Now();
   if (HasStartupBacklog(*context_.cluster.FindGroup(group_)) || !recovery_pacer_.CanAdmit(now))
     return ComputeLoadShare(resources, table_.load()).resource;
+  if (now < outage_hold_end_time_) {
+    if (const LoadShare share = ComputeLoadShare(resources, table_.load()); share.value > kMinOutageHoldLoad)
+      return share.resource;
+  }
   if (!start_queue_.CanStart(now)) return Resource::kCpu;
   if (const auto resource = forecast_.TryAddStream(reservation, resources, context_.loop.GetWallTime()))
     return resource;

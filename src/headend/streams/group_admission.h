@@ -67,6 +67,7 @@ class GroupAdmission {
   StartQueue start_queue_;
   std::unique_ptr<Timer> cpu_timer_;
   TimePoint copy_reserve_end_time_;
+  TimePoint outage_hold_end_time_;
   RefusalLog refusals_;
 };
 

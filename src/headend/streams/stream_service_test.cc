@@ -27,6 +27,23 @@ TEST_F(StreamServiceTest, ViewersOfATitleLeaveCapacityForItsCopyButNotForAMove) 
   EXPECT_GT(FillGroup(), stream_count / 20);
 }
 
+TEST_F(StreamServiceTest, OnlyABusyGroupWaitsForItsStalledViewersAfterADoubleFault) {
+  const auto run_double_fault = [this] {
+    headends[0]->groups[0].suspected_slots = 0b11;
+    world.RunFor(1s);
+    headends[0]->groups[0].suspected_slots = 0;
+  };
+  run_double_fault();
+  const Admission admission = AdmitStream().value();
+  world.RunFor(4s);
+  FillGroup();
+  ReportPosition(admission, {.is_closed = true});
+  run_double_fault();
+  EXPECT_EQ(AdmitStream().error().code, ErrorCode::kResourceExhausted);
+  world.RunFor(3s);
+  EXPECT_TRUE(AdmitStream());
+}
+
 TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
   const Admission admission = AdmitStream().value();
   RestartNodes(kAllSlots);
