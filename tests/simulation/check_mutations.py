@@ -27,6 +27,20 @@ class Mutation:
     replacement: str
     needs_rollbacks: bool = False  # Both select the simulator's workload.
     needs_disk_faults: bool = False
+    # The path, pattern and replacement of each further guard that would hide the bug.
+    other_edits: tuple[tuple[str, str, str], ...] = ()
+
+    def apply_edits(self, root: Path) -> dict[Path, str]:
+        """Returns the original text of each changed file."""
+        sources: dict[Path, str] = {}
+        for path, pattern, replacement in ((self.path, self.pattern, self.replacement), *self.other_edits):
+            source = (root / path).read_text()
+            sources.setdefault(root / path, source)
+            mutated_source, match_count = re.subn(pattern, replacement, source)
+            if match_count != 1:
+                sys.exit(f'the pattern of "{self.name}" matches {path} {match_count} times; expected 1')
+            (root / path).write_text(mutated_source)
+        return sources
 
     def list_workload_flags(self) -> tuple[str, ...]:
         return ("--rollbacks",) * self.needs_rollbacks + ("--disks",) * self.needs_disk_faults
@@ -48,6 +62,10 @@ MUTATIONS = [
         r"result\.error\(\)\.code = ErrorCode::kInternal;",
         "return result;",
         needs_disk_faults=True,
+        other_edits=(
+            ("src/node/storage/rebuilder.cc", r"lost_jobs_\.erase\(\{id, false\}\) > 0", "false"),
+            ("src/headend/cluster/view_publisher.cc", r"\|= FindSlotsWithRepairableDamage\(view\)", "|= 0"),
+        ),
     ),
     Mutation(
         "no fsync before acknowledging a replica",
@@ -102,8 +120,8 @@ MUTATIONS = [
         "positions merged by highest unit",
         "Position",
         "src/protocol/stream_record.cc",
-        r"record\.generation\(\), record\.sequence\(\), record\.position_us\(\)",
-        "record.position_us(), record.generation(), record.sequence()",
+        r"std::max\(previous_position, GetVersionedPosition\(source\)\)",
+        "std::ranges::max(previous_position, GetVersionedPosition(source), {}, [](auto p) { return p.second; })",
     ),
     Mutation(
         "reconstruction from unverified parity",
@@ -167,14 +185,10 @@ def main() -> int:
         print(f"no mutation: {len(baselines[flags])} of {arguments.count} seeds fail")
     missed_count = 0
     for mutation in mutations:
-        path = COPY / mutation.path
-        source = path.read_text()
-        mutated_source, match_count = re.subn(mutation.pattern, mutation.replacement, source)
-        if match_count != 1:
-            sys.exit(f'the pattern of "{mutation.name}" matches {mutation.path} {match_count} times; expected 1')
-        path.write_text(mutated_source)
+        sources = mutation.apply_edits(COPY)
         violations = find_violations(arguments.count, arguments.jobs, mutation.list_workload_flags())
-        path.write_text(source)
+        for path, source in sources.items():
+            path.write_text(source)
         new_seeds = sorted(violations.keys() - baselines[mutation.list_workload_flags()].keys())
         seeds = [seed for seed in new_seeds if re.match(mutation.expected_promise, violations[seed])]
         example = f", such as {seeds[0]}: {violations[seeds[0]]}" if seeds else ""
