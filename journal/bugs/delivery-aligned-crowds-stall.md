@@ -17,7 +17,7 @@ A first version let any recent start of the replica lengthen the wait. In the si
 more densely then waited 10 s. Only the starts that compete for the same phases count now.
 
 **Cost.** A round trip for each seek, resume and unpause of a popular title, and a wait for the later members of a crowd. Four additive fields in the viewer
-protocol, `OnUnpaused` and `RequestUnpause`. The load viewer records an unpause when playback continues, and an error if that takes 10 s.
+protocol, `OnUnpaused` and `RequestUnpause`. The scenario checker's clock restarts when playback continues, and `max_unpause_wait_s` bounds the wait.
 
 **Not covered.** Viewers of 0.2.0, players of `StreamSession` that do not call `RequestUnpause`, gateways, and a first start with a grant from a repeated
 idempotency key do not wait. Apart from gateways, they count for the others.

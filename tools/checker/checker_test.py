@@ -154,6 +154,14 @@ def test_pause_moves_deadlines_and_the_buffer_limit() -> None:
     assert list_broken_promises([*events, (2.2, format_receive(13))]) == ["buffer_overruns"]
 
 
+@pytest.mark.parametrize("request_s, has_passed", [(10.5, True), (8, False)])
+def test_wait_for_an_unpause_is_bounded(request_s: float, has_passed: bool) -> None:
+    report = check_events(
+        [*make_start(1), (1, "pause"), (request_s, "unpause_request"), (11, "unpause"), (12, "close")]
+    )
+    assert (report["max_unpause_wait_s"], report["passed"]) == (11 - request_s, has_passed)
+
+
 def test_unit_that_waited_through_a_pause_is_judged_by_the_playhead_at_its_arrival() -> None:
     events = replace_event(make_start(2), format_receive(12), [(3, "pause"), (8, format_receive(12)), (9, "close")])
     for delay_us, expected in ((5_800_000, []), (6_000_000, ["buffer_overruns"])):

@@ -11,6 +11,8 @@ from tools.scenario_file import Scenario, ScenarioError
 
 Figures = dict[str, float | None]
 
+# A viewer asks up to four nodes in turn, each for at most 0.5 s.
+MAX_UNPAUSE_WAIT_S = 2.5
 PROMISE_KEYS = (
     "stalled_viewers",
     "buffer_overruns",
@@ -99,6 +101,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "max_headend_rss_mib": observations.max_headend_rss_mib,
         "max_buffer_s": tally.maximums.get("max_buffer_s"),
         "max_play_delay_s": tally.maximums.get("max_play_delay_s"),
+        "max_unpause_wait_s": tally.maximums.get("max_unpause_wait_s", 0),
         "max_headend_wait_s": tally.maximums.get("max_headend_wait_s"),
         "failed_ingests": observations.failed_ingests,
         "crashed_servers": len(observations.crashed_servers),
@@ -133,7 +136,8 @@ def list_failures(scenario: Scenario, figures: Figures) -> list[str]:
     if scenario.offered_viewer_count:
         default_minimums["played_units"] = 1
     minimums = default_minimums | expectation.minimums
-    for bounds, sign, relation in ((minimums, 1, "at least"), (expectation.maximums, -1, "at most")):
+    maximums = {"max_unpause_wait_s": MAX_UNPAUSE_WAIT_S} | expectation.maximums
+    for bounds, sign, relation in ((minimums, 1, "at least"), (maximums, -1, "at most")):
         for key, bound in bounds.items():
             value = figures[key]
             if value is None or sign * (value - bound) < 0:

@@ -31,6 +31,7 @@ class ViewerCheck:
         self._playback: PlaybackCheck | None = None
         self._watching_since: float | None = None
         self._sender_switch_count = 0
+        self._unpause_request_time: float | None = None
 
     def advance_clock(self, time: float) -> None:
         self._time = time
@@ -97,7 +98,11 @@ class ViewerCheck:
         self._get_playback().is_paused = True
         self._get_playback().end_stall()
 
+    def handle_unpause_request(self) -> None:
+        self._unpause_request_time = self._time
+
     def handle_unpause(self) -> None:
+        self._end_unpause_wait()
         self._get_playback().is_paused = False
 
     def handle_stall(self, unit: str) -> None:
@@ -135,6 +140,7 @@ class ViewerCheck:
         self.handle_close()
 
     def handle_close(self) -> None:
+        self._end_unpause_wait()
         self._end_headend_wait()
         if self._playback:
             self._finish_playback()
@@ -159,6 +165,11 @@ class ViewerCheck:
     def _start_playback(self, unit: int, wait_start: float, waits: list[float]) -> None:
         self._positions.append((self._time, unit))
         self._playback = PlaybackCheck(self._context, self._report, self._title, unit, wait_start, waits, self._is_slow)
+
+    def _end_unpause_wait(self) -> None:
+        if self._unpause_request_time is not None:
+            self._context.tally.record_maximum("max_unpause_wait_s", self._time - self._unpause_request_time)
+        self._unpause_request_time = None
 
     def _end_headend_wait(self) -> None:
         if self._unanswered_since is None:

@@ -94,6 +94,7 @@ void LoadViewer::RunNextAction() {
     case State::kPlaying:
       return RunRandomAction();
     case State::kPaused:
+      history_.RecordEvent(session_name_, "unpause_request");
       state_ = State::kUnpausing;
       action_timer_->StartAfter(kMaxUnpauseWait);
       return viewer_->Unpause();

@@ -22,6 +22,15 @@ TEST(DownlinkEstimatorTest, IgnoresOneSlowSenderButFollowsASlowerDownlink) {
   EXPECT_EQ(estimator.bytes_per_second(), 2.5e5);
 }
 
+TEST(DownlinkEstimatorTest, ASlowSecondSenderLowersTheEstimateForOneTransfer) {
+  DownlinkEstimator estimator;
+  estimator.AddSample(1'000'000, 1s, 1s);
+  estimator.AddSample(1'000'000, 4s, 4s);
+  EXPECT_EQ(estimator.bytes_per_second(), 2.5e5);
+  estimator.AddSample(1'000'000, 1s, 1s);
+  EXPECT_EQ(estimator.bytes_per_second(), 1e6);
+}
+
 TEST(DownlinkEstimatorTest, TheSecondTransferOfASeekReplacesSamplesFromBursts) {
   DownlinkEstimator estimator;
   for (int index = 0; index < 5; ++index) estimator.AddSample(1'000'000, 10ms, 10ms);

@@ -37,6 +37,21 @@ TEST(SessionBudgetsTest, CoversEachRenditionsLongestDescriptionTwice) {
   EXPECT_FALSE(budget.ChargeSubscription(0, /*needs_description=*/true, kStart));
 }
 
+TEST(SessionBudgetsTest, ALoopOverAllRenditionsGetsBoundedBytes) {
+  constexpr uint32_t kRenditionCount = 6;
+  constexpr size_t kLength = 500'000;
+  SessionBudgets budgets;
+  size_t byte_count = 0;
+  for (TimePoint now = kStart; now < kStart + 30s; now += 10ms) {
+    const auto budget = budgets.GetBudget(kSession, now);
+    const uint32_t rendition = ((now - kStart) / 50ms) % kRenditionCount;
+    if (!budget->ChargeSubscription(rendition, /*needs_description=*/true, now)) continue;
+    budget->ChargeDescription(rendition, kLength, now);
+    byte_count += kLength;
+  }
+  EXPECT_LE(byte_count, kRenditionCount * (4'000'000 + (30 * 100'000) + kLength));
+}
+
 TEST(SessionBudgetsTest, DemotesOnlyALoopOfSeeks) {
   SessionBudget budget(kStart);
   for (int index = 0; index < 5; ++index) EXPECT_EQ(budget.ChargeSeek(kStart), 0s);
