@@ -59,15 +59,21 @@ Task<Buffer> ReplicaReader::FetchManifest(std::string manifest_sha256) {
   proto::GetManifestRequest request;
   request.set_replica_id(location_.replica().replica_id());
   std::string last_error;
+  bool has_corrupt_copy = false;
+  bool may_have_intact_copy = false;
   for (const SlotIndex slot : OrderSlots(request.replica_id() % location_.group().slots_size())) {
     auto manifest =
         co_await CallRpc<Buffer>(client_, GetSlotAddress(location_.group(), slot), request, kManifestTimeout);
     if (manifest && ComputeSha256(manifest->span()) == manifest_sha256) co_return manifest;
     last_error = manifest ? "the SHA-256 differs from the catalog's" : manifest.error().message;
+    const ErrorCode code = manifest ? ErrorCode::kDataLoss : manifest.error().code;
+    has_corrupt_copy |= code == ErrorCode::kDataLoss;
+    may_have_intact_copy |= code != ErrorCode::kDataLoss && code != ErrorCode::kNotFound;
     AvoidSlot(slot);
   }
-  co_return MakeError(ErrorCode::kUnavailable, "no node of group {} returned the manifest of replica {:016x}: {}",
-                      location_.group().group(), request.replica_id(), last_error);
+  co_return MakeError(has_corrupt_copy && !may_have_intact_copy ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
+                      "no node of group {} returned the manifest of replica {:016x}: {}", location_.group().group(),
+                      request.replica_id(), last_error);
 }
 
 Task<std::vector<Buffer>> ReplicaReader::ReadPieces(const Manifest& manifest, std::vector<PieceId> pieces) {

@@ -51,8 +51,9 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   for (const proto::ReplicaLocation& location : *alternates) {
     sources.push_back(CreateRemoteSource(context_.node, replica, location, kPriority));
   }
+  const bool may_use_chain = peer_status || peer_status.error().code != ErrorCode::kDataLoss;
   for (const PieceSource& source : sources) {
-    const PieceSource fetch = std::bind_front(&ReplicaRestorer::FetchFromSource, this, source, replica->id);
+    const PieceSource fetch = std::bind_front(&ReplicaRestorer::FetchFromSource, this, source, replica, may_use_chain);
     auto copied = co_await builder_.BuildLayer(replica, 0, fetch);
     if (copied || IsWriteError(copied.error())) co_return copied;
     if (!damaged_source && copied.error().code == ErrorCode::kDataLoss) damaged_source = source;
@@ -66,10 +67,16 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   co_return built;
 }
 
-Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaId id,
+// A former holder was often replaced for being slow, so each batch returns to the chain if that works again.
+Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaHandle replica, bool may_use_chain,
                                               const std::vector<PieceId>& pieces) {
+  if (may_use_chain && (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) == 0) {
+    const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+    auto reconstructed = co_await chain(pieces);
+    if (reconstructed) co_return reconstructed;
+  }
   auto bytes = co_await source(pieces);
-  if (bytes) on_recoverable_(id);
+  if (bytes) on_recoverable_(replica->id);
   co_return bytes;
 }
 

@@ -24,7 +24,8 @@ class ReplicaRestorer {
   // Fails with kDataLoss if another slot lacks the replica, and with kUnavailable if one does not answer.
   Task<> ProbePeers(ReplicaKey key);
   Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
-  Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaId id, const std::vector<PieceId>& pieces);
+  Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaHandle replica, bool may_use_chain,
+                               const std::vector<PieceId>& pieces);
 
   const StorageContext& context_;
   LayerBuilder& builder_;

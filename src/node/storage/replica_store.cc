@@ -114,6 +114,7 @@ Task<ManifestFile> ReplicaStore::ReadManifest(ReplicaKey key) {
       (!expected_sha256.empty() && ComputeSha256(file->manifest.span()) != expected_sha256)) {
     co_return MakeError(ErrorCode::kDataLoss, "{} has the content of another manifest", GetManifestFile(key).GetPath());
   }
+  lost_manifests_.erase(key);
   co_return file;
 }
 
@@ -148,9 +149,18 @@ Task<ManifestFile> ReplicaStore::FetchManifest(ReplicaKey key) {
   co_return ManifestFile{location.replica(), *manifest};
 }
 
+bool ReplicaStore::IsManifestLost(ReplicaId id) const {
+  const auto key = GetKey(id);
+  return key && lost_manifests_.contains(*key);
+}
+
 Task<ManifestFile> ReplicaStore::RepairManifest(ReplicaKey key) {
   auto file = co_await FetchManifest(key);
+  if (!file && file.error().code == ErrorCode::kDataLoss && lost_manifests_.insert(key).second) {
+    co_await SetFlag(key, FileKind::kDamageFlag, true);
+  }
   if (!file) co_return file;
+  lost_manifests_.erase(key);
   const auto lock = co_await manifest_repair_lock_.Acquire();
   const auto replaced = co_await StoreManifest(key, *file);
   RecordRepairWrite(replaced);

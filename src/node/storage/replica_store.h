@@ -83,6 +83,8 @@ class ReplicaStore {
   Task<ManifestFile> FetchManifest(ReplicaKey key);
   // Replaces the stored manifest with a peer's copy.
   Task<ManifestFile> RepairManifest(ReplicaKey key);
+  // Returns whether a repair has found every copy corrupt or missing. The replica then has a damage flag.
+  [[nodiscard]] bool IsManifestLost(ReplicaId id) const;
   Task<ReplicaHandle> ComputeLayout(ReplicaKey key, ManifestFile file);
 
   // Asks the group's owner for other replicas with the same rendition and group size. Never fails.
@@ -114,6 +116,7 @@ class ReplicaStore {
   Semaphore manifest_repair_lock_;
   std::map<FileKind, Semaphore> flag_locks_;
   DamageHandler damage_handler_;
+  std::set<ReplicaKey> lost_manifests_;
   std::optional<std::pair<TimePoint, TimePoint>> repair_failure_times_;  // The first and the latest.
   Lifetime lifetime_;
   TaskGroup tasks_;

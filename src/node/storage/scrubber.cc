@@ -100,8 +100,9 @@ void Scrubber::QueueVerification(ReplicaId id) {
 
 bool Scrubber::HasUnverifiedData() const {
   return !is_disk_suspect_.has_value() || repairer_.HasRecoverableDamage() ||
-         std::ranges::any_of(unverified_replicas_,
-                             [this](const auto& entry) { return context_.marker_log.IsCommitted(entry.first); });
+         std::ranges::any_of(unverified_replicas_, [this](const auto& entry) {
+           return context_.marker_log.IsCommitted(entry.first) && !context_.store.IsManifestLost(entry.first);
+         });
 }
 
 bool Scrubber::IsVerified(ReplicaId id) const {
@@ -166,6 +167,7 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
     spdlog::warn("replica {} had {} damaged pieces on slot {}; {} were repaired", FormatId(id),
                  result.damaged_piece_count(), key.slot, result.repaired_piece_count());
   }
+  if (context_.store.IsManifestLost(id)) co_return result;
   const auto unverified = unverified_replicas_.find(id);
   if (unverified != unverified_replicas_.end() && unverified->second <= start_sequence) {
     unverified_replicas_.erase(unverified);

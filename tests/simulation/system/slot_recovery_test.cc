@@ -230,6 +230,45 @@ TEST_F(SlotRecoveryTest, MuchDamageInSomeReplicasMakesTheNodeVerifyItsDiskAcross
   EXPECT_FALSE(host.file_system.ReadFile("disk.unverified"));
 }
 
+TEST_F(SlotRecoveryTest, ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer) {
+  StartCluster({.spare_count = 1, .node = {.link_mbit = 20}});
+  SyntheticTitle title = SyntheticTitle::Generate("long", world.random());
+  SourceUnit unit{Buffer::AllocateZeroed(200'000), 2s, /*starts_on_keyframe=*/true};
+  title.units.assign(300, unit);
+  SimulatedProcess process(world, "ingest");
+  const auto headends = cluster->servers.CreateClient(process);
+  const auto titles = TitleClient::Create(process.runtime(), *headends, cluster->servers.token());
+  ASSERT_TRUE(world.Await<IngestResult>(
+      [&](auto done) { titles->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+
+  SimulatedServer& former_holder = cluster->GetHolder(0);
+  cluster->GetHolder(0).host().link_mbit = 1;  // Its share of the title would take 160 s.
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  ASSERT_NE(&cluster->GetHolder(0), &former_holder);
+  cluster->GetHolder(0).host().blocked_destinations.insert(cluster->GetHolder(1).host().name);
+  world.RunFor(8s);
+  cluster->GetHolder(0).host().blocked_destinations.clear();
+  EXPECT_TRUE(cluster->WaitForFullRedundancy(1min));
+}
+
+TEST_F(SlotRecoveryTest, ATitleWithoutAnIntactManifestIsDamagedUntilOneReturns) {
+  StartCluster({});
+  const auto [path, content] = *cluster->ReadFiles(0, ".manifest").begin();
+  const std::string suffix = path.substr(path.rfind('-'));
+  for (SlotIndex slot = 0; slot < 4; ++slot) {
+    cluster->ReplaceFile(slot, cluster->ReadFiles(slot, suffix).begin()->first, "corrupt");
+  }
+  for (SlotIndex slot = 0; slot < 4; ++slot) RestartHolder(slot);
+  world.RunFor(20s);
+  EXPECT_EQ(CountDamagedTitles(), 1);
+  EXPECT_EQ(cluster->GetRedundancy(), "full");
+
+  cluster->ReplaceFile(0, path, content);
+  world.RunFor(20s);
+  EXPECT_EQ(CountDamagedTitles(), 0);
+  EXPECT_EQ(cluster->GetRedundancy(), "full");
+}
+
 TEST_F(SlotRecoveryTest, AnIngestDoesNotWaitForAHungDisk) {
   StartCluster({.spare_count = 1});
   const TimePoint start_time = world.Now();
