@@ -13,3 +13,4 @@ unless the group still suspected the node.
 
 **A second path (K58).** One of 3,000 seeds of a later sweep still got bytes 5.1 s after an exclusion. If a probe was unanswered, the exclusion sent none of its own, so the answer to
 the earlier one confirmed it. It now always sends one; `GroupLinksTest.TheAnswerToAnEarlierProbeDoesNotConfirmAnExclusion` shows that.
+The first version left out a connection that was not yet subscribed, which seed 139 of a later commit hit; `AnExclusionDuringTheSubscriptionNeedsItsOwnAnswer` covers it.

@@ -205,7 +205,7 @@ void GroupLinks::Probe(SlotIndex slot, proto::ViewerMessage report) {
 
 void GroupLinks::Fence(SlotIndex slot, proto::ViewerMessage report) {
   Link& link = links_[slot];
-  if (link.probe_time && link.state == LinkState::kSubscribed) {
+  if (link.probe_time) {
     ++link.unanswered_probe_count;
     report.set_is_probe(true);
     link.channel->Send(report);

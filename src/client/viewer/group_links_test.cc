@@ -113,6 +113,19 @@ TEST_F(GroupLinksTest, TheAnswerToAnEarlierProbeDoesNotConfirmAnExclusion) {
   EXPECT_EQ(links.failed_slots() & 0b0011, 0b0010);
 }
 
+TEST_F(GroupLinksTest, AnExclusionDuringTheSubscriptionNeedsItsOwnAnswer) {
+  links.Connect(config, /*unavailable_slots=*/0, /*deferred_slots=*/0);
+  world.RunFor(50ms);
+  links.Probe(0, {});
+  links.Fence(0, {});
+  const auto channel = AnswerSubscription(0, config);
+  proto::NodeMessage answer;
+  answer.mutable_notice();
+  channel->Send(answer);
+  world.RunFor(4500ms);
+  EXPECT_TRUE(HasSlot(links.failed_slots(), 0));
+}
+
 TEST_F(GroupLinksTest, AGrantDoesNotReplaceAnAddressThatTheNodesHaveReported) {
   proto::GroupConfig outdated_config = config;
   outdated_config.mutable_slots(3)->set_viewer_address("nodes:9");
