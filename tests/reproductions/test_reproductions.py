@@ -17,6 +17,8 @@ SECOND_TRIGGERS = [
     "storage/reinstatement_discards_newer_titles.py --kill",
     "storage/verify_misses_lost_data.py --overwrite",
 ]
+# These run last, beside the remaining long scripts.
+QUICK_DIRECTORIES = ("ingest/", "media/", "renditions/", "segments/")
 # The end of the PID namespace ends every process that the script has left.
 UNSHARE_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 UNSHARE_COMMAND += ["--map-root-user"] * (os.geteuid() != 0)
@@ -32,7 +34,8 @@ def read_expected_failures():
 
 
 def list_commands():
-    return sorted(str(path.relative_to(SCRIPT_DIRECTORY)) for path in SCRIPT_DIRECTORY.glob("*/*.py")) + SECOND_TRIGGERS
+    scripts = [str(path.relative_to(SCRIPT_DIRECTORY)) for path in SCRIPT_DIRECTORY.glob("*/*.py")]
+    return sorted(scripts + SECOND_TRIGGERS, key=lambda command: (command.startswith(QUICK_DIRECTORIES), command))
 
 
 def list_parameters():
