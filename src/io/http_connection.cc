@@ -29,7 +29,9 @@ Result<std::string_view> ParseInput(HttpParser<kIsRequest>& parser, std::string_
     if (!parser.got_some() || parser.is_header_done()) header_length = 0;
     const size_t max_length = kMaxHttpHeaderLength - header_length;
     boost::beast::error_code error;
-    const size_t consumed_length = parser.put(boost::asio::buffer(input.substr(0, max_length)), error);
+    // A buffer that is made of an empty string_view has a null pointer, to which the parser adds offsets.
+    const size_t consumed_length =
+        parser.put(boost::asio::buffer(input.data(), std::min(input.size(), max_length)), error);
     header_length += consumed_length;
     input.remove_prefix(consumed_length);
     if (error == http::error::need_more) {
