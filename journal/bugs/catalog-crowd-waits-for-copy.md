@@ -24,4 +24,7 @@ is reconstructed and the source's own viewers come first. With links of 10 Gbit/
 incomplete copy would break the promise that an admitted viewer can seek anywhere, and copying everything in advance would break the storage
 budget. `titles prepare` does that for one title.
 
+A model-run review found that this argument does not cover the scenario's first refusals, which come from the start rate while the
+source group has capacity. Admitting those viewers with a delayed start could avoid them; that has not been tried.
+
 **Test.** `DemandPolicyTest.CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers` fails without the fix. The scenario still fails its bound of no refusal.

@@ -16,4 +16,4 @@ with no data and no entry in the stamp, is also adopted if spares among its memb
 **What remains.** The reservation is in memory. The old race needs a restart of the node, or a delay of 10 s, between the commit and
 the next poll of any head-end.
 
-**Test.** Both cases of `LostFormationTest` fail without the fix.
+**Test.** The first two cases of `LostFormationTest` fail without the fix, and the third shows what remains.

@@ -20,7 +20,8 @@ waits up to 2 s for silent nodes. One new RPC, and one optional field of the req
 under running processes counted as readable, as in 0.2.0. Neither is evidence of life now. Its scripts are in `tests/reproductions/formation`.
 
 **What remains.** A group that can exchange no packet with any head-end or with the client sends them the same zero bytes as
-a destroyed one, so no rule on their side can tell the two apart. `known/isolated_group_is_abandoned.py` shows it.
+a destroyed one, so no rule on their side can tell the two apart. `known/isolated_group_is_abandoned.py` shows it. A model-run review agreed only for total isolation, and named two untried
+remedies: the nodes of another group could probe it, and nodes that return could keep their files until the operator confirms.
 
 **Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py` and `UnreachedGroupTest` fail without the fix.
 No test forces the pause after the probe, or the group that has not been adopted.

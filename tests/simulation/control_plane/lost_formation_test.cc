@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulation/control_plane/control_plane.h"
 
@@ -27,6 +28,24 @@ class LostFormationTest : public testing::Test {
     for (const char* spare : {"spare-0", "spare-1"}) plane.BlockPackets(headend, spare);
   }
 
+  // The lost formation reaches two nodes `delay` after the commit of the next one, which reaches them later still.
+  void DeliverLostFormationFirst(Duration delay) {
+    RunAtCommit([this] { plane.BlockPackets("headend-0", "spare"); });
+    ASSERT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
+    for (const char* destination : {"etcd", "client", "headend", "node"}) plane.BlockPackets("headend-0", destination);
+    plane.database = snapshot;
+    plane.StartHeadend("headend-1");
+    plane.world.RunFor(15s);
+
+    RunAtCommit([this] { CutOffFromSpares("headend-1"); });
+    ASSERT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
+    plane.world.RunFor(delay);
+    for (const char* spare : {"spare-0", "spare-1"}) plane.world.GetHost("headend-0").blocked_destinations.erase(spare);
+    plane.world.RunFor(5s);
+    plane.KillProcess("headend-0");
+    plane.UnblockPackets("headend-1");
+  }
+
   void ExpectTwoWorkingGroups() {
     plane.world.RunFor(20s);
     EXPECT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
@@ -50,22 +69,15 @@ TEST_F(LostFormationTest, AFormationThatHasReachedOnlyAMinorityIsCompleted) {
 }
 
 TEST_F(LostFormationTest, ADelayedFormationTakesNoNodeOfALaterOne) {
-  RunAtCommit([this] { plane.BlockPackets("headend-0", "spare"); });
-  ASSERT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
-  for (const char* destination : {"etcd", "client", "headend", "node"}) plane.BlockPackets("headend-0", destination);
-  plane.database = snapshot;
-  plane.StartHeadend("headend-1");
-  plane.world.RunFor(15s);
-
-  RunAtCommit([this] {
-    CutOffFromSpares("headend-1");
-    for (const char* spare : {"spare-0", "spare-1"}) plane.world.GetHost("headend-0").blocked_destinations.erase(spare);
-  });
-  ASSERT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
-  plane.world.RunFor(5s);
-  plane.KillProcess("headend-0");
-  plane.UnblockPackets("headend-1");
+  DeliverLostFormationFirst(0s);
   ExpectTwoWorkingGroups();
+}
+
+// A known issue: the expectation fails.
+TEST_F(LostFormationTest, ADelayedFormationTakesNoNodeAfterItsReservationHasExpired) {
+  DeliverLostFormationFirst(11s);
+  plane.world.RunFor(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plane.GetNodeStatus("spare-0")["state"], "active"), "active");
 }
 
 }  // namespace

@@ -319,12 +319,19 @@ TEST_F(SlotRecoveryTest, NoReplicaIsErasedInFavorOfOneWithUnverifiedFiles) {
   }
   world.RunFor(20s);
   const SimulatedFileSystem& source = cluster->servers.ListSlotHolders(1).front()->host().file_system;
-  const auto count_source_replicas = [&] {
-    return std::ranges::count_if(source.ListDirectory("replicas").value(),
-                                 [](const FileInfo& file) { return file.name.ends_with(".layer0"); });
-  };
+  std::map<std::string, std::string> successor_paths;  // By the path of the same title's file in group 1.
+  for (const SyntheticTitle* title : cluster->library.saved_titles()) {
+    const Json location = cluster->CallApi("GET", "/v1/titles/" + title->name).value();
+    std::map<GroupIndex, std::string> paths;
+    for (const Json& entry : location.at("replicas")) {
+      const GroupIndex group = entry.at("replica").at("group");
+      const std::string id = entry.at("replica").at("replica_id");
+      paths[group] = fmt::format("replicas/{}-0-{}.layer0", group, id);
+    }
+    ASSERT_TRUE(source.ReadFile(paths.at(1)));
+    successor_paths[paths.at(1)] = paths.at(0);
+  }
   const DiskCluster::Files intact_files = cluster->ReadFiles(0, ".layer0");
-  ASSERT_EQ(count_source_replicas(), intact_files.size());
   SimulatedServer& holder = cluster->GetHolder(0);
   cluster->OverwriteLayers(0);
   ASSERT_TRUE(cluster->ReplaceHolder(0));
@@ -334,12 +341,15 @@ TEST_F(SlotRecoveryTest, NoReplicaIsErasedInFavorOfOneWithUnverifiedFiles) {
   ASSERT_EQ(&cluster->GetHolder(0), &holder);
 
   ASSERT_TRUE(cluster->CallApi("PUT", "/v1/groups/1/drain"));
-  for (const TimePoint deadline = world.Now() + 10min; count_source_replicas() > 0;) {
+  for (const TimePoint deadline = world.Now() + 10min; !successor_paths.empty();) {
     ASSERT_LT(world.Now(), deadline);
     world.RunFor(50ms);
     DiskCluster::Files files = cluster->ReadFiles(0, ".layer0");
-    const auto is_corrupt = [&files](const auto& intact) { return files[intact.first] != intact.second; };
-    ASSERT_GE(count_source_replicas(), std::ranges::count_if(intact_files, is_corrupt));
+    std::erase_if(successor_paths, [&](const auto& paths) {
+      if (source.ReadFile(paths.first)) return false;
+      EXPECT_TRUE(files[paths.second] == intact_files.at(paths.second)) << paths.first << " was erased too early";
+      return true;
+    });
   }
 }
 
