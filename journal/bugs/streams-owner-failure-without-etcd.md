@@ -29,6 +29,7 @@ its holder. The three problems of the earlier design:
 
 **Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
 the last change before it. A draining group stays frozen, since only etcd knows whether it was removed.
+The README's known issues name a script for each.
 
 **Cost.** One more call a second for each owned group, and for each group during an outage of etcd. Replicas of a group
 whose nodes do not answer polls are not reclaimed until they do. A field in the position log.

@@ -10,10 +10,9 @@ up.
 **Fix.** Groups of five or more store four copies, and a node has caught up once it has copied from all peers but one. A
 read still needs six of eight. Two old disks and a dead node now give the right position instead of an error.
 
-**Groups of four** now also catch up from all peers but one. Their three copies survive a dead node and one old disk. A
-wrong answer needs two old disks, the dead node, a fourth node that missed the write, and the loss of the owner's hints
-(K1); before, that case gave an error until a spare joined. `GroupOfFourTest` has the idle resume after a power loss that
-`GroupOfThreeTest` lost (K50), with an old disk added.
+**Groups of four stay open.** Letting them catch up from all peers but one fixed the resume, and was undone after a
+model-run review: with two old disks, a dead node, a fourth node that missed the write and a restarted owner, it turned an
+error into an older position. `GroupOfFourTest` now requires that error.
 
 **Groups of three stay open.** `leads/account_list_answers_from_stale_nodes.py` requires an error or the right position
 after a power loss with one node dead, one that missed a seek, and an old disk from just before that seek. If the third
@@ -21,6 +20,9 @@ node stops when that copy of the disk is taken, the two survivors are byte for b
 moment. Only a record outside the group, written before the seek's acknowledgement, could separate the two runs, and seeks
 must succeed while head-ends and etcd are down. Either answer is therefore wrong in one run, and `unavailable` is the safe
 one. `known/dead_node_blocks_resume_in_group_of_three.py` keeps K50's assertion as an expected failure.
+
+**Untried.** The markers in etcd that [K1's file](streams-stale-disk-and-spare.md) describes would let both sizes resume
+every stream that has none. They would be wrong only for writes during an outage of the head-ends or etcd.
 
 **Cost.** A seek, an admission and a resume wait for four disks instead of three. A periodic report goes to four nodes
 also during a fault.

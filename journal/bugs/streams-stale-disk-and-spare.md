@@ -27,6 +27,13 @@ exists, because seeks must succeed with one node and all head-ends down. The see
 their loss every surviving byte is as in a run without the seek and with one dead node, where the resume must succeed.
 Hints are also limited to 100,000 streams for a group, about 22 hours of those 750 viewers.
 
+**Untried.** A model-run review objected that this remainder still guesses: the group answers `unavailable` until a spare
+joins, and then gives the older position, although the spare adds no information. Its design is one marker in etcd for each
+stream, or each slot, that has missed a write, which the owner deletes when the slot has caught up. That is one small write
+for each stream and outage, not one for each report. A stream with a marker would then get an error unless a disk that
+acknowledged it is known to be current. It would cover a restart of the owner, though not a write while the head-ends or
+etcd are down. It is not shown to be impossible; there was no time for it.
+
 **Cost.** Only in groups of three and four: two calls a second for each node, about 200 bytes for each report to the owner
 and back to each node, up to two more syncs a second, and up to about 60 MB of the owner's memory for a degraded group
 (all estimated). A catch-up waits up to 1 s for an owner that does not answer.

@@ -231,16 +231,20 @@ TEST_F(GroupOfThreeTest, ServesNewAndPlayingStreamsAfterAPowerLossWithOneNodeDea
   EXPECT_EQ(ResumeStream(admitted).value().start_time, admitted.start_time);
 }
 
-TEST_F(GroupOfFourTest, ResumesAnIdleStreamAfterAPowerLossWithOneNodeDeadAndOneDiskStale) {
+TEST_F(GroupOfFourTest, TwoStaleDisksWithADeadPeerGiveAnErrorUntilThatPeerReturns) {
   const Admission admission = AdmitStream().value();
   world.RunFor(1s);
-  const SimulatedFileSystem stale_disk = world.GetHost("node-0-0").file_system.CreateSnapshot();
+  std::map<SlotIndex, SimulatedFileSystem> stale_disks;
+  for (const SlotIndex slot : {0, 2}) stale_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
   headends[0]->process.SetPaused(true);  // Keeps the hints out of it.
   ReportPosition(admission, {.media_time = 500s, .is_closed = true}, 0b0111);
   nodes[0][1].reset();
-  RestartNodes(0b1100);
-  RestartNodes(0b0001, [&](SlotIndex) { return stale_disk; });
+  RestartNodes(0b1000);
+  RestartNodes(0b0101, [&](SlotIndex slot) { return stale_disks[slot]; });
   SetOwner(0, 1, /*informs_other=*/false);
+  const Result<Admission> early_resume = ResumeStream(admission);
+  EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+  nodes[0][1].emplace(world, keys, configs[0], 1);
   EXPECT_EQ(ResumeStream(admission).value().start_time, 500s);
 }
 

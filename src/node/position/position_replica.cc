@@ -183,7 +183,7 @@ void PositionReplica::HandleCatchUpProgress() {
   if (has_caught_up_ || !catch_up_) return;
   const uint32_t group_size = membership_.GetGroupConfig().slots_size();
   const bool has_spare_copy =
-      GetPositionWriteQuorum(group_size) >= 3 && HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies();
+      !UsesPositionHints(group_size) && HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies();
   const bool has_copied_peers =
       catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
   has_caught_up_ = has_copied_peers && hints_.IsSettled();

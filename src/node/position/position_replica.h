@@ -16,9 +16,10 @@ namespace stripecast {
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
 // archived records, it therefore copies from its peers before it answers a quorum read.
 //
-// All peers but one suffice where a position is on at least three disks, unless this one is empty or of 0.2.0. A group
-// of three needs every peer. It must admit viewers with one of them dead, so a node answers once it has copied from all
-// peers but one, and marks the records that may be stale. Not thread-safe.
+// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty
+// or of 0.2.0. A smaller group needs every peer when several nodes start together, and a group of three always. It must
+// admit viewers with one of them dead, so a node answers once it has copied from all peers but one, and marks the
+// records that may be stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
