@@ -1,5 +1,7 @@
 #include "headend/streams/position_exporter.h"
 
+#include <bit>
+
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_id.h"
 
@@ -55,6 +57,14 @@ Result<> PositionExporter::PrepareRemoval() {
     may_be_removed_ |= has_final_copy_;
     if (has_final_copy_) return {};
     StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { has_final_copy_ = true; });
+  }
+  // A pass retries its sources until kPassTimeout, so it would hide their outage.
+  for (const GroupView* view : {context_.cluster.FindGroup(group_), successor}) {
+    if (const int faulty_count = std::popcount(view->GetFaultySlots()); faulty_count > 1) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the copy of the positions of group {} may not end while {} slots of group {} are faulty",
+                       group_, faulty_count, view->config.group());
+    }
   }
   if (last_failure_ && now - last_failure_->first < kFailureReportDuration) {
     return MakeError(ErrorCode::kUnavailable, "cannot copy the positions of group {} to group {}: {}", group_,
