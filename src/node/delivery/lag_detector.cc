@@ -37,7 +37,8 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
                          (has_frequent_pauses_ || 2 * steady_peer_count > std::ssize(conditions.peer_loads));
   if (is_lagging_) return;
   const auto healthy_peer_count = std::ranges::count_if(conditions.peer_loads, [&](const proto::NodeLoad& peer) {
-    return peer.capacity_share() >= kMinCapacityShare && peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
+    return !peer.has_slow_link() && peer.capacity_share() >= kMinCapacityShare &&
+           peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
   });
   is_lagging_ = load.backlog_s() > kMinBacklogSeconds && load.capacity_share() < kMaxCapacityShare &&
                 2 * healthy_peer_count > std::ssize(conditions.peer_loads) && !conditions.is_peer_suspected;

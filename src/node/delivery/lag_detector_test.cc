@@ -36,10 +36,13 @@ TEST_F(LagDetectorTest, ASlowNodeLagsUntilAProbePasses) {
 TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainABacklog) {
   const std::vector slow_loads(7, MakeLoad(0.5, 0));
   const std::vector busy_loads(7, MakeLoad(1, 1));
+  std::vector<proto::NodeLoad> slow_link_loads = healthy_loads_;
+  for (proto::NodeLoad& load : slow_link_loads) load.set_has_slow_link(true);
   for (const LagDetector::Conditions& conditions :
        {LagDetector::Conditions{MakeLoad(1, 2), healthy_loads_},
         {slow_load_, slow_loads},
         {slow_load_, busy_loads},
+        {slow_load_, slow_link_loads},
         {.load = slow_load_, .peer_loads = healthy_loads_, .is_peer_suspected = true}}) {
     detector_.Update(conditions, kNow);
     EXPECT_FALSE(detector_.is_lagging());

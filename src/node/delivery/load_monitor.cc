@@ -128,6 +128,9 @@ proto::NodeLoad LoadMonitor::MeasureLoad(TimePoint now) {
       now < excess_time_ + kShortfallDuration &&
       reserved_bytes_per_second_ < kMaxUnaffectedShare * disk.GetCapacityShare() * disk.max_bytes_per_second();
   load.set_capacity_share(has_room ? 1 : static_cast<float>(disk.GetCapacityShare()));
+  if (egress.GetConfirmedRate() < kMinCapacityShare * egress.max_bytes_per_second())
+    slow_link_end_time_ = now + kShortfallDuration;
+  load.set_has_slow_link(now < slow_link_end_time_);
   load.set_backlog_s(static_cast<float>(ToSeconds(GetBacklog(WorkClass::kScheduled))));
   if (now - egress.last_viewer_delivery_time() < kMaxDeliveryGap) {
     load.set_reachable_slot_mask(membership_.GetSlot().transform(GetSlotBit).value_or(0));

@@ -51,6 +51,7 @@ class LoadMonitor {
   double reserved_bytes_per_second_ = 0;
   TimePoint excess_time_ = TimePoint::min();  // When work beyond a reservation was last waiting.
   TimePoint shortfall_end_time_;
+  TimePoint slow_link_end_time_;
   TimePoint shedding_start_time_;
   std::optional<TimePoint> shedding_time_;
   std::array<TimePoint, kMaxGroupSize> fault_times_{};
