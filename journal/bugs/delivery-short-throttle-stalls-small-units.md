@@ -35,7 +35,10 @@ links deliver bursts near their full rate, so a limit now counts as confirmed, f
 
 **A third,** found by 7 of 300 simulator seeds: a low estimate on a nearly idle node made its group refuse viewers. The estimate now bounds the capacity share only while work is waiting.
 
+**A fourth** followed from that: one run stalled 343 viewers. The first node with a backlog saw peers at their full share, declared itself lagging, and was excluded. Heartbeats now say whether a link was
+known to be slow in the last 3 s, and such a peer does not count as healthy. Five runs on four cores then stalled 8, 12, 13, 67 and 0, and no node lagged. `slow_link.json` and `throttle_during_hold_down.json` passed too.
+
 **Cost.** An idle node needs up to 10 s to trust its link again.
 
-**Tests.** `scenarios/short_link_shortfall.json` is the same run with bounds: half of the viewers that do not fit may stall. `ShortfallTest.AGroupThatAllViewersHaveLeftAdmitsAgain`,
+**Tests.** `LagDetectorTest.OverloadAndFaultsOfPeersExplainABacklog`. `scenarios/short_link_shortfall.json` is the same run with bounds: half of the viewers that do not fit may stall. `ShortfallTest.AGroupThatAllViewersHaveLeftAdmitsAgain`,
 `LinkRateEstimatorTest.StaysNearALimitThatOnlyTheViewersShowAgain`, and `LoadMonitorTest.AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne`.

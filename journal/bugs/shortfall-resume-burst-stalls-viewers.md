@@ -21,7 +21,8 @@ timeouts would repeat the request.
 A low priority for handshakes is the obvious remedy, and wrong. First frames come sooner, and the other six connections of viewers that already play starve.
 
 **Not fixed.** In `crowd_resumes_in_phase.json` on two cores, the viewers' half of each handshake runs on the nodes' cores too, which no head-end can foresee. About 650 resumes then take
-both cores for 7 of every 10 s, and the load process's own timers are up to 1 s late. The resumes of a gateway, and viewers of 0.2.0, are not paced.
+both cores for 7 of every 10 s, and the load process's own timers are up to 1 s late. `open/resumes_on_two_cores.json` is that case. The resumes of a gateway, and viewers of 0.2.0, are not paced;
+pacing a gateway was not tried.
 
 **K47,** judged by a reviewer who had not written it: more cores for a run are right where the load process is the bottleneck, but they left no test of nodes that are short of CPU time.
 `resume_burst_on_one_core.json` is that test. It gives all nodes one core and the viewers another.
