@@ -24,6 +24,12 @@ Task<Buffer> PieceServer::GetManifest(ReplicaId id) {
   co_return ForwardError(file);
 }
 
+Task<Buffer> PieceServer::GetFormerManifest(ReplicaKey key) {
+  const auto file = co_await context_.store.ReadManifest(key);
+  if (!file) co_return ForwardError(file);
+  co_return file->manifest;
+}
+
 Task<> PieceServer::ServePieces(proto::ReadPiecesRequest request, RpcResponder responder) {
   const auto sent = co_await SendPieces(std::move(request), responder);
   if (!sent) responder.Fail(ForwardError(sent));

@@ -11,6 +11,7 @@ class PieceServer {
   explicit PieceServer(const StorageContext& context);
 
   Task<Buffer> GetManifest(ReplicaId id);
+  Task<Buffer> GetFormerManifest(ReplicaKey key);
   Task<> ServePieces(proto::ReadPiecesRequest request, RpcResponder responder);
   Task<> ServeLayerRange(proto::ReadLayerRangeRequest request, RpcResponder responder);
 

@@ -13,6 +13,7 @@ namespace stripecast {
 namespace {
 
 constexpr size_t kLayoutCacheBytes = size_t{32} << 20;
+constexpr Duration kFormerManifestTimeout = 10s;
 constexpr Duration kLocateTimeout = 3s;
 // Exceeds the longest retry delay of a repair.
 constexpr Duration kRepairFailureRetention = 30s;
@@ -138,6 +139,16 @@ Task<ManifestFile> ReplicaStore::FetchManifest(ReplicaKey key) {
   }
   const std::string manifest_sha256 = GetMarkerRendition(*marker).manifest_sha256();
   auto manifest = co_await peers.FetchManifest(manifest_sha256);
+  proto::GetFormerManifestRequest request;
+  request.set_group(key.group);
+  request.set_slot(key.slot);
+  request.set_replica_id(std::to_underlying(key.id));
+  const std::vector<std::string> former_addresses = membership_.ListFormerHolderAddresses();
+  for (const std::string& address : former_addresses) {
+    if (manifest) break;
+    const auto inherited = co_await CallRpc<Buffer>(context_.rpc_client, address, request, kFormerManifestTimeout);
+    if (inherited && ComputeSha256(inherited->span()) == manifest_sha256) manifest = inherited;
+  }
   if (!manifest) {
     const auto alternates = co_await LocateAlternates(key.id);
     for (const proto::ReplicaLocation& alternate : *alternates) {
