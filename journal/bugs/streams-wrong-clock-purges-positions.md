@@ -1,16 +1,13 @@
-# A node whose clock was over two days ahead drops positions early and never copies them again
+# A node whose clock was over two days ahead drops positions early and never copies them again (open)
 
-**Found by** a model-run reading of the position store; not reproduced on real processes.
+**Found by** a model-run reading of the position store, and then reproduced with every clock ahead:
+`known/slow/wrong_clocks_purge_positions.py`.
 
-**Cause.** Records expire by the node's wall clock. After its correction the node still counted as current, and a
-catch-up mark from the future made a later catch-up copy too little.
+**Cause.** Records expire by the node's wall clock, and after its correction the node still counts as current.
 
-**Fix.** The log has the latest time by which records have expired. A clock that is over a day behind that counts as a
-data loss, so the node copies everything. So does a node whose mark is over 30 minutes in the future.
+**Failed attempt.** A clock over a day behind the latest logged time counted as a data loss, so the node copied
+everything. An independent model-run test showed that two nodes which merely boot with clocks that far behind then stop
+their group's admissions until that copy ends. That is the likelier fault, so the fix was undone
+(`claims/slow/clock_behind_at_boot_stops_group.py`).
 
-**Left.** While its clock is wrong, the node is one faulty node. If every node's is, the positions are lost
-(`known/slow/wrong_clocks_purge_positions.py`).
-
-**Cost.** A full copy after such a correction, and six bytes in each frame of the log.
-
-**Test.** `PositionStoreTest.AClockThatWasFarAheadIsADataLossWithOrWithoutARestart`.
+**Untried.** Expire records only by a time that the node's peers confirm.

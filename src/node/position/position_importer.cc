@@ -47,6 +47,7 @@ void PositionImporter::RequestPage(SlotIndex slot) {
   request.set_group_id(config.group_id());
   request.set_cursor(sources_[slot].cursor);
   request.set_requires_current(HasSlot(copied_slots_, slot));
+  request.set_imported_group_id(plan_.imported_group_id);
   request.set_max_age_ms(plan_.max_age / 1ms);
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
                                               kPageTimeout,
@@ -61,8 +62,12 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
-  const int64_t now_unix_ms = context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms;
-  store_.log().AdvanceImportTime(plan_.is_from_other_group ? now_unix_ms : page.import_unix_ms());
+  if (plan_.is_from_other_group) {
+    store_.log().SetImport(plan_.get_source_config().group_id(),
+                           context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms);
+  } else if (page.next_cursor() == 0 && page.import_unix_ms() > store_.log().import_unix_ms()) {
+    store_.log().SetImport(page.imported_group_id(), page.import_unix_ms());
+  }
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
     if (!imported) return RetrySource(slot);
     if (cursor == 0) return FinishSource(slot);

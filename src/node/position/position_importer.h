@@ -18,6 +18,7 @@ class PositionImporter {
     SlotMask skipped_slots = 0;
     Duration max_age = kPositionRetention;
     bool is_from_other_group = false;
+    uint64_t imported_group_id = 0;  // See proto::ScanStreams.
   };
 
   // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.

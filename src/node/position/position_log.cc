@@ -69,7 +69,7 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     catch_up_mark_ = frame->catch_up_mark();
     claim_ = frame->claim();
     if (frame->has_start_epoch_lead_us()) start_epoch_lead_us_ = frame->start_epoch_lead_us();
-    expiry_unix_s_ = frame->expiry_unix_s();
+    imported_group_id_ = frame->imported_group_id();
     import_unix_ms_ = frame->import_unix_ms();
     archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
@@ -116,11 +116,6 @@ void PositionLog::SetArchiveFileCount(uint32_t file_count) {
   if (std::exchange(archive_file_count_, file_count) != file_count) ScheduleCommit();
 }
 
-void PositionLog::SetExpiryTime(int64_t unix_s) {
-  expiry_unix_s_ = unix_s;
-  ScheduleCommit();
-}
-
 uint64_t PositionLog::EstimateStartClock() const {
   if (!start_epoch_lead_us_) return max_start_epoch_;
   const int64_t estimate = (loop_.GetWallTime().time_since_epoch() / 1us) + *start_epoch_lead_us_;
@@ -142,7 +137,7 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   *frame.mutable_catch_up_mark() = catch_up_mark_;
   frame.set_import_unix_ms(import_unix_ms_);
   frame.set_archive_file_count(archive_file_count_);
-  frame.set_expiry_unix_s(expiry_unix_s_);
+  frame.set_imported_group_id(imported_group_id_);
   if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;

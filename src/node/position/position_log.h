@@ -50,12 +50,14 @@ class PositionLog {
   void SetCatchUpMark(const proto::CatchUpMark& mark);
   // See proto::PositionFrame.
   [[nodiscard]] int64_t import_unix_ms() const { return import_unix_ms_; }
+  [[nodiscard]] uint64_t imported_group_id() const { return imported_group_id_; }
   // The next commit stores it.
-  void AdvanceImportTime(int64_t unix_ms) { import_unix_ms_ = std::max(import_unix_ms_, unix_ms); }
+  void SetImport(uint64_t group_id, int64_t unix_ms) {
+    imported_group_id_ = group_id;
+    import_unix_ms_ = unix_ms;
+  }
   [[nodiscard]] uint32_t archive_file_count() const { return archive_file_count_; }
   void SetArchiveFileCount(uint32_t file_count);
-  [[nodiscard]] int64_t expiry_unix_s() const { return expiry_unix_s_; }
-  void SetExpiryTime(int64_t unix_s);
   // See proto::StreamPage.max_start_epoch.
   [[nodiscard]] uint64_t EstimateStartClock() const;
   [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
@@ -87,7 +89,7 @@ class PositionLog {
   proto::OwnerClaim claim_;
   uint64_t max_start_epoch_ = 0;
   std::optional<int64_t> start_epoch_lead_us_;
-  int64_t expiry_unix_s_ = 0;
+  uint64_t imported_group_id_ = 0;
   int64_t import_unix_ms_ = 0;
   uint32_t archive_file_count_ = 0;
 

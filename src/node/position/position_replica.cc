@@ -103,8 +103,16 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
-  store_.ScanRecords(request.cursor(), std::chrono::milliseconds(request.max_age_ms()),
-                     ReplyWithPage(responder, std::move(additions)));
+  const PositionLog& log = store_.log();
+  additions.set_import_unix_ms(log.import_unix_ms());
+  additions.set_imported_group_id(log.imported_group_id());
+  Duration max_age = std::chrono::milliseconds(request.max_age_ms());
+  const Duration import_age =
+      context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(log.import_unix_ms()));
+  if (log.imported_group_id() != 0 && log.imported_group_id() != request.imported_group_id() && import_age <= max_age) {
+    max_age = std::max(max_age, kPositionRetention);
+  }
+  store_.ScanRecords(request.cursor(), max_age, ReplyWithPage(responder, std::move(additions)));
 }
 
 void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
@@ -170,10 +178,10 @@ void PositionReplica::StartCatchUp() {
   // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
                               .skipped_slots = GetSlotBit(*membership_.GetSlot())};
+  plan.imported_group_id = store_.log().imported_group_id();
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
-    // A mark in the future is from a clock that was wrong, so it bounds nothing.
-    if (mark_age > -kClockSkewMargin) plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
+    plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
   }
   catch_up_ =
       std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });

@@ -18,8 +18,6 @@ constexpr Duration kRevokedResidency = 1h;
 constexpr Duration kReservationResidency = 24h;
 // Bucket files have no younger record, so the catch-up after a short outage reads none of them.
 constexpr Duration kMinBucketAge = 1h;
-// Less than the slack of kPositionRetention, so a clock that was ahead by less has dropped no promised record.
-constexpr Duration kMaxClockSetback = 24h;
 constexpr int kPageRecordCount = 1000;
 // Few enough for a request's timeout, even if each needs a seek.
 constexpr size_t kPageFileCount = 32;
@@ -62,7 +60,6 @@ void PositionStore::Open(Completion<> done) {
         on_data_loss_();
       }
       if (recovered) log_.SetArchiveFileCount(archive_.CountFiles());
-      if (recovered) CheckClock();
       done(std::move(recovered));
     });
   });
@@ -93,10 +90,6 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
 void PositionStore::ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done) {
   proto::StreamPage page;
   FileSet files;
-  page.set_import_unix_ms(log_.import_unix_ms());
-  if (WallTime(std::chrono::milliseconds(log_.import_unix_ms())) >= loop_.GetWallTime() - max_age) {
-    max_age = std::max(max_age, kPositionRetention);
-  }
   const WallTime oldest_time = loop_.GetWallTime() - max_age;
   const auto add_file = [&](PositionArchive::FileId file) {
     return archive_.MayHaveUpdateSince(file, oldest_time) && files.insert(file).second;
@@ -254,18 +247,7 @@ void PositionStore::MergeFiles(FileMap files, Completion<> done) {
              });
 }
 
-void PositionStore::CheckClock() {
-  const Duration now = loop_.GetWallTime().time_since_epoch();
-  const Duration elapsed = now - std::chrono::seconds(log_.expiry_unix_s());
-  if (elapsed >= -kMaxClockSetback && elapsed < 1h) return;
-  log_.SetExpiryTime(now / 1s);
-  if (elapsed > 0s) return;
-  spdlog::error("the clock has gone back by {} h; peers will supply the positions that expired early", -elapsed / 1h);
-  on_data_loss_();
-}
-
 void PositionStore::ArchiveIdleRecords() {
-  CheckClock();
   const uint32_t step = archive_step_++ % PositionArchive::kBucketCount;
   const uint32_t bucket = (step % PositionArchive::kRecentFileCount * PositionArchive::kBucketsPerRecentFile) +
                           (step / PositionArchive::kRecentFileCount);

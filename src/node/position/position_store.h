@@ -31,8 +31,7 @@ class PositionStore {
   void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done);
   // Returns true if the archive may have later state of `id` than a record in memory.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
-  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted, unless an
-  // import from another group is younger.
+  // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
   void ScanRecords(uint32_t cursor, Duration max_age, Completion<proto::StreamPage> done);
   // Returns the page of matching records at request.cursor(). A page reads a bounded number of files. A stream may have
   // several, which the caller merges.
@@ -59,8 +58,6 @@ class PositionStore {
   // Merges each entry into the archive, in order.
   void MergeFiles(FileMap files, Completion<> done);
   void StoreImportedRecords(const proto::StreamPage& page, Completion<> done);
-  // Reports a data loss if the wall clock was once so far ahead that records may have expired early.
-  void CheckClock();
   void ArchiveIdleRecords();
   void MoveToBucket(uint32_t bucket, const StreamRecordMap& records);
 

@@ -95,17 +95,6 @@ TEST_F(PositionStoreTest, AFileThatIsMissingAtTheStartIsADataLoss) {
   EXPECT_EQ(data_loss_count, 1);
 }
 
-TEST_F(PositionStoreTest, AClockThatWasFarAheadIsADataLossWithOrWithoutARestart) {
-  for (const bool restarts : {false, true}) {
-    process->loop().ShiftWallClock(std::chrono::days(40));
-    world.RunFor(10s);
-    const int expected_count = data_loss_count + 1;
-    restarts ? CyclePower() : process->loop().ShiftWallClock(-std::chrono::days(40));
-    world.RunFor(1min);
-    EXPECT_EQ(data_loss_count, expected_count);
-  }
-}
-
 TEST_F(PositionStoreTest, SyncedRecordsSurviveACrashAndAPowerLossInSuccessiveCheckpoints) {
   for (int round = 1; round < 200; ++round) {
     for (uint64_t index = 0; index < 100; ++index) WriteRecord(MakeId(index), round);
