@@ -6,6 +6,9 @@
 
 **Fix.** `RequestUnpause` reconnects, and playback continues when a write quorum has accepted the new ticket.
 
+An independent model-run test broke the first version, which took suspended connections for the lapse. A pause during the renewal left them suspended, so the next unpause waited for a
+subscription that had already happened; and a quick pause and unpause found them resumed, and played. The lapse is now remembered until a quorum accepts a ticket.
+
 **Cost.** Such an unpause waits for its admission, instead of playing up to 6 s and then stalling.
 
-**Tests.** `lapsed_unpause_plays_without_position.py` and `LapsedReservationTest`.
+**Tests.** `lapsed_unpause_plays_without_position.py`, `second_unpause_after_lapse_hangs.py`, `repeated_lapsed_unpause_loses_position.py` and `LapsedReservationTest`.

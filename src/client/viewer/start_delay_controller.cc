@@ -15,9 +15,9 @@ constexpr Duration kMaxAdmissionAge = 1s;
 }  // namespace
 
 bool StartDelayController::RequestStart() {
-  if (state_ == State::kIdle && session_.links.is_suspended()) {
+  if (session_.links.is_suspended()) session_.links.SetSuspended(false);
+  if (state_ == State::kIdle && has_lapsed_ && !HasWriteQuorum()) {
     state_ = State::kReconnecting;
-    session_.links.SetSuspended(false);
   } else if (state_ == State::kIdle) {
     state_ = NeedsRequest() && SendRequest() ? State::kRequesting : State::kDue;
   }
@@ -49,12 +49,15 @@ void StartDelayController::HandleAnswer(const proto::StartDelay& answer) {
 }
 
 void StartDelayController::HandleSubscription() {
-  const GroupLinks& links = session_.links;
+  if (!HasWriteQuorum()) return;
+  has_lapsed_ = false;
   // The new admission has checked the phase.
-  if (is_reconnecting() &&
-      std::cmp_greater_equal(std::popcount(links.GetSubscribedSlots()), GetPositionWriteQuorum(links.group_size()))) {
-    timer_.StartAt(session_.loop.Now());
-  }
+  if (is_reconnecting()) timer_.StartAt(session_.loop.Now());
+}
+
+bool StartDelayController::HasWriteQuorum() const {
+  const GroupLinks& links = session_.links;
+  return std::cmp_greater_equal(std::popcount(links.GetSubscribedSlots()), GetPositionWriteQuorum(links.group_size()));
 }
 
 bool StartDelayController::NeedsRequest() const {

@@ -22,6 +22,8 @@ class StartDelayController {
   // See proto::NodeMessage::needs_start_request.
   void EnableRequests();
   void HandleAnswer(const proto::StartDelay& answer);
+  // Call after a node has rejected the paused stream for its lapsed reservation.
+  void HandleLapse() { has_lapsed_ = true; }
   // Call after a node has accepted the subscription.
   void HandleSubscription();
 
@@ -30,6 +32,7 @@ class StartDelayController {
  private:
   enum class State : uint8_t { kIdle, kReconnecting, kRequesting, kWaiting, kDue };
 
+  [[nodiscard]] bool HasWriteQuorum() const;
   [[nodiscard]] bool NeedsRequest() const;
   // Returns the first healthy slot that has not been asked, in an order that all viewers of the replica share.
   [[nodiscard]] SlotMask SelectSlot() const;
@@ -40,6 +43,7 @@ class StartDelayController {
 
   const SessionContext& session_;
   Callback<> on_due_;
+  bool has_lapsed_ = false;  // Until a write quorum has accepted a new ticket.
   bool is_enabled_ = false;
   bool is_newly_admitted_ = false;
   State state_ = State::kIdle;

@@ -188,6 +188,7 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   // A stream whose reservation has lapsed during a long pause takes a new one only when it continues.
   if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED &&
       options_.suspends_when_fenced && !startup_.start_delay().is_reconnecting()) {
+    startup_.start_delay().HandleLapse();
     return links_.SetSuspended(true);
   }
   if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kFailedPrecondition ||

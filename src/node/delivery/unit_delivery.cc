@@ -152,13 +152,22 @@ void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
   }
 }
 
+double UnitDelivery::GetComparableDownlinkRate() const {
+  const proto::Schedule& schedule = stream_.schedule.schedule();
+  const auto& lengths = stream_.replica->manifest.unit_lengths;
+  const UnitIndex next_unit = schedule.next_unit();
+  const bool is_comparable = next_unit > schedule.first_unit() && next_unit <= lengths.size() &&
+                             lengths[next_unit - 1] >= lengths[push_.unit] / 2;
+  return is_comparable ? static_cast<double>(schedule.downlink_bytes_per_second()) : 0;
+}
+
 void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
   data_ = data.Slice(offset_, data.size() - offset_);
   if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(xor_units);
   if (!stream_.ticket.is_adaptive()) {
     const double unit_rate =
         static_cast<double>(data.size()) / ToSeconds(stream_.replica->manifest.timeline.GetDuration(push_.unit));
-    stream_.path_pacer.UpdateLimit(static_cast<double>(stream_.schedule.schedule().downlink_bytes_per_second()),
+    stream_.path_pacer.UpdateLimit(GetComparableDownlinkRate(),
                                    std::max(unit_rate, kMinDownlinkRatio * stream_.replica->bytes_per_second));
   }
   transfer_.emplace(stream_.context.data_path.egress(),

@@ -46,6 +46,8 @@ class UnitDelivery {
   void Stop();
   void Reconstruct(uint32_t mirror_level);
   void DescribeFirstSlice(UnitRange xor_units);
+  // Returns the viewer's measured rate, or 0 if its last unit was so much shorter that round trips dominated its time.
+  [[nodiscard]] double GetComparableDownlinkRate() const;
   void StartTransfer(const Buffer& data, UnitRange xor_units);
   void QueueReleasedBytes();
   void SendSlice(size_t offset, size_t length);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/system/continuity_fixture.h"
 
 namespace stripecast {
@@ -107,6 +109,33 @@ TEST_F(AlignedCrowdTest, ASingleViewerOfACrowdUnpausesWithinARoundTrip) {
   player.viewer->Unpause();
   world_.RunFor(50ms);
   EXPECT_EQ(player.events.unpause_count, 1);
+}
+
+// A known issue: such a grant looks like a new admission, so its viewer asks for no delay.
+TEST_F(AlignedCrowdTest, ExpectedFailureViewersThatRepeatTheirAdmissionsTogetherDoNotStall) {
+  std::vector lengths(50, kUnitLength);
+  std::fill_n(lengths.begin(), 4, kUnitLength / 20);
+  SaveTitle(lengths, 2s);
+  const auto headends = cluster_.CreateClient(ingest_process_);
+  std::vector<AdmissionRequest> requests;
+  for (int index = 0; index < kCrowdSize; ++index) {
+    const AdmissionRequest request{.title = "film", .idempotency_key = std::to_string(index)};
+    StreamApi(*headends).AdmitStream(request, [&requests, request](const AdmissionResult& grant) {
+      if (grant) requests.push_back(request);
+    });
+    world_.RunFor(300ms);
+  }
+  for (const AdmissionRequest& request : requests) {
+    Player& player = players_.emplace_back(world_, fmt::format("viewer-{}", players_.size()));
+    player.headends = cluster_.CreateClient(player.process);
+    StreamApi(*player.headends).AdmitStream(request, [&player](const AdmissionResult& grant) {
+      player.viewer = Viewer::Start(player.process.runtime(), grant.value(), {}, {}, player.events);
+    });
+  }
+  world_.RunFor(40s);
+  int stall_count = 0;
+  for (const Player& player : players_) stall_count += player.events.stall_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
 }
 
 class FaultyNodeCrowdTest : public AlignedCrowdTest, public testing::WithParamInterface<SlotIndex> {};

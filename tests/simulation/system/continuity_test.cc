@@ -170,8 +170,15 @@ TEST_F(LapsedReservationTest, AnUnpauseWaitsUntilNodesStoreThePositionAgain) {
   for (SimulatedServer* headend : cluster_.ListServers("headend")) headend->Kill();
   player.events.played_count = 0;
   player.viewer->Unpause();
-  world_.RunFor(10s);
+  for (int index = 0; index < 10; ++index) {
+    world_.RunFor(1s);
+    player.viewer->Pause();
+    world_.RunFor(100ms);
+    player.viewer->Unpause();
+  }
+  world_.RunFor(3s);
   EXPECT_EQ(player.events.played_count, 0);
+  EXPECT_EQ(player.events.unpause_count, 0);
   for (SimulatedServer* headend : cluster_.ListServers("headend")) headend->Start();
   world_.RunFor(20s);
   EXPECT_EQ(player.events.unpause_count, 1);
