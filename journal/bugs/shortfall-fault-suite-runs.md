@@ -95,3 +95,6 @@ The runs that led to those fixes are in their own files. `ci/small_slow_node.jso
 | `unreadable_node` | 2.7 s |  |  |  |
 | `variable_bitrate_with_slow_downlinks` | 1.0 s |  |  |  |
 | `viewer_partition_with_little_memory` | 2.6 s |  |  |  |
+
+The final build, in which no node lags while most links are slow, passed one run each of `dead_and_throttled_node` (last stall at 38.4 s), `full_restart`, `dead_node_and_viewer_partition`,
+`overload_group_size_7`, `rolling_faults_at_capacity`, `slow_link`, `throttle_during_hold_down`, `downlink_6_mbit` and `downlink_8_mbit`, and five of `short_link_shortfall`.
