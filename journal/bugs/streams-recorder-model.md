@@ -17,6 +17,13 @@ No product satisfies the first row, so the model was corrected, in `tests/reprod
 
 Its clients, faults, limits and other rules are unchanged.
 
-**Runs** of 300 s with all faults, on successive commits: seeds 301, 303, 304 and 305 had no violation, and 306 had one, a
-bug ([streams-list-without-owner-is-stale.md](streams-list-without-owner-is-stale.md)). Seed 302, with groups of three and
-only faults of etcd, head-ends, old disks, partitions and power, had none.
+**Runs** of 300 s with all faults:
+
+| Seeds | Code | Violations |
+|---|---|---|
+| 301, 303 to 305, 307, 308, 311 to 315 | Earlier commits | None |
+| 306 | An earlier commit | One, a bug: [streams-list-without-owner-is-stale.md](streams-list-without-owner-is-stale.md) |
+| 321 to 325 | After the last change to streams and positions | None |
+
+Seed 302, with groups of three and only faults of etcd, head-ends, old disks, partitions and power, had none. Seeds 321 and
+322 had been started once before, and were stopped within a minute for another change.
