@@ -6,6 +6,9 @@
 
 **Fix.** A node limits a unit only if the viewer's last one had at least half its length.
 
+That ended the stalls, but the median viewer kept about 1 s of slack, against 2.5 s without pacing; the cause of that is not established. A higher floor and a restart of BBR when
+the limit ends changed nothing, and never limiting units below 200 kB helped little. Pacing therefore begins at 100 ms again, which restored the slack at 95 ms. **Longer paths are presumably still affected.**
+
 **Cost.** The first unit after a seek or a quiet scene can overflow a tight downlink's queue, as before the pacing.
 
 **Test.** `slow/quiet_scene_paces_fast_downlink.py`, by hand.

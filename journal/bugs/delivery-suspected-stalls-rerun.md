@@ -14,8 +14,8 @@ Duplicate traffic in the real run of K39 was 1.6% of the played bytes.
 
 **Cause.** As for [long paths](delivery-long-round-trip-stalls-playback.md), each transfer overflowed the viewer's queue. The retransmissions take link time that admission has not reserved.
 
-**Fix.** The node paces such downlinks from a round trip of 20 ms on, instead of 100 ms. The same seeds then stalled no one, kept 0.64 s of slack, and waited 3.3 s.
+**Tried and undone; K30 is open.** The node paced such downlinks from a round trip of 20 ms on, instead of 100 ms. The same seeds then stalled no one, kept 0.64 s of slack, and waited 3.3 s.
 
-**Cost.** A limited downlink that becomes faster is followed by a tenth with each unit.
+But [fast paths with random loss](delivery-quiet-scene-paces-fast-downlink.md), which are more common, lost most of their slack.
 
 **Test.** `scripts/simulate-scenario --scale 1 --queued-downlinks --max-round-trip-ms 100` with that scenario, by hand.

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// Limits a connection on a remote path to about the viewer's downlink, if that has little to spare. Each node sends one
+// Limits a connection on a long path to about the viewer's downlink, if that has little to spare. Each node sends one
 // unit and then falls silent, so its congestion control keeps probing at up to three times the downlink's rate. That
 // overflows any queue that is shorter than the round trip, and each repair leaves the downlink idle for a round trip.
 class PathPacer {
@@ -26,8 +26,8 @@ class PathPacer {
   }
 
  private:
-  // Connections use BBR from here on.
-  static constexpr Duration kMinRoundTrip = 20ms;
+  // On a shorter path, a limit that random losses have made too low costs more slack than an overflow.
+  static constexpr Duration kMinRoundTrip = 100ms;
   static constexpr double kMaxRateRatio = 2.5;
   // Lets the measurement rise, while the excess of one unit still fits in a queue of 200 ms.
   static constexpr double kProbeGain = 1.1;
