@@ -12,3 +12,6 @@ the limit ends changed nothing, and never limiting units below 200 kB helped lit
 **Cost.** The first unit after a seek or a quiet scene can overflow a tight downlink's queue, as before the pacing.
 
 **Test.** `slow/quiet_scene_paces_fast_downlink.py`, by hand.
+
+**Later measurement.** At 95 ms nothing is paced, so the script now uses 120 ms. One run there stalled none of 90 viewers, and
+its median slack was about 2.4 s, against 2.7 s without any pacing. The least was 0.87 s, against 1.24 s.

@@ -54,6 +54,11 @@ class ClusterController {
   // Runs `done` once state() includes every change that any head-end has committed before this call.
   void AwaitCurrentState(Completion<> done) { state_waiters_.push_back(std::move(done)); }
 
+  // Runs `done` once state() has reports that the reachable holders of `config` have made after this call.
+  void AwaitCurrentReports(const proto::GroupConfig& config, std::function<void()> done) {
+    node_poller_.RefreshReports(config, std::move(done));
+  }
+
   // Each writes to etcd and then sends any new configuration to the nodes.
   void CommitChange(const GroupChange& change, Completion<> done);
   void CommitUpdate(const ClusterUpdate& update, Completion<> done);

@@ -94,10 +94,20 @@ void ClusterRoutes::FailLookup(const ApiCall& call, std::function<bool()> is_fou
 void ClusterRoutes::AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler) {
   endpoint.query_parameters.emplace_back(kCommandParameter);
   AddRoute(method, endpoint, [this, handler = std::move(handler)](const ApiCall& call) {
-    controller_.commands().RunCommand(call, [this, handler](const ApiCall& numbered, uint64_t command) {
-      controller_.view().RefreshView();
-      handler(numbered, command);
-    });
+    const auto run_command = [this, handler, call] {
+      controller_.commands().RunCommand(call, [this, handler](const ApiCall& numbered, uint64_t command) {
+        controller_.view().RefreshView();
+        handler(numbered, command);
+      });
+    };
+    // Whether a holder may go depends on what its peers know now, which a periodic report may not show yet.
+    const std::string name = call.GetParameter("name");
+    for (const auto& [index, group] : controller_.view().GetGroups()) {
+      if (group.is_owned && std::ranges::count(group.config.slots(), name, &proto::SlotAssignment::node_name) > 0) {
+        return controller_.AwaitCurrentReports(proto::GroupConfig(group.config), run_command);
+      }
+    }
+    run_command();
   });
 }
 

@@ -107,7 +107,24 @@ bool NodePoller::ShouldPollGroup(const proto::GroupConfig& config) const {
          std::ranges::count(owner->second.value.unreachable_groups(), config.group()) != 0;
 }
 
-void NodePoller::PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config) {
+void NodePoller::RefreshReports(const proto::GroupConfig& config, std::function<void()> done) {
+  const auto pending_count = std::make_shared<int>(1);
+  const auto count_answer = [pending_count, done = std::move(done)] {
+    if (--*pending_count == 0) done();
+  };
+  for (const proto::SlotAssignment& slot : config.slots()) {
+    const NodeId id{slot.node_id()};
+    if (state_.FindReport(id, context_.runtime.loop.Now()) == nullptr) continue;
+    const proto::NodeProperties* node = state_.records.FindNode(id);
+    ++*pending_count;
+    MarkNodeChanged(id);
+    PollNode(id, node != nullptr ? node->internal_address() : slot.internal_address(), &config, count_answer);
+  }
+  count_answer();
+}
+
+void NodePoller::PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config,
+                          std::function<void()> on_answered) {
   const uint64_t version = assigned_config != nullptr ? assigned_config->version() : 0;
   const auto [sent_version, is_first] = sent_versions_.try_emplace(id, version);
   if (!is_first && std::exchange(sent_version->second, version) == version) return;
@@ -135,8 +152,12 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   } else if (assigned_config != nullptr && assigned_config != reported_config) {
     *poll.mutable_config() = *assigned_config;
   }
-  context_.rpc_client.Call<proto::NodeReport>(address, poll, kReportTimeout,
-                                              lifetime_.Bind(std::bind_front(&NodePoller::HandleResponse, this, id)));
+  context_.rpc_client.Call<proto::NodeReport>(
+      address, poll, kReportTimeout,
+      lifetime_.Bind([this, id, on_answered = std::move(on_answered)](Result<proto::NodeReport> response) {
+        HandleResponse(id, std::move(response));
+        if (on_answered) on_answered();
+      }));
 }
 
 void NodePoller::HandleResponse(NodeId id, Result<proto::NodeReport> response) {

@@ -18,6 +18,9 @@ class NodePoller {
   // Makes the next call of PollChangedNodes include `id`.
   void MarkNodeChanged(NodeId id) { sent_versions_.erase(id); }
 
+  // Polls the reachable holders of `config` now, and runs `done` when each has answered or failed.
+  void RefreshReports(const proto::GroupConfig& config, std::function<void()> done);
+
   // Returns the value for HeadendRecord.unreachable_groups.
   [[nodiscard]] std::vector<GroupIndex> GetUnreachableGroups() const;
 
@@ -25,7 +28,8 @@ class NodePoller {
   void RunInterval();
   [[nodiscard]] bool ShouldPollGroup(const proto::GroupConfig& config) const;
   // `assigned_config` is nullptr for a node that is neither a holder nor a former holder.
-  void PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config);
+  void PollNode(NodeId id, const std::string& address, const proto::GroupConfig* assigned_config,
+                std::function<void()> on_answered = nullptr);
   void HandleResponse(NodeId id, Result<proto::NodeReport> response);
 
   HeadendContext context_;

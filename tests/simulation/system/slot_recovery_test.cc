@@ -269,6 +269,17 @@ TEST_F(SlotRecoveryTest, ATitleWithoutAnIntactManifestIsDamagedUntilOneReturns) 
   EXPECT_EQ(cluster->GetRedundancy(), "full");
 }
 
+TEST_F(SlotRecoveryTest, MaintenanceIsRefusedAtOnceAfterAPeerHasFailed) {
+  StartCluster({});
+  for (int phase = 0; phase < 5; ++phase) {
+    ASSERT_TRUE(cluster->WaitForFullRedundancy(1min));
+    world.RunFor(phase * 100ms);
+    cluster->GetHolder(1).Kill();
+    ASSERT_FALSE(StartMaintenance(0));
+    cluster->GetHolder(1).Start();
+  }
+}
+
 TEST_F(SlotRecoveryTest, AnIngestDoesNotWaitForAHungDisk) {
   StartCluster({.spare_count = 1});
   const TimePoint start_time = world.Now();

@@ -1,7 +1,7 @@
 """After a scene of small units, nodes pace a viewer with an unlimited downlink to real time, and one paused node stalls
 it.
 
-The title has three units of 46 kB and then four of 730 kB (2.9 Mbit/s). Paths have a round trip of 95 ms and 1% loss.
+The title has three units of 46 kB and then four of 730 kB (2.9 Mbit/s). Paths have a round trip of 120 ms and 1% loss.
 In each of three rounds, 30 viewers start and one node of the group pauses for 4 s.
 Expected: no stall. --control: the first three units are large too. --no-fault: no node pauses.
 """
@@ -21,7 +21,7 @@ with LocalCluster("--gateways", 0, "--spares", 0, "--group-size", 3) as cluster:
     encoder = "-c:v libx264 -preset ultrafast -g 50 -sc_threshold 0 -qp 30"
     cluster.run_ffmpeg(f"-f lavfi -i testsrc2=d=60:s=176x100,{noise} {encoder} film.mp4")
     cluster.ingest_title("film", cluster.directory / "film.mp4")
-    paths = [DelayedPath(cluster, 95, loss_share=0.01) for _ in range(2)]
+    paths = [DelayedPath(cluster, 120, loss_share=0.01) for _ in range(2)]
     stalled_viewer_count = 0
     for node_index in range(3):
         players = []
