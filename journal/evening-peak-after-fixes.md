@@ -14,3 +14,19 @@ All 13,575 refusals came in seconds 67 to 91, 101 to 106 and from 119 for a few 
 
 That explains the refusals, but does not show that the fixes cost nothing. Two of them lengthen a start: a position now waits for
 four nodes, and a first unit under 750 kB waits for the second. Alternating runs with 0.2.0 on a host that keeps its cores would tell.
+
+## A comparison with 0.2.0
+
+One run of each, one after the other, with TLS and node data in memory. Neither stalled a viewer, and **both failed the same three
+bounds**, because the hypervisor withheld a quarter of the cores throughout.
+
+| Key | 66e7aa5 | 0.2.0 |
+|---|---|---|
+| `stolen_cpu_cores`, mean and maximum | 8.6, 14.9 | 8.0, 12.3 |
+| `viewers_mean` | 10,753 | 11,014 |
+| `start_wait_p99_s` | 0.93 | 0.73 |
+| `seek_wait_p99_s` | 0.50 | 0.43 |
+| `min_slack_s` | 2.44 | 2.16 |
+| `server_gbit_per_cpu_s` | 3.32 | 3.55 |
+
+One pair cannot tell whether the differences are costs of the fixes.
