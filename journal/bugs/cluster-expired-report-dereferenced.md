@@ -11,4 +11,5 @@ time.
 
 **Cost.** None.
 
-**Tests.** None, because the simulated clock does not advance within a callback.
+**Tests.** `SparePolicyTest`, which passes the two times itself, because the simulated clock does not advance within a
+callback. It crashes without the check.
