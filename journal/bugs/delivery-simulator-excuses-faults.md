@@ -11,3 +11,5 @@
 
 **K54.** The deleted test of a slow link whose sockets accept the full rate has two successors, `HealthMonitorTest.ASlowLinkLagsAlthoughItsQueueDropsSilently` and `LaggingNodeTest`. Seek loops no longer
 gain a share that could be bounded: they get only spare capacity, which `SeekLoopTest` checks with 24 loops for each node.
+
+**Cost.** None for users: only the checker changed.

@@ -7,3 +7,5 @@ the promise is about a spare's rebuild. But a slot is faulty until it has caught
 
 **Fix.** The report has `max_catch_up_s`. `scenarios/faults/catch_up_at_capacity.json` restarts a node of a full group on a disk that lacks half of the library, and adds a
 seek burst. Its bound of 42 s was set before the first run: 103 Mbit, times 1.5 for mirror layers, at the reserved 9% of the link, plus 5 s. That run took 28 s, without a stall.
+
+**Cost.** None for users: the fix adds a report key and a scenario.

@@ -13,3 +13,5 @@
 The keys `last_stall_end_s` and `admissions_during_stalls`, and the bounds of `full_restart.json` and `double_failure.json`, came with [K24](delivery-shortfall-stalls-too-many-viewers.md).
 
 **Tests.** `tools/scenario/fault_ledger_test.py`, and the cases on congestion and on a loss of the quorum in `tools/checker/checker_test.py`.
+
+**Cost.** None for users: only the checker changed.

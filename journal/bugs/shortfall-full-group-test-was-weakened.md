@@ -8,3 +8,5 @@ revocations it admitted five in three runs and none in the others. But the chang
 
 **Fix.** `test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_restart` restores both, with and without a mirror layer, and with the default grace period. After the
 restart, every stream resumes, at most 15% more are admitted, the next is refused, and revoking half makes room. The system passes it unchanged.
+
+**Cost.** None for users: only tests changed.

@@ -8,3 +8,5 @@
 would not do, because the runner also needs control groups.
 
 The other half, fuzzing that last ran before the final fixes, needed no change: `.ci/run` fuzzes every commit that it checks.
+
+**Cost.** The whole test suite now needs root.

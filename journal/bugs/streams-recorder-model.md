@@ -27,3 +27,5 @@ Its clients, faults, limits and other rules are unchanged.
 
 Seed 302, with groups of three and only faults of etcd, head-ends, old disks, partitions and power, had none. Seeds 321 and
 322 had been started once before, and were stopped within a minute for another change.
+
+**Cost.** None for users: only the recorder changed.
