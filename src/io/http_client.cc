@@ -1,3 +1,4 @@
+#include <deque>
 #include <set>
 
 #include "io/http.h"
@@ -38,7 +39,7 @@ class ServerPool {
       : runtime_(runtime),
         address_(std::move(address)),
         is_https_(is_https),
-        idle_timer_(runtime.loop.CreateTimer([this] { idle_connections_.clear(); })) {}
+        idle_timer_(runtime.loop.CreateTimer([this] { CloseExpiredConnections(); })) {}
 
   void Send(HttpRequest request, Duration timeout, Completion<HttpResponse> done) {
     request.headers["host"] = address_;
@@ -71,17 +72,30 @@ class ServerPool {
     bool is_connection_reused = false;
   };
 
+  struct IdleConnection {
+    std::unique_ptr<HttpConnection> http;
+    TimePoint expiry_time;
+  };
+
+  // Requests take the most recently used connection, so those that only a burst needed expire.
+  void CloseExpiredConnections() {
+    while (!idle_connections_.empty() && idle_connections_.front().expiry_time <= runtime_.loop.Now()) {
+      idle_connections_.pop_front();
+    }
+    if (!idle_connections_.empty()) idle_timer_->StartAt(idle_connections_.front().expiry_time);
+  }
+
   void StartQueuedExchange() {
     if (queued_ids_.empty() || exchanges_.size() - queued_ids_.size() >= kMaxConnectionsPerServer) return;
     StartExchange(exchanges_.at(queued_ids_.extract(queued_ids_.begin()).value()));
   }
 
   void StartExchange(Exchange& exchange) {
-    while (!idle_connections_.empty() && !IsReusable(idle_connections_.back()->connection()))
+    while (!idle_connections_.empty() && !IsReusable(idle_connections_.back().http->connection()))
       idle_connections_.pop_back();
     exchange.is_connection_reused = !idle_connections_.empty();
     if (exchange.is_connection_reused) {
-      exchange.http = std::move(idle_connections_.back());
+      exchange.http = std::move(idle_connections_.back().http);
       idle_connections_.pop_back();
     } else {
       exchange.http = std::make_unique<HttpConnection>(is_https_ ? runtime_.transport.ConnectWithTls(address_)
@@ -107,8 +121,8 @@ class ServerPool {
       if (!is_complete) return RetryOrFail(exchange, is_complete.error());
       if (!*is_complete) return WaitForResponse(exchange);
       if (exchange.parser->keep_alive() && !exchange.http->has_buffered_input()) {
-        idle_connections_.push_back(std::move(exchange.http));
-        idle_timer_->StartAfter(kHttpIdleTimeout / 2);
+        idle_connections_.push_back({std::move(exchange.http), runtime_.loop.Now() + (kHttpIdleTimeout / 2)});
+        CloseExpiredConnections();
       }
       FinishExchange(exchange, ToResponse(exchange.parser->release()));
     });
@@ -136,7 +150,7 @@ class ServerPool {
   std::map<uint64_t, Exchange> exchanges_;
   std::set<uint64_t> queued_ids_;
   uint64_t last_id_ = 0;
-  std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
+  std::deque<IdleConnection> idle_connections_;  // In ascending order of expiry_time.
   std::unique_ptr<Timer> idle_timer_;
   Lifetime lifetime_;
 };
