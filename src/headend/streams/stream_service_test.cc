@@ -1,6 +1,7 @@
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/quorum.h"
+#include "protocol/rpc.pb.h"
 
 namespace stripecast {
 namespace {
@@ -278,6 +279,46 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   });
   ASSERT_EQ(page.value().records_size(), 1);
   EXPECT_EQ(Duration(page->records(0).position_us()), 50s);
+}
+
+TEST_F(StreamServiceTest, AClockThatWasAheadDuringAnImportDoesNotHideALaterOne) {
+  const auto restart_node = [this](SlotIndex slot) {
+    nodes[1][slot].reset();
+    nodes[1][slot].emplace(world, keys, configs[1], slot);
+    world.RunFor(10s);
+  };
+  const auto import_group = [this] {
+    proto::ImportStreams request;
+    *request.mutable_source() = configs[0];
+    request.set_max_age_ms(kPositionRetention / 1ms);
+    for (const proto::SlotAssignment& slot : configs[1].slots()) {
+      headends[1]->rpc_client->Call<proto::Empty>(slot.internal_address(), request, 10s, [](const auto&) {});
+    }
+    world.RunFor(10s);
+  };
+  for (const Duration clock_error : {20h, 0h}) {
+    world.GetHost("node-1-0").wall_clock_error = clock_error;
+    restart_node(0);
+    if (clock_error > 0h) import_group();
+  }
+  configs[0].set_group_id(3);
+  RestartNodes(kAllSlots);
+  SetOwner(0, 0);
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 50s, .is_closed = true});
+  world.RunFor(2h);
+  for (const SlotIndex slot : {0, 7}) nodes[1][slot].reset();
+  import_group();
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) restart_node(slot);
+
+  const auto page = world.Await<proto::StreamPage>([&](auto done) {
+    proto::FindStreams request;
+    request.set_group_id(configs[1].group_id());
+    request.add_stream_ids(std::to_underlying(admission.stream_id));
+    request.set_includes_archive(true);
+    headends[1]->rpc_client->Call<proto::StreamPage>("node-1-7:1", request, 1s, done);
+  });
+  EXPECT_EQ(page.value().records_size(), 1);
 }
 
 TEST_F(GroupOfThreeTest, ResumesWhileARestartedNodeCannotReachOnePeer) {

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/hash.h"
 #include "protocol/quorum.h"
 #include "protocol/ticket_renditions.h"
 
@@ -47,7 +48,8 @@ void PositionImporter::RequestPage(SlotIndex slot) {
   request.set_group_id(config.group_id());
   request.set_cursor(sources_[slot].cursor);
   request.set_requires_current(HasSlot(copied_slots_, slot));
-  request.set_imported_group_id(plan_.imported_group_id);
+  request.set_is_catch_up(!plan_.is_from_other_group);
+  request.mutable_import_ids()->Add(plan_.import_ids.begin(), plan_.import_ids.end());
   request.set_max_age_ms(plan_.max_age / 1ms);
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
                                               kPageTimeout,
@@ -63,10 +65,10 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
   if (plan_.is_from_other_group) {
-    store_.log().SetImport(plan_.get_source_config().group_id(),
-                           context_.runtime.loop.GetWallTime().time_since_epoch() / 1ms);
-  } else if (page.next_cursor() == 0 && page.import_unix_ms() > store_.log().import_unix_ms()) {
-    store_.log().SetImport(page.imported_group_id(), page.import_unix_ms());
+    // A drain that was cancelled and started again is another import.
+    store_.log().AddImport(MixHash(plan_.get_source_config().group_id(), plan_.get_source_config().drain_command()));
+  } else if (page.next_cursor() == 0) {
+    for (const uint64_t import_id : page.import_ids()) store_.log().AddImport(import_id);
   }
   store_.ImportRecords(page, lifetime_.Bind([this, slot, delay, cursor = page.next_cursor()](const Result<>& imported) {
     if (!imported) return RetrySource(slot);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "node/node_context.h"
 #include "node/position/position_store.h"
@@ -18,7 +19,7 @@ class PositionImporter {
     SlotMask skipped_slots = 0;
     Duration max_age = kPositionRetention;
     bool is_from_other_group = false;
-    uint64_t imported_group_id = 0;  // See proto::ScanStreams.
+    std::set<uint64_t> import_ids;  // See proto::ScanStreams.
   };
 
   // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.

@@ -69,8 +69,7 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     catch_up_mark_ = frame->catch_up_mark();
     claim_ = frame->claim();
     if (frame->has_start_epoch_lead_us()) start_epoch_lead_us_ = frame->start_epoch_lead_us();
-    imported_group_id_ = frame->imported_group_id();
-    import_unix_ms_ = frame->import_unix_ms();
+    import_ids_ = {frame->import_ids().begin(), frame->import_ids().end()};
     archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
   }
@@ -135,9 +134,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   proto::PositionFrame frame;
   frame.set_checkpoint_number(checkpoint_number);
   *frame.mutable_catch_up_mark() = catch_up_mark_;
-  frame.set_import_unix_ms(import_unix_ms_);
+  frame.mutable_import_ids()->Add(import_ids_.begin(), import_ids_.end());
   frame.set_archive_file_count(archive_file_count_);
-  frame.set_imported_group_id(imported_group_id_);
   if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;

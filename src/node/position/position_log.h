@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "io/disk.h"
@@ -49,13 +50,10 @@ class PositionLog {
   [[nodiscard]] const proto::CatchUpMark& catch_up_mark() const { return catch_up_mark_; }
   void SetCatchUpMark(const proto::CatchUpMark& mark);
   // See proto::PositionFrame.
-  [[nodiscard]] int64_t import_unix_ms() const { return import_unix_ms_; }
-  [[nodiscard]] uint64_t imported_group_id() const { return imported_group_id_; }
-  // The next commit stores it.
-  void SetImport(uint64_t group_id, int64_t unix_ms) {
-    imported_group_id_ = group_id;
-    import_unix_ms_ = unix_ms;
-  }
+  [[nodiscard]] const std::set<uint64_t>& import_ids() const { return import_ids_; }
+  // The next commit stores both changes.
+  void AddImport(uint64_t import_id) { import_ids_.insert(import_id); }
+  void ClearImports() { import_ids_.clear(); }
   [[nodiscard]] uint32_t archive_file_count() const { return archive_file_count_; }
   void SetArchiveFileCount(uint32_t file_count);
   // See proto::StreamPage.max_start_epoch.
@@ -89,8 +87,7 @@ class PositionLog {
   proto::OwnerClaim claim_;
   uint64_t max_start_epoch_ = 0;
   std::optional<int64_t> start_epoch_lead_us_;
-  uint64_t imported_group_id_ = 0;
-  int64_t import_unix_ms_ = 0;
+  std::set<uint64_t> import_ids_;
   uint32_t archive_file_count_ = 0;
 
   std::vector<EntryHandle> changed_entries_;

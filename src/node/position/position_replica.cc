@@ -103,13 +103,10 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
-  const PositionLog& log = store_.log();
-  additions.set_import_unix_ms(log.import_unix_ms());
-  additions.set_imported_group_id(log.imported_group_id());
+  const std::set<uint64_t>& import_ids = store_.log().import_ids();
+  additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
   Duration max_age = std::chrono::milliseconds(request.max_age_ms());
-  const Duration import_age =
-      context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(log.import_unix_ms()));
-  if (log.imported_group_id() != 0 && log.imported_group_id() != request.imported_group_id() && import_age <= max_age) {
+  if (request.is_catch_up() && !std::ranges::includes(request.import_ids(), import_ids)) {
     max_age = std::max(max_age, kPositionRetention);
   }
   store_.ScanRecords(request.cursor(), max_age, ReplyWithPage(responder, std::move(additions)));
@@ -178,7 +175,9 @@ void PositionReplica::StartCatchUp() {
   // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
                               .skipped_slots = GetSlotBit(*membership_.GetSlot())};
-  plan.imported_group_id = store_.log().imported_group_id();
+  // The imports of this node's previous group would make each of its new peers copy all records once more.
+  if (!HasCopiedRecords()) store_.log().ClearImports();
+  plan.import_ids = store_.log().import_ids();
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
     plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
