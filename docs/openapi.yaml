@@ -257,8 +257,8 @@ paths:
     post:
       summary: Remove a group whose disks are lost, with its replicas and positions
       description: >-
-        Fails with 409 unless at least two of its nodes are unreachable, and with 503 while any of its nodes tells a head-end
-        that it reaches the others.
+        Fails with 409 unless at least two of its nodes are unreachable, and with 503 while any of its nodes tells a head-end,
+        a spare or a node of another group that it reaches the others.
       requestBody:
         content:
           application/json:
@@ -328,7 +328,8 @@ paths:
       summary: Give the node's slot to a spare now
       description: |
         Fails with 409 while another slot of its group is faulty or in maintenance. `force` overrides that, for disks
-        that will never return; stripes with two lost units then stay damaged.
+        that will never return; stripes with two lost units then stay damaged. Without a suitable spare, the slot goes to
+        the node's own new disk, if it has one.
       requestBody:
         content: {application/json: {schema: {type: object, properties: {force: {type: boolean, default: false}}}}}
       responses:
@@ -512,7 +513,7 @@ components:
       in: query
       description: >-
         From `POST /v1/commands`, and the same in each attempt. The request fails with `failed_precondition` if a later
-        command has changed the same setting. Without it, the request is ordered when a head-end executes it. A request
+        command has changed the same setting, or if another request has used the number for it or for any slot. Without it, the request is ordered when a head-end executes it. A request
         whose connection has closed by then is dropped.
       schema: {type: integer}
     TitleName:
@@ -616,6 +617,7 @@ components:
         failure_domain: {type: string}
         needs_rebuild: {type: boolean}
         command: {type: integer, description: The number of the last maintenance or replacement command.}
+        request_hash: {type: string, description: Identifies the request of that command.}
         maintenance_end_unix_s: {type: integer}
         mount_point: {type: string, description: Of the file system that holds the node's data directory.}
         former_holders:

@@ -11,7 +11,7 @@ checked only by reading. Every request with a command number is also dropped onc
 | `PUT`, `DELETE .../drain` | The group's `drain_command` | `ALateRequestDoesNotUndoALaterCommand` |
 | `DELETE /v1/groups/{group}` | Refused below `drain_command`; final, and indexes are not reused | `ARemovalDoesNotFollowALaterDrain` |
 | `POST .../abandon` | Probes the group when it runs, and commits within 6 s of that; final | `AbandonmentGuardTest` |
-| `PUT`, `DELETE .../maintenance` | The slot's `command`. A repetition succeeds and changes nothing | `leads/paused_headend_ends_later_maintenance.py` |
+| `PUT`, `DELETE .../maintenance` | The slot's `command` and `request_hash`. A repetition succeeds and changes nothing | `leads/paused_headend_ends_later_maintenance.py` |
 | `POST .../replace` | The same | `ARepeatedReplacementSucceeds` |
 | `DELETE /v1/nodes/{name}` | The name's `retirement_command` spares a node that has joined since | `ARetirementSparesTheNodeThatHasRejoinedWithAnEmptyDisk` |
 | `DELETE /v1/headends/{name}`, `/v1/gateways/{name}` | Refused while the server runs, and its next heartbeat lists it again | |
@@ -25,7 +25,8 @@ checked only by reading. Every request with a command number is also dropped onc
 | `POST .../renew`, `DELETE .../ingests/{id}` | Affect only that ingest, and only until it is published | |
 | `RegisterNode` | Compare-and-swap; a retired disk is refused. After a late one, the poll's hash of the record makes the running process register again | `storage/moved_disk_returns_as_retired.py` |
 | `ReserveSpare` | The latest wins, and a release names its group. A late one delays an assignment by 10 s | `LostFormationTest` |
-| `PollNode` | A configuration needs a higher version, and may lack no assignment, term or command | `catalog/paused_headend_repeats_cancelled_drain.py` |
+| `PollNode` | A configuration needs a higher version, and may lack no assignment, term or command. `lost_group_id` moves only an empty node, which can rejoin | `catalog/paused_headend_repeats_cancelled_drain.py` |
+| `RelayGroupProbe` | Stores nothing | |
 | `PeerHeartbeat` | The process's sequence number, and the same rule for its configuration | |
 | `ExchangeStamp` | A node keeps the stamp that includes the other | `stripecast-simulate --rollbacks` |
 | `PutMarkers` | The stamp's epoch, the marker's revision, and a tombstone is final | The same |

@@ -13,7 +13,10 @@ with no data and no entry in the stamp, is also adopted if spares among its memb
 
 **Cost.** One RPC to each member. After a commit with an unknown outcome, those spares take no slot for up to 10 s.
 
-**What remains.** The reservation is in memory. The old race needs a restart of the node, or a delay of 10 s, between the commit and
-the next poll of any head-end.
+**After the reservation.** It is in memory, so the race returned after a restart of the node or a delay of 10 s. A longer or stored reservation
+would only move that limit, or block a spare for good if its head-end died. The conflict is now resolved instead. A head-end with current records tells a node to leave a
+group that the stamp does not list, if another group has its index or too many of its nodes. The node does so only if it has no file and no marker, and its own
+stamp does not list the group; it may join that group again. A majority stores the stamp before a formation is acknowledged, so no such group can lose that majority. This also
+frees nodes that are already stuck. A snapshot that brings back the lost formation no longer prevents the adoption of the listed group.
 
-**Test.** The first two cases of `LostFormationTest` fail without the fix, and the third shows what remains.
+**Test.** All cases of `LostFormationTest` but `ANodeWithFilesNeverLeavesItsGroup` fail without the fixes.

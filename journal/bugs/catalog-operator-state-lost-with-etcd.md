@@ -12,8 +12,6 @@ each only ever rises, so stamps merge in any order.
 
 **Cost.** Additive fields, and 8 bytes of the stamp for each retired node.
 
-**What remains.** A preparation reaches the nodes only when its group answers. A loss of etcd before that still drops it.
-
 **Test.** `tests/reproductions/known/etcd_wipe_drops_operator_state.py`,
 `tests/reproductions/known/etcd_wipe_ends_rebalance.py` fail on 0.2.0 and passed with the fix.
 `CatalogRestoreTest.KeepsARetiredNodeOutOfTheCluster` also has a slot that needs a spare.

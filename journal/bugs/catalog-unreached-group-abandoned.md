@@ -19,9 +19,18 @@ waits up to 2 s for silent nodes. One new RPC, and one optional field of the req
 **Later.** A model-run test of this fix found that a running node with a failed disk made that wait endless, and that two unreadable disks
 under running processes counted as readable, as in 0.2.0. Neither is evidence of life now. Its scripts are in `tests/reproductions/formation`.
 
-**What remains.** A group that can exchange no packet with any head-end or with the client sends them the same zero bytes as
-a destroyed one, so no rule on their side can tell the two apart. `known/isolated_group_is_abandoned.py` shows it. A model-run review agreed only for total isolation, and named two untried
-remedies: the nodes of another group could probe it, and nodes that return could keep their files until the operator confirms.
+**Probes through other nodes.** A group that only other nodes could reach still looked lost. Each head-end now has every spare and
+every node of another group that it reaches ask the group's nodes, and one answer that the group is readable refuses the request.
+That costs one RPC to each node and up to 2.5 s for each abandonment. It needs the group's addresses, so it does not cover a group that
+has not been adopted since a loss of etcd.
 
-**Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py` and `UnreachedGroupTest` fail without the fix.
+**What remains.** A group that exchanges no packet with any other server or with the client sends them the same zero bytes as
+a destroyed one, so no rule on their side can tell the two apart. `known/totally_isolated_group_is_abandoned.py` shows it.
+
+**Rejected, by design only: undoing the abandonment when the group returns.** Its nodes keep their files until they get another slot, but those
+are of use only if the catalog takes the group back. Meanwhile the cluster has answered 404 to deletions of its titles and to revocations of its streams, and has
+acknowledged revocations of accounts without it. A return would bring back those titles and streams, and undo an acknowledged removal.
+A command that exports titles from the former nodes would be safe, but is a new feature.
+
+**Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py`, `known/isolated_group_is_abandoned.py` and `UnreachedGroupTest` fail without the fixes.
 No test forces the pause after the probe, or the group that has not been adopted.

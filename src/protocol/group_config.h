@@ -52,6 +52,7 @@ inline void MergeCommands(const proto::GroupConfig& other, proto::GroupConfig& c
     proto::SlotAssignment& assignment = *config.mutable_slots(slot);
     if (assignment.command() >= other.slots(slot).command()) continue;
     assignment.set_command(other.slots(slot).command());
+    assignment.set_request_hash(other.slots(slot).request_hash());
     if (assignment.node_id() != other.slots(slot).node_id()) continue;
     assignment.set_maintenance_end_unix_s(other.slots(slot).maintenance_end_unix_s());
   }

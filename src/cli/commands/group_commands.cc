@@ -1,10 +1,10 @@
+#include "base/task_completion.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
 #include "client/api/catalog_api.h"
 #include "headend/streams/position_exporter.h"
-#include "protocol/membership.pb.h"
-#include "protocol/rpc.h"
+#include "protocol/group_probe.h"
 
 namespace stripecast {
 namespace {
@@ -14,8 +14,6 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kBlockedTimeout = 30s;
 // Outlasts the delay with which another head-end learns of a drain.
 constexpr Duration kDrainFlagTimeout = 10s;
-constexpr Duration kProbeTimeout = 2s;
-constexpr Duration kProbePollInterval = 10ms;
 
 proto::CatalogSummary FetchSummary(ClientSession& session) {
   return session.Await<proto::CatalogSummary>(
@@ -149,20 +147,18 @@ struct AbandonCommand {
   [[nodiscard]] SlotMask ProbeNodes(ClientSession& session) const {
     const Json status = session.CallApi({.target = "/v1/status"});
     const auto client = RpcClient::Create(session.GetRuntime(), [&session] { return session.GetToken(); });
-    SlotMask readable_slots = 0;
-    size_t pending_count = 0;
+    proto::GroupConfig config;
+    config.set_group(group);
     for (const Json& node : status.at("nodes")) {
       if (node.at("group") != group) continue;
-      ++pending_count;
-      client->Call<proto::GroupHealth>(
-          node.at("internal_address"), proto::GetGroupHealth(), kProbeTimeout,
-          [&, slot = node.at("slot").get<SlotIndex>()](const Result<proto::GroupHealth>& health) {
-            if (health && health->group() == group && health->is_readable()) readable_slots |= GetSlotBit(slot);
-            --pending_count;
-          });
+      const int slot = node.at("slot");
+      while (config.slots_size() <= slot) config.add_slots();
+      config.mutable_slots(slot)->set_internal_address(node.at("internal_address"));
     }
-    while (pending_count > 0) session.Sleep(kProbePollInterval);
-    return readable_slots;
+    TaskGroup probes;
+    const auto readable = session.Await<proto::ReadableSlots>(
+        [&](auto done) { probes.AddTask(ReportCompletion(ProbeGroupHealth(*client, config), std::move(done))); });
+    return readable.slots();
   }
 
   GroupIndex group = 0;

@@ -6,15 +6,20 @@
 #include <ranges>
 
 #include "headend/catalog/group_directory.h"
+#include "io/loop_tasks.h"
 #include "protocol/group_config.h"
+#include "protocol/group_probe.h"
 #include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
 
-constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kRelayTimeout = kGroupHealthTimeout + 500ms;
+constexpr Duration kProbeTimeout = kRelayTimeout + 1s;
 // After a longer pause of this process, the group may have returned.
-constexpr Duration kMaxProbeAge = 2 * kProbeTimeout;
+constexpr Duration kMaxProbeAge = 6s;
+constexpr Duration kRemovalTimeout = 1s;
+constexpr Duration kRemovalPollInterval = 20ms;
 constexpr const char* kReadableSlotsField = "readable_slots";
 
 }  // namespace
@@ -80,7 +85,13 @@ Task<> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
   const auto indexes = context_.cluster.GetGroups() | std::views::keys;
   const std::set<GroupIndex> groups(indexes.begin(), indexes.end());
   const auto stored = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/true);
-  co_return stored ? Result<>() : ForwardError(stored);
+  if (!stored) co_return ForwardError(stored);
+  // Requests fail for as long as they wait for the group. Only another lost group delays its removal this long.
+  const TimePoint deadline = context_.loop.Now() + kRemovalTimeout;
+  while (context_.cluster.FindGroup(index) != nullptr && context_.loop.Now() < deadline) {
+    co_await SleepFor(context_.loop, kRemovalPollInterval);
+  }
+  co_return {};
 }
 
 Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_slots) {
@@ -148,11 +159,14 @@ Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_sl
 }
 
 Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
+  const Task<SlotMask> relayed_probe = ProbeThroughOtherNodes(index);
   const std::set<GroupIndex> groups{index};
   auto accepting_slots = co_await detector_.ExchangeStamp(groups, /*includes_spares=*/false);
   if (!accepting_slots) co_return ForwardError(accepting_slots);
   proto::GroupProbe probe;
   probe.set_answering_slots((*accepting_slots)[index]);
+  const Result<SlotMask> readable_slots = co_await relayed_probe;
+  probe.set_is_reported_readable((*readable_slots & ~probe.answering_slots()) != 0);
   if (const GroupView* group = context_.cluster.FindGroup(index)) {
     for (const proto::NodeReport* report : controller_.state().GetGroupReports(group->config, context_.loop.Now())) {
       probe.set_connected_slots(probe.connected_slots() | report->connected_slots());
@@ -176,11 +190,39 @@ Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
   co_return probe;
 }
 
+Task<SlotMask> AbandonmentRoute::ProbeThroughOtherNodes(GroupIndex index) {
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (group == nullptr) co_return 0;
+  proto::RelayGroupProbe request;
+  *request.mutable_config() = group->config;
+  for (int slot = 0; slot < group->config.slots_size(); ++slot) {
+    request.mutable_config()->mutable_slots(slot)->set_internal_address(
+        group->slots[slot].properties.internal_address());
+  }
+  const ClusterState& state = controller_.state();
+  std::vector<Task<proto::ReadableSlots>> calls;
+  for (const auto& record : state.records.nodes | std::views::values) {
+    const proto::NodeProperties& node = record.value.properties();
+    const NodeId id{node.node_id()};
+    if (FindSlot(group->config, id) || state.FindReport(id, context_.loop.Now()) == nullptr) continue;
+    calls.push_back(
+        CallRpc<proto::ReadableSlots>(context_.headend.rpc_client, node.internal_address(), request, kRelayTimeout));
+  }
+  SlotMask readable_slots = 0;
+  for (const Task<proto::ReadableSlots>& call : calls) {
+    const auto readable = co_await call;
+    if (readable) readable_slots |= readable->slots();
+  }
+  co_return readable_slots;
+}
+
 void AbandonmentRoute::AddIndirectEvidence(GroupIndex index, proto::GroupProbe& probe) const {
   const ClusterState& state = controller_.state();
   const auto is_recent = [now = context_.loop.Now()](TimePoint time) { return now - time < kMaxRegistrationDelay; };
   const auto report_time = state.readable_report_times.find(index);
-  probe.set_is_reported_readable(report_time != state.readable_report_times.end() && is_recent(report_time->second));
+  if (report_time != state.readable_report_times.end() && is_recent(report_time->second)) {
+    probe.set_is_reported_readable(true);
+  }
   for (const NodeObservation& node : state.nodes | std::views::values) {
     const proto::NodeReport& report = node.report;
     if (report.is_spare() || report.group() != index || report.has_failed_disk() || !node.direct_receive_time ||

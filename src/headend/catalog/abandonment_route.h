@@ -14,10 +14,12 @@ class AbandonmentRoute {
  private:
   Task<> AnswerAbandonment(ApiCall call, uint64_t command);
   Task<> AbandonGroup(ApiCall call, uint64_t command);
-  // Fails unless two slots of the group are empty, or out of reach of every live head-end and of their peers. The
+  // Fails unless two slots of the group are empty, or out of reach of every live head-end and node. The
   // holders of `readable_slots` have reported the group as readable to the client.
   Task<> CheckGroupIsLost(GroupIndex index, SlotMask readable_slots);
   Task<proto::GroupProbe> ProbeGroup(GroupIndex index);
+  // Returns the slots whose holders report the group as readable to any spare or node of another group.
+  Task<SlotMask> ProbeThroughOtherNodes(GroupIndex index);
   void AddIndirectEvidence(GroupIndex index, proto::GroupProbe& probe) const;
 
   const CatalogContext& context_;

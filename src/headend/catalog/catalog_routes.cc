@@ -133,6 +133,7 @@ Task<> CatalogRoutes::StartRebalance(ApiCall call, uint64_t command) {
   Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, start_rebalance);
   // The nodes' stamps keep the request through a loss of etcd.
   if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  if (result) result = detector_.CheckQuorum();
   result ? call.Reply(Json::object()) : call.Fail(ForwardError(result));
   co_return {};
 }

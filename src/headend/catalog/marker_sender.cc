@@ -150,6 +150,15 @@ Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
   co_return IsWithdrawalPending(title) ? result : Result<>();
 }
 
+Task<> MarkerSender::StorePreparation(proto::TitleRecord title) {
+  for (auto& replica : *title.mutable_replicas()) {
+    if (IsServing(replica) && replica.pending_marker_revision() != 0) replica.set_needs_marker_quorum(true);
+  }
+  const Result<> stored = co_await SendTitleMarkers(std::move(title));
+  // Only the revisions of confirmed states are ordered.
+  co_return stored ? detector_.CheckQuorum() : stored;
+}
+
 Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving) {
   std::map<GroupIndex, proto::PutMarkersRequest> requests;
   for (const auto& replica : title.replicas()) {

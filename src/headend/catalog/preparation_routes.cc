@@ -38,13 +38,14 @@ Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& plan
   };
 }
 
-// Gives the nodes the markers with the new count, so that it survives a loss of etcd. If they do not answer, the
-// group's owner repeats those markers later.
+// Succeeds once the nodes have markers with the new count, so that it survives a loss of etcd.
 Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender, std::string name,
                       uint32_t viewer_count, uint64_t command) {
   const CatalogStore::TitleEdit edit = [&context, viewer_count, command](CatalogStore::Draft& draft) {
     Result<> result = CheckTitle(context, draft.title.name(), &draft.title);
-    if (result) result = CheckCommandOrder(command, draft.title.preparation_command());
+    if (result) result = context.CheckComplete();
+    const bool is_repetition = draft.title.prepared_viewer_count() == viewer_count;
+    if (result) result = CheckCommandOrder(command, draft.title.preparation_command(), is_repetition);
     draft.title.set_prepared_viewer_count(viewer_count);
     draft.title.set_preparation_command(command);
     return result;
@@ -58,9 +59,12 @@ Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender
   if (!updated) co_return updated;
   updated =
       co_await CallAsync(&CatalogStore::UpdateNamedTitle, context.store, name, /*prefers_exact_name=*/false, edit);
+  if (!updated) co_return updated;
   const proto::TitleRecord* title = context.store.FindByName(name);
-  if (updated && title != nullptr) co_await marker_sender.SendTitleMarkers(*title);
-  co_return updated;
+  if (title == nullptr || title->preparation_command() < command) {
+    co_return MakeError(ErrorCode::kUnavailable, "etcd was rolled back during the change of \"{}\"; retry", name);
+  }
+  co_return co_await marker_sender.StorePreparation(*title);
 }
 
 }  // namespace

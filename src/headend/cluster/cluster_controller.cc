@@ -85,6 +85,7 @@ void ClusterController::WriteHeartbeat() {
 
 void ClusterController::FinishRound(const Result<>& result) {
   round_timer_->StartAt(round_start_time_ + kControlInterval);
+  if (result && !state_.is_metadata_available) state_.metadata_return_time = loop_.Now();
   state_.is_metadata_available = result.has_value();
   consecutive_round_count_ = result ? consecutive_round_count_ + 1 : 0;
   if (std::exchange(has_logged_failure_, !result) != !result) {

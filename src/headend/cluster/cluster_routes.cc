@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/checksum.h"
 #include "headend/cluster/cluster_status.h"
 #include "headend/cluster/node_registry.h"
 #include "headend/cluster/operator_requests.h"
@@ -16,6 +17,15 @@ Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message
     if (!committed) return call.Fail(MakeCommitError(committed.error()));
     call.Reply({{"message", message}});
   };
+}
+
+// Returns the slot that `command` was the last to change, or null.
+const proto::SlotAssignment* FindCommandSlot(const ClusterState& state, uint64_t command) {
+  for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
+    const auto slot = std::ranges::find(config->slots(), command, &proto::SlotAssignment::command);
+    if (command != 0 && slot != config->slots().end()) return &*slot;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -59,8 +69,7 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
                  const auto is_forced = call.GetField<bool>("force", false);
                  if (!is_forced) return ForwardError(is_forced);
-                 return PlanReplacement(group, slot, loop_.GetWallTime(), controller_.state().GetSpares(loop_.Now()),
-                                        *is_forced);
+                 return PlanReplacement(controller_.state(), group, slot, loop_.Now(), *is_forced);
                });
 }
 
@@ -114,8 +123,9 @@ void ClusterRoutes::AddCommandRoute(const std::string& method, ApiEndpoint endpo
 void ClusterRoutes::AddDrainRoute(const std::string& method, bool is_draining) {
   AddCommandRoute(method, "/v1/groups/{group}/drain", [this, is_draining](const ApiCall& call, uint64_t command) {
     ChangeNamedGroup(call, [=](const GroupView& group) -> Result<GroupChange> {
-      if (auto ordered = CheckCommandOrder(command, group.config.drain_command()); !ordered)
-        return ForwardError(ordered);
+      const Result<> ordered =
+          CheckCommandOrder(command, group.config.drain_command(), group.config.is_draining() == is_draining);
+      if (!ordered) return ForwardError(ordered);
       GroupChange change = PlanDrain(group, is_draining);
       change.config.set_drain_command(command);
       return change;
@@ -151,15 +161,13 @@ void ClusterRoutes::RemoveGroup(const ApiCall& call, uint64_t command) {
 }
 
 void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan) {
-  AddCommandRoute(method, endpoint, [this, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
+  const std::string route = method + " " + endpoint.pattern;
+  AddCommandRoute(method, endpoint, [this, route, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
     const std::string name = call.GetParameter("name");
-    const auto is_executed = [this, command] {
-      return command != 0 &&
-             std::ranges::any_of(controller_.state().GetGroupConfigs(), [command](const proto::GroupConfig* config) {
-               return std::ranges::count(config->slots(), command, &proto::SlotAssignment::command) > 0;
-             });
-    };
-    if (is_executed()) {
+    const uint64_t request_hash = ComputeChecksum(AsBytes(fmt::format("{} {} {}", route, name, call.body().dump())));
+    if (const proto::SlotAssignment* changed = FindCommandSlot(controller_.state(), command)) {
+      const Result<> ordered = CheckCommandOrder(command, command, changed->request_hash() == request_hash);
+      if (!ordered) return call.Fail(ForwardError(ordered));
       return call.Reply({{"message", fmt::format("command {} has already been executed", command)}});
     }
     for (const auto& [index, group] : controller_.view().GetGroups()) {
@@ -168,13 +176,15 @@ void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& e
         return ChangeGroup(call, group, [&](const GroupView& owned_group) {
           const Result<> ordered = CheckCommandOrder(command, owned_group.config.slots(slot).command());
           Result<GroupChange> change = ordered ? plan(call, owned_group, slot) : ForwardError(ordered);
-          if (change) change->config.mutable_slots(slot)->set_command(command);
+          if (!change) return change;
+          change->config.mutable_slots(slot)->set_command(command);
+          change->config.mutable_slots(slot)->set_request_hash(request_hash);
           return change;
         });
       }
     }
-    const auto holds_slot = [this, name, is_executed] {
-      return is_executed() ||
+    const auto holds_slot = [this, name, command] {
+      return FindCommandSlot(controller_.state(), command) != nullptr ||
              std::ranges::any_of(controller_.state().GetGroupConfigs(), [&](const proto::GroupConfig* config) {
                return std::ranges::count(config->slots(), name, &proto::SlotAssignment::node_name) > 0;
              });

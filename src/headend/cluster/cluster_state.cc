@@ -130,6 +130,37 @@ Result<> ClusterState::CheckGroupsAreCurrent(TimePoint now) const {
   return MakeError(ErrorCode::kUnavailable, "the head-end has just started, and may not have heard every node; retry");
 }
 
+Result<> ClusterState::CheckSparesAreKnown(TimePoint now) const {
+  const auto will_register = [&](const auto& node) {
+    return node.second.report.is_spare() && records.FindNode(node.first) == nullptr &&
+           !IsNodeRetired(get_catalog_stamp(), std::to_underlying(node.first)) &&
+           now - node.second.receive_time < kMaxRegistrationDelay;
+  };
+  // A head-end that has started since the loss has not heard of those spares at all.
+  const bool may_have_lost_records = records.nodes.empty() || get_catalog_stamp().epoch() > 0 ||
+                                     std::ranges::any_of(GetGroupConfigs(), &proto::GroupConfig::is_adopted);
+  if (awaited_nodes.empty() && std::ranges::none_of(nodes, will_register) &&
+      (!may_have_lost_records || now - metadata_return_time >= kMaxRegistrationDelay)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable, "there are too few spares, but some nodes may have yet to register; retry");
+}
+
+bool ClusterState::IsFormationLost(const proto::NodeReport& report) const {
+  const proto::GroupEntry* entry = FindGroupEntry(get_catalog_stamp(), report.group());
+  if (report.is_spare() || (entry != nullptr && entry->group_id() == report.group_id())) return false;
+  if (const proto::GroupConfig* recorded = records.FindGroup(report.group())) {
+    return recorded->group_id() != report.group_id() && (entry != nullptr || !recorded->slots().empty());
+  }
+  const std::vector<const proto::GroupConfig*> configs = GetGroupConfigs();
+  const auto is_free = [&configs](const proto::SlotAssignment& slot) {
+    return std::ranges::none_of(configs,
+                                [&slot](const auto* config) { return IsGroupMember(*config, NodeId{slot.node_id()}); });
+  };
+  return report.has_config() &&
+         std::ranges::count_if(report.config().slots(), is_free) < GetMajority(report.config().slots_size());
+}
+
 bool ClusterState::HasOtherKeys(const proto::NodeReport& report) const {
   return !report.key_ids().empty() && (std::ranges::count(report.key_ids(), keys->active_key_id) == 0 ||
                                        !keys->keys.contains(report.active_key_id()));

@@ -58,6 +58,11 @@ struct ClusterState {
   [[nodiscard]] Result<> CheckNoGroupIsMissing(TimePoint now) const;
   // Also fails while this head-end has yet to hear the nodes that could show one.
   [[nodiscard]] Result<> CheckGroupsAreCurrent(TimePoint now) const;
+  // Fails with kUnavailable while a running spare may be missing from GetSpares, as after a loss of etcd.
+  [[nodiscard]] Result<> CheckSparesAreKnown(TimePoint now) const;
+  // Returns whether `report` names a group that the catalog has never listed, and that cannot be adopted because other
+  // groups have taken its index or too many of its nodes.
+  [[nodiscard]] bool IsFormationLost(const proto::NodeReport& report) const;
   // Returns whether the node would refuse new tokens of this head-end, or this head-end those of the node.
   [[nodiscard]] bool HasOtherKeys(const proto::NodeReport& report) const;
   // Returns whether the node's clock is so far ahead that tickets of this head-end expire there at once, or nearly.
@@ -95,7 +100,8 @@ struct ClusterState {
   TimePoint start_time;
   ClusterRecords records;
   bool is_metadata_available = false;
-  TimePoint last_read_time;  // Of `records` from etcd.
+  TimePoint last_read_time;        // Of `records` from etcd.
+  TimePoint metadata_return_time;  // When is_metadata_available last became true.
   std::map<NodeId, NodeObservation> nodes;
   std::map<NodeId, TimePoint> rejected_poll_times;  // Of the nodes whose last answer has refused the token.
   // For each group, when a node that does not answer polls last reported it as readable in a registration.

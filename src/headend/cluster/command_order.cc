@@ -69,7 +69,13 @@ Result<> CheckClientWaits(const ApiCall& call) {
   return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
 }
 
-Result<> CheckCommandOrder(uint64_t command, uint64_t last_command) {
+Result<> CheckCommandOrder(uint64_t command, uint64_t last_command, bool is_same_request) {
+  if (command != 0 && command == last_command && !is_same_request) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     "command {} has no effect, because another request has used that number; take a new one from "
+                     "POST /v1/commands",
+                     command);
+  }
   if (command >= last_command) return {};
   return MakeError(ErrorCode::kFailedPrecondition,
                    "command {} has no effect, because the later command {} has changed the same setting", command,

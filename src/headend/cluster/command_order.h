@@ -35,7 +35,8 @@ class CommandOrder {
 // Fails if the client has closed the connection of `call`, after which it may have sent a later command.
 Result<> CheckClientWaits(const ApiCall& call);
 
-// Fails if a command after `command` has written the setting, whose stored number is `last_command`.
-Result<> CheckCommandOrder(uint64_t command, uint64_t last_command);
+// Fails if a command after `command` has written the setting, whose stored number is `last_command`, or if
+// `command` itself has written another value, which is when `is_same_request` is false.
+Result<> CheckCommandOrder(uint64_t command, uint64_t last_command, bool is_same_request = true);
 
 }  // namespace stripecast

@@ -77,7 +77,10 @@ Result<std::vector<std::vector<proto::NodeProperties>>> SelectGroupMembers(std::
 Result<GroupChange> PlanNextGroup(const ClusterState& state, TimePoint now, size_t missing_count, size_t group_size,
                                   uint64_t group_id) {
   const auto groups = SelectGroupMembers(state.GetSpares(now), missing_count, group_size);
-  if (!groups) return ForwardError(groups);
+  if (!groups) {
+    const Result<> known = state.CheckSparesAreKnown(now);
+    return known ? ForwardError(groups) : ForwardError(known);
+  }
   const GroupIndex index = GetNextGroupIndex(state);
   if (index >= kGroupIndexLimit) {
     return MakeError(ErrorCode::kFailedPrecondition, "cannot form a group: all {} indexes have been used",

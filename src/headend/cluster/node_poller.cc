@@ -142,8 +142,12 @@ void NodePoller::PollNode(NodeId id, const std::string& address, const proto::Gr
   const proto::NodeProperties* recorded_properties = state_.records.FindNode(id);
   // Without etcd, this head-end cannot tell whether the node's record still exists there. After a loss of etcd, a node
   // may have registered before the stamp showed its mount point.
+  const bool are_records_stale = context_.runtime.loop.Now() - state_.last_read_time > kMaxRecordAge;
   poll.set_needs_registration(recorded_properties == nullptr || state_.LacksListedMount(*recorded_properties) ||
-                              context_.runtime.loop.Now() - state_.last_read_time > kMaxRecordAge);
+                              are_records_stale);
+  if (!are_records_stale && report.group_id() != 0 && state_.IsFormationLost(report)) {
+    poll.set_lost_group_id(report.group_id());
+  }
   if (recorded_properties != nullptr) poll.set_recorded_properties_hash(HashNodeProperties(*recorded_properties));
   if (reported_config != nullptr) poll.set_known_config_hash(HashGroupConfig(*reported_config));
   // A node must learn that it has left its previous group before it accepts another.

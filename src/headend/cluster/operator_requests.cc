@@ -55,12 +55,15 @@ Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime w
   return change;
 }
 
-Result<GroupChange> PlanReplacement(const GroupView& group, int slot, WallTime wall_time, std::span<const Spare> spares,
+Result<GroupChange> PlanReplacement(const ClusterState& state, const GroupView& group, int slot, TimePoint now,
                                     bool is_forced) {
-  if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, wall_time); !healthy && !is_forced)
+  if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, state.get_wall_time()); !healthy && !is_forced)
     return ForwardError(healthy);
+  const std::vector<Spare> spares = state.GetSpares(now);
   const Spare* spare = FindSpare(group, slot, spares);
   if (spare == nullptr) {
+    if (const auto* node = FindNewDisk(state, group, slot, now)) return PlanDiskAssignment(group, slot, *node);
+    if (const auto known = state.CheckSparesAreKnown(now); !known) return ForwardError(known);
     return MakeError(ErrorCode::kFailedPrecondition,
                      "cannot replace {}: none of the {} spares is large enough and outside the other failure domains "
                      "of group {}; start one",

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "headend/cluster/cluster_state.h"
 #include "headend/cluster/group_change.h"
 
@@ -16,8 +14,9 @@ GroupChange PlanGroupRemoval(GroupIndex group, uint64_t group_id);
 // Refused while another slot is faulty or in maintenance. A `duration` of zero ends the period and is never refused.
 Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime wall_time, Duration duration);
 
-// Gives `slot` to a spare now. Unless `is_forced`, it is refused while another slot is faulty or in maintenance.
-Result<GroupChange> PlanReplacement(const GroupView& group, int slot, WallTime wall_time, std::span<const Spare> spares,
+// Gives `slot` to a spare now, or else to its holder's new disk. Unless `is_forced`, it is refused while another slot
+// is faulty or in maintenance.
+Result<GroupChange> PlanReplacement(const ClusterState& state, const GroupView& group, int slot, TimePoint now,
                                     bool is_forced);
 
 }  // namespace stripecast

@@ -52,9 +52,15 @@ std::pair<uint64_t, uint64_t> GetConfigRank(const proto::GroupConfig& config) {
 }
 
 // Returns whether a node has a configuration that does not precede the recorded one.
-bool IsConfigLost(const proto::GroupConfig* recorded, const proto::GroupConfig& reported) {
+bool IsConfigLost(const ClusterState& state, const proto::GroupConfig& reported) {
+  const proto::GroupConfig* recorded = state.records.FindGroup(reported.group());
   if (recorded == nullptr) return true;
-  if (recorded->group_id() != reported.group_id()) return recorded->slots().empty();
+  if (recorded->group_id() != reported.group_id()) {
+    // A snapshot can bring back a formation that etcd had lost, and whose index the listed group has taken.
+    const proto::GroupEntry* entry = FindGroupEntry(state.get_catalog_stamp(), reported.group());
+    return recorded->slots().empty() ||
+           (entry != nullptr && entry->group_id() == reported.group_id() && !entry->is_removed());
+  }
   return WouldRevertConfig(*recorded, reported) ||
          (recorded->version() <= reported.version() && HashGroupConfig(*recorded) != HashGroupConfig(reported));
 }
@@ -141,8 +147,7 @@ std::vector<GroupChange> PlanTakeovers(const ClusterState& state, TimePoint now,
 std::vector<GroupChange> PlanAdoptions(const ClusterState& state, TimePoint now) {
   std::map<uint64_t, const proto::GroupConfig*> latest_configs;
   for (const auto& [id, node] : state.nodes) {
-    if (!node.report.has_config() || !IsConfigLost(state.records.FindGroup(node.report.group()), node.report.config()))
-      continue;
+    if (!node.report.has_config() || !IsConfigLost(state, node.report.config())) continue;
     const proto::GroupConfig*& latest = latest_configs[node.report.group_id()];
     if (latest == nullptr || GetConfigRank(*latest) < GetConfigRank(node.report.config()))
       latest = &node.report.config();

@@ -98,6 +98,24 @@ GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& s
   return change;
 }
 
+const proto::NodeProperties* FindNewDisk(const ClusterState& state, const GroupView& group, int slot, TimePoint now) {
+  const auto record = state.records.nodes.find(group.config.slots(slot).node_name());
+  if (record == state.records.nodes.end() || record->second.value.is_retired()) return nullptr;
+  const proto::NodeProperties& node = record->second.value.properties();
+  const proto::NodeReport* report = state.FindReport(NodeId{node.node_id()}, now);
+  if (report == nullptr || !report->is_spare() || report->has_failed_disk() ||
+      IsGroupMember(group.config, NodeId{node.node_id()}) || LacksMount(node, group.config.slots(slot).mount_point())) {
+    return nullptr;
+  }
+  return MayHoldSlot(group.config, slot, node) ? &node : nullptr;
+}
+
+GroupChange PlanDiskAssignment(const GroupView& group, int slot, const proto::NodeProperties& node) {
+  GroupChange change = StartSlotChange(group, slot, "disk_replaced", node.name() + " has returned with a new disk");
+  change.AssignSlot(slot, node);
+  return change;
+}
+
 std::optional<GroupChange> SparePolicy::PlanChange(const GroupView& group) {
   for (const auto rule :
        {&SparePolicy::CompleteRebuild, &SparePolicy::ReleaseFormerHolders, &SparePolicy::UpdateAddresses,
@@ -172,21 +190,12 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
 
 std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, int slot) {
   if (!HasSlot(group.suspected_slots, slot) || HasOtherSlot(group.unrebuilt_slots, slot)) return std::nullopt;
-  const auto record = state_.records.nodes.find(group.config.slots(slot).node_name());
-  if (record == state_.records.nodes.end() || record->second.value.is_retired()) return std::nullopt;
-  const proto::NodeProperties& node = record->second.value.properties();
-  const proto::NodeReport* report = state_.FindReport(NodeId{node.node_id()}, now_);
-  if (report == nullptr || !report->is_spare() || report->has_failed_disk() ||
-      IsGroupMember(group.config, NodeId{node.node_id()}) || LacksMount(node, group.config.slots(slot).mount_point())) {
-    return std::nullopt;
-  }
+  const proto::NodeProperties* node = FindNewDisk(state_, group, slot, now_);
+  if (node == nullptr) return std::nullopt;
   // Another machine may have the name by mistake, so it waits like any spare.
-  const bool is_same_machine = node.internal_address() == group.config.slots(slot).internal_address();
-  if (!MayHoldSlot(group.config, slot, node) || (!is_same_machine && !IsReplacementDue(group, slot)))
-    return std::nullopt;
-  GroupChange change = StartSlotChange(group, slot, "disk_replaced", node.name() + " has returned with a new disk");
-  change.AssignSlot(slot, node);
-  return change;
+  const bool is_same_machine = node->internal_address() == group.config.slots(slot).internal_address();
+  if (!is_same_machine && !IsReplacementDue(group, slot)) return std::nullopt;
+  return PlanDiskAssignment(group, slot, *node);
 }
 
 std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int slot) {

@@ -16,6 +16,11 @@ const Spare* FindSpare(const GroupView& group, int slot, std::span<const Spare> 
 
 GroupChange PlanSpareAssignment(const GroupView& group, int slot, const Spare& spare, bool is_eviction);
 
+// Returns the node that has the name of the holder of `slot` and a new disk, and may take that slot; otherwise null.
+const proto::NodeProperties* FindNewDisk(const ClusterState& state, const GroupView& group, int slot, TimePoint now);
+
+GroupChange PlanDiskAssignment(const GroupView& group, int slot, const proto::NodeProperties& node);
+
 // Decides who holds the slots of the groups that this head-end owns; docs/failure-handling.md lists the rules. An
 // instance serves one pass over the groups, in which it gives each spare to at most one of them.
 class SparePolicy {

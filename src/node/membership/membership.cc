@@ -12,7 +12,8 @@
 #include "node/membership/slot_election.h"
 #include "protocol/address.h"
 #include "protocol/group_config.h"
-#include "protocol/rpc.pb.h"
+#include "protocol/group_probe.h"
+#include "protocol/rpc_tasks.h"
 
 namespace stripecast {
 namespace {
@@ -92,6 +93,11 @@ class MembershipImpl final : public Membership {
     context_.rpc_server.AddMethod<proto::GetGroupHealth>(
         Role::kAdmin, lifetime_.Bind([this](const proto::GetGroupHealth&, const RpcResponder& responder) {
           responder.Reply(GetGroupHealth());
+        }));
+    context_.rpc_server.AddMethod<proto::RelayGroupProbe>(
+        Role::kServer, lifetime_.Bind([this](const proto::RelayGroupProbe& request, RpcResponder responder) {
+          probes_.AddTask(
+              RespondWithResult(std::move(responder), ProbeGroupHealth(context_.rpc_client, request.config())));
         }));
     SendHeartbeats();
     heartbeat_timer_->StartAfter(kHeartbeatInterval);
@@ -184,7 +190,17 @@ class MembershipImpl final : public Membership {
            (config.group_id() == reserved_group_id_ || loop_.Now() >= reservation_end_time_);
   }
 
-  // A node leaves a group only through a later configuration of that group, so no head-end can make it drop its data.
+  // The node may join that group again, in case the head-end's records were the outdated ones.
+  void LeaveGroupIfEmpty() {
+    const proto::StorageStatus storage = get_status_().storage();
+    if (storage.stored_bytes() > 0 || storage.has_catalog_records()) return;
+    spdlog::info("leaving the empty group {}, whose formation etcd has lost", config_.group());
+    InstallConfig({});
+    PublishChanges(true);
+  }
+
+  // A node with data leaves a group only through a later configuration of that group, so no head-end can make it drop
+  // that data.
   void OfferConfig(const proto::GroupConfig& config) {
     const bool is_accepted = config.group_id() == config_.group_id()
                                  ? config.version() > config_.version() && !WouldRevertConfig(config, config_)
@@ -341,6 +357,7 @@ class MembershipImpl final : public Membership {
     const bool is_record_stale =
         poll.has_recorded_properties_hash() && poll.recorded_properties_hash() != HashNodeProperties(properties_);
     registration_->RecordPoll(poll.needs_registration() || is_record_stale);
+    if (!IsSpare() && poll.lost_group_id() == config_.group_id()) LeaveGroupIfEmpty();
     if (poll.has_config()) OfferConfig(poll.config());
     responder.Reply(MakeReport(poll.known_config_hash()));
   }
@@ -399,6 +416,7 @@ class MembershipImpl final : public Membership {
   std::function<proto::NodeStatus()> get_status_;
   std::vector<Callback<>> observers_;
   Lifetime lifetime_;
+  TaskGroup probes_;
 };
 
 }  // namespace

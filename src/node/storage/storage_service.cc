@@ -11,6 +11,7 @@
 #include "node/storage/replicator.h"
 #include "node/storage/scrub_schedule.h"
 #include "node/storage/upload_receiver.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
 #include "protocol/rpc_tasks.h"
 
@@ -48,6 +49,10 @@ class StorageServiceImpl final : public StorageService {
     status.set_free_bytes(directory.space().free_bytes);
     status.set_stored_bytes(directory.stored_bytes());
     status.set_has_known_damage(!directory.flags().empty() || scrubber_.is_disk_suspect());
+    const proto::GroupConfig& group = context_.membership.GetGroupConfig();
+    const proto::GroupEntry* entry = FindGroupEntry(context_.marker_log.stamp(), group.group());
+    status.set_has_catalog_records((entry != nullptr && entry->group_id() == group.group_id()) ||
+                                   !context_.marker_log.markers().empty());
     if (!slot_state_) return status;
     status.set_has_unverified_data(!slot_state_->file_checker.HasCheckedManifests() || scrubber_.HasUnverifiedData() ||
                                    slot_state_->rebuilder.HasUnconfirmedLoss());

@@ -1,4 +1,4 @@
-"""A healthy group that nothing else can talk to is abandoned, because it looks exactly like a destroyed one.
+"""A healthy group that only the nodes of another group can talk to is abandoned.
 
 Trigger: the head-end and a group cannot connect to each other, and the client asks none of its nodes. Needs root.
 Expected: the request is refused.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/simulation/control_plane/control_plane.h"
 
@@ -73,11 +72,41 @@ TEST_F(LostFormationTest, ADelayedFormationTakesNoNodeOfALaterOne) {
   ExpectTwoWorkingGroups();
 }
 
-// A known issue: the expectation fails.
 TEST_F(LostFormationTest, ADelayedFormationTakesNoNodeAfterItsReservationHasExpired) {
   DeliverLostFormationFirst(11s);
+  ExpectTwoWorkingGroups();
+}
+
+TEST_F(LostFormationTest, ANodeWithFilesNeverLeavesItsGroup) {
+  plane.has_titles = true;
+  DeliverLostFormationFirst(11s);
+  const uint64_t group_id = plane.GetMembership("spare-0").GetGroupConfig().group_id();
+  ASSERT_NE(group_id, plane.GetMembership("spare-2").GetGroupConfig().group_id());
   plane.world.RunFor(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plane.GetNodeStatus("spare-0")["state"], "active"), "active");
+  EXPECT_EQ(plane.GetMembership("spare-0").GetGroupConfig().group_id(), group_id);
+}
+
+TEST_F(LostFormationTest, ANodeLeavesALostFormationWhoseOtherNodesHaveTakenSlots) {
+  RunAtCommit([this] { plane.BlockPackets("headend-0", "spare"); });
+  ASSERT_TRUE(plane.CallApi("POST", "/v1/groups", {{"count", 2}}));
+  for (const char* destination : {"etcd", "client", "headend", "node"}) plane.BlockPackets("headend-0", destination);
+  plane.database = snapshot;
+  plane.StartHeadend("headend-1");
+  plane.world.RunFor(15s);
+  for (const std::string name : {"node-0-0", "node-0-1"}) {
+    plane.KillProcess(name);
+    plane.world.RunFor(90s);
+  }
+  const auto spares = {"spare-0", "spare-1", "spare-2"};
+  const auto is_spare = [this](const char* name) { return !plane.GetMembership(name).GetSlot(); };
+  ASSERT_EQ(std::ranges::count_if(spares, is_spare), 1);
+  const char* last_spare = *std::ranges::find_if(spares, is_spare);
+
+  plane.world.GetHost("headend-0").blocked_destinations.erase(last_spare);
+  ASSERT_TRUE(plane.WaitUntil(20s, [&] { return !is_spare(last_spare); }));
+  plane.KillProcess("headend-0");
+  plane.world.RunFor(10s);
+  EXPECT_EQ(plane.GetNodeStatus(last_spare)["state"], "spare");
 }
 
 }  // namespace

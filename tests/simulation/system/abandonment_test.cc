@@ -88,6 +88,13 @@ TEST_P(AbandonmentTest, ARestoredTitleDoesNotContinueAFilmThatWasDeletedBefore) 
   EXPECT_GE(run.IngestFilm(run.second_content, 0).value().title.first_version(), 2);
 }
 
+TEST(AbandonedGroupTest, IsGoneWhenTheRequestIsAcknowledged) {
+  CatalogCluster run;
+  run.KillGroup(1);
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups/1/abandon"));
+  EXPECT_EQ(run.CallApi("GET", "/v1/status").value().at("groups").size(), 1);
+}
+
 TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) {
   CatalogCluster run;
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
@@ -123,6 +130,17 @@ TEST(UnreachedGroupTest, IsNotAbandonedIfTheClientReachesOneOfItsNodes) {
   }
   run.world.RunFor(10s);
   const ApiResult result = run.CallApi("POST", "/v1/groups/1/abandon", {{"readable_slots", 0b100}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("reach the others"));
+}
+
+TEST(UnreachedGroupTest, IsNotAbandonedIfANodeOfAnotherGroupReachesIt) {
+  CatalogCluster run;
+  for (const SimulatedServer* node : run.cluster.ListSlotHolders(1)) {
+    PartitionHost(node->host(), ListHosts(run.world, "headend"), Direction::kBoth);
+  }
+  run.world.RunFor(10s);
+  const ApiResult result = run.CallApi("POST", "/v1/groups/1/abandon");
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::HasSubstr("reach the others"));
 }

@@ -32,6 +32,98 @@ TEST(CommandOrderTest, ALateRequestDoesNotUndoALaterCommand) {
   EXPECT_EQ(run.CallApi("GET", "/v1/titles/film/preparation").value().at("viewers"), 1);
 }
 
+TEST(CommandOrderTest, ANumberIsRefusedForAnotherRequestThanItsFirst) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/1);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  const std::string query = TakeCommandQuery(run);
+  const auto call_api = [&](const ApiRequest& request) {
+    return run.CallApi(request.method, request.target + query, request.body);
+  };
+  for (const ApiRequest& request : {ApiRequest{"PUT", "/v1/nodes/node-0/maintenance", {{"duration_s", 900}}},
+                                    ApiRequest{"PUT", "/v1/titles/film/preparation", {{"viewers", 1}}},
+                                    ApiRequest{"DELETE", "/v1/groups/1/drain"}}) {
+    EXPECT_TRUE(call_api(request)) << request.target;
+    EXPECT_TRUE(call_api(request)) << request.target;
+  }
+  for (const ApiRequest& request :
+       {ApiRequest{"PUT", "/v1/nodes/node-1/maintenance", {{"duration_s", 900}}},
+        ApiRequest{"PUT", "/v1/nodes/node-0/maintenance", {{"duration_s", 60}}},
+        ApiRequest{"DELETE", "/v1/nodes/node-0/maintenance"}, ApiRequest{"POST", "/v1/nodes/node-0/replace"},
+        ApiRequest{"PUT", "/v1/titles/film/preparation", {{"viewers", 2}}}, ApiRequest{"PUT", "/v1/groups/1/drain"}}) {
+    const ApiResult result = call_api(request);
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("has used that number")) << request.target;
+  }
+}
+
+// The parameter is whether the request is a release.
+using UnstoredPreparationTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Release, UnstoredPreparationTest, testing::Bool());
+
+TEST_P(UnstoredPreparationTest, IsAcknowledgedOnlyWhenItSurvivesALossOfEtcd) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  ASSERT_TRUE(run.CallApi("PUT", "/v1/titles/film/preparation", {{"viewers", 1}}));
+  const std::string target = "/v1/titles/film/preparation" + TakeCommandQuery(run);
+  const auto send_request = [&] {
+    return GetParam() ? run.CallApi("DELETE", target) : run.CallApi("PUT", target, {{"viewers", 2}});
+  };
+  const auto nodes = run.cluster.ListSlotHolders(1);
+  run.KillGroup(1);
+  run.world.RunFor(5s);
+  const ApiResult result = send_request();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+
+  std::ranges::for_each(nodes, &SimulatedServer::Start);
+  ASSERT_TRUE(send_request());
+  run.cluster.EraseMetadata();
+  run.world.RunFor(15s);
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles/film/preparation").value().at("viewers"), GetParam() ? 0 : 2);
+}
+
+TEST(UnstoredRebalanceTest, IsNotAcknowledged) {
+  CatalogCluster run;
+  run.KillGroup(0);
+  run.KillGroup(1);
+  EXPECT_FALSE(run.CallApi("POST", "/v1/catalog/rebalance"));
+}
+
+// The parameter is whether the head-end restarts when etcd is wiped.
+using UnregisteredSpareTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Restart, UnregisteredSpareTest, testing::Bool());
+
+TEST_P(UnregisteredSpareTest, AFormationWaitsForTheSparesThatEtcdHasLost) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/3);
+  SimulatedServer& spare = *run.cluster.ListServers("node").back();
+  // Its first attempt to register again times out.
+  spare.host().blocked_destinations.insert("headend-0");
+  run.world.Schedule(GetParam() ? 2200ms : 2900ms, [&spare] { spare.host().blocked_destinations.clear(); });
+  run.cluster.EraseMetadata();
+  if (GetParam()) run.RestartHeadends();
+  const ApiResult result = run.CallApi("POST", "/v1/groups", {{"count", 2}});
+  EXPECT_TRUE(result) << result.error().message;
+  EXPECT_EQ(run.CallApi("POST", "/v1/groups", {{"count", 3}}).error().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST(ForcedReplacementTest, GivesTheSlotToTheNewDiskOfItsHolder) {
+  CatalogCluster run(/*group_count=*/1, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/8);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  const auto nodes = run.cluster.ListSlotHolders(0);
+  for (SimulatedServer* node : {nodes[0], nodes[1]}) {
+    node->Kill();
+    node->host().file_system = {};
+  }
+  nodes[0]->Start();
+  run.world.RunFor(10s);
+  const uint64_t lost_id = run.cluster.GetGroupConfig(0).slots(1).node_id();
+  nodes[1]->Start();
+  run.world.RunFor(10s);
+  ASSERT_EQ(run.cluster.GetGroupConfig(0).slots(1).node_id(), lost_id);
+  const ApiResult result = run.CallApi("POST", "/v1/nodes/" + nodes[1]->host().name + "/replace", {{"force", true}});
+  EXPECT_TRUE(result) << result.error().message;
+  EXPECT_NE(run.cluster.GetGroupConfig(0).slots(1).node_id(), lost_id);
+}
+
 TEST(DrainFenceTest, NoHeadendPlacesAnIngestInAGroupAfterItsDrainIsAcknowledged) {
   CatalogCluster run(/*group_count=*/2, /*headend_count=*/3);
   for (int round = 0; round < 20; ++round) {
