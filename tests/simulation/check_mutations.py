@@ -27,7 +27,7 @@ class Mutation:
     replacement: str
     needs_rollbacks: bool = False  # Both select the simulator's workload.
     needs_disk_faults: bool = False
-    # The path, pattern and replacement of each further guard that would hide the bug.
+    # The path, pattern and replacement of each further edit that the bug consists of.
     other_edits: tuple[tuple[str, str, str], ...] = ()
 
     def apply_edits(self, root: Path) -> dict[Path, str]:
@@ -55,6 +55,17 @@ MUTATIONS = [
         "= ",
         needs_disk_faults=True,
     ),
+    # As in 0.2.0, neither a new assignment nor known damage starts a verification.
+    Mutation(
+        "no verification of the files of a returning disk",
+        "Durability",
+        "src/node/storage/scrubber.cc",
+        r"if \(distrusts_all_files \|\| context_\.directory\.flags\(\)\.contains\(file\)\)",
+        "if (distrusts_all_files && false)",
+        needs_disk_faults=True,
+    ),
+    # As in 0.2.0, a write error has the code of lost data, a job stays lost until it is finished, and neither the node
+    # nor the head-end doubts a loss.
     Mutation(
         "a failed write counts as lost data",
         "Durability",
@@ -64,6 +75,7 @@ MUTATIONS = [
         needs_disk_faults=True,
         other_edits=(
             ("src/node/storage/rebuilder.cc", r"lost_jobs_\.erase\(\{id, false\}\) > 0", "false"),
+            ("src/node/storage/storage_service.cc", r"slot_state_->rebuilder\.HasUnconfirmedLoss\(\)", "false"),
             ("src/headend/cluster/view_publisher.cc", r"\|= FindSlotsWithRepairableDamage\(view\)", "|= 0"),
         ),
     ),
