@@ -10,19 +10,24 @@ up.
 **Fix.** Groups of five or more store four copies, and a node has caught up once it has copied from all peers but one. A
 read still needs six of eight. Two old disks and a dead node now give the right position instead of an error.
 
-**Groups of four stay open.** Letting them catch up from all peers but one fixed the resume, and was undone after a
-model-run review: with two old disks, a dead node, a fourth node that missed the write and a restarted owner, it turned an
-error into an older position. `GroupOfFourTest` now requires that error.
+**First attempt for groups of four.** Letting them catch up from all peers but one was undone after a model-run review: with two old disks,
+a dead node, a fourth node that missed the write and a restarted owner, it turned an error into an older position.
 
-**Groups of three stay open.** `leads/account_list_answers_from_stale_nodes.py` requires an error or the right position
-after a power loss with one node dead, one that missed a seek, and an old disk from just before that seek. If the third
-node stops when that copy of the disk is taken, the two survivors are byte for byte those of a plain power loss at that
-moment. Only a record outside the group, written before the seek's acknowledgement, could separate the two runs, and seeks
-must succeed while head-ends and etcd are down. Either answer is therefore wrong in one run, and `unavailable` is the safe
-one. `known/dead_node_blocks_resume_in_group_of_three.py` keeps K50's assertion as an expected failure.
+**Fix for groups of three and four.** Such a node may omit one peer only with evidence from outside the group.
+[Hints in etcd](streams-stale-disk-and-spare.md) have the writes that a node has missed. For those during an outage of the head-ends or etcd, each disk has
+a counter that advances in step with a copy in etcd, and that the node clears after 2 s without it. A disk from before or during such an
+outage does not match, so the error stays.
 
-**Untried.** The markers in etcd that [K1's file](streams-stale-disk-and-spare.md) describes would let both sizes resume
-every stream that has none. They would be wrong only for writes during an outage of the head-ends or etcd.
+**What remains.** Two cases cannot be told from another that needs the opposite answer, since the surviving disks and etcd are equal:
+
+| Run | Equals | Answer |
+|---|---|---|
+| The nodes run on for over 2 s without the head-ends or etcd, and then lose power with one dead | A disk that was copied during that outage, before a seek | `unavailable` |
+| The old disks were copied within about 3 s of an outage's start, a seek during it misses one node, and another node dies | A power loss at the time of the copy | The older position |
+
+The second was an error until a spare joined, and is the price of this fix. It needs a fault of every node, that outage and that
+timing. `DurableHintTest.ExpectedFailure*` show both. The tests of `GroupOfThreeTest` and `GroupOfFourTest` that require an error are unchanged. Their
+etcd has never accepted writes; with one that does, the group of four's has the timing of the second row.
 
 **Cost.** A seek, an admission and a resume wait for four disks instead of three. A periodic report goes to four nodes
 also during a fault.
@@ -35,6 +40,8 @@ quorum; they now write to four and have one more faulty node.
 disk that has caught up under this version, which has every older record that it stored.
 `StreamServiceTest.TwoDisksWithoutSpareCopiesWaitForTheThirdCopyOfAPosition` keeps the former test's case.
 
-**Left at the upgrade.** If a node is dead at the first start of this version, the group behaves as 0.2.0 did until that
-node returns or is replaced. Its records have three copies, and 0.2.0 promised an error if two of them are on old disks
-and the third is down. `known/upgrade_with_dead_node_blocks_resume.py` shows it.
+**A dead node at the upgrade.** The group then behaved as 0.2.0 did until that node returned. A disk of 0.2.0 now omits one peer if no peer's
+catch-up mark, which 0.2.0 wrote every 5 minutes, is over 10 minutes later. A position is then wrong only if exactly three nodes had it, the
+third is dead, and the other two got copies of their disks from the last 10 minutes before the upgrade. That is a fault of every node, as
+the limit for later records is. `known/upgrade_with_dead_node_blocks_resume.py` failed before and passes, like
+`known/dead_node_blocks_resume_in_group_of_three.py`.

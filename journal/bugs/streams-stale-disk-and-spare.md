@@ -1,4 +1,4 @@
-# K1: In a group of three, a dead node and an old disk undo a seek (fixed while the owner survives)
+# K1: In a group of three, a dead node and an old disk undo a seek (fixed unless the head-ends or etcd are down too)
 
 **Found by** a model-run review of the journal and the manual, and then reproduced.
 
@@ -21,22 +21,29 @@ nodes have in memory.
 | Hints in etcd | 750 viewers report every 2 s, which is about 75 kB/s or 6.5 GB of etcd history a day for each degraded group, in the store that holds the catalog. Seeks alone would fit, but leave every playing stream's position too old |
 | A third copy in the group | It refuses seeks with one node down |
 
-**What remains.** All three copies can be lost: the third node misses the write, one node dies, one gets an old disk, and
-the owner restarts before the third node returns. That is four faults, as many as a group of eight needs. No complete fix
-exists, because seeks must succeed with one node and all head-ends down. The seek is then on two disks only, and after
-their loss every surviving byte is as in a run without the seek and with one dead node, where the resume must succeed.
-Hints are also limited to 100,000 streams for a group, about 22 hours of those 750 viewers.
+**Second fix: hints in etcd.** The first left the case in which the owner restarts before the third node returns. The owner now
+writes a hint to etcd unless every node has sent it, so a healthy group writes none. A node acknowledges a seek when it has
+synced it and the owner has answered, for which it waits at most 0.25 s. The volume that had ruled this out was overestimated:
+head-ends compact etcd's history, and a group writes at most 1,000 hints a second. A marker without the record was rejected, because it
+cannot tell an old disk from a current one, so the stream would fail for good in both cases.
 
-**Untried.** A model-run review objected that this remainder still guesses: the group answers `unavailable` until a spare
-joins, and then gives the older position, although the spare adds no information. Its design is one marker in etcd for each
-stream, or each slot, that has missed a write, which the owner deletes when the slot has caught up. That is one small write
-for each stream and outage, not one for each report. A stream with a marker would then get an error unless a disk that
-acknowledged it is known to be current. It would cover a restart of the owner, though not a write while the head-ends or
-etcd are down. It is not shown to be impossible; there was no time for it.
+Two leads of a model-run review had the same effect and are fixed with it:
+
+- A new owner got only the records in the nodes' memory, so the hint of a stream that had ended a minute earlier was lost. A record now
+  stays in a node's log until its hint is in etcd or on every node.
+- A failed fetch of the hints counted as a completed catch-up. A node now waits for the owner.
+
+**What remains.** A write while the head-ends or etcd are down has no durable hint, and seeks must succeed then with one node down.
+If one of its two disks dies and the other is replaced by an older copy, nothing that survives shows which stream has changed. The
+group answers `unavailable` until a spare replaces the dead node (for the exception, see [K10](streams-power-loss-with-dead-node.md)), and
+then gives the older position. The alternative is to fail all 30 days of its positions for good.
+Hints are also limited to 100,000 streams for a group, about 22 hours of those 750 viewers.
 
 **Cost.** Only in groups of three and four: two calls a second for each node, about 200 bytes for each report to the owner
 and back to each node, up to two more syncs a second, and up to about 60 MB of the owner's memory for a degraded group
-(all estimated). A catch-up waits up to 1 s for an owner that does not answer.
+(all estimated). A catch-up waits for the owner. A durable write takes a round trip to the owner, and with a node down, 20 ms and a write to
+etcd. etcd gets two small writes a second for each group, and up to about 25 MB of hints for a degraded one. It thus sees account names.
 
 **Test.** `known/stale_disk_and_spare_undo_seek.py` failed before and passes with the right position, and
-`hint_store_test.cc`. `known/stale_disk_after_power_loss_undoes_seek.py` shows the remainder.
+`hint_store_test.cc`. So does
+`known/stale_disk_after_power_loss_undoes_seek.py`. `DurableHintTest.ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndoASeek` shows the remainder.

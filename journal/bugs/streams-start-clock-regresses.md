@@ -10,8 +10,8 @@ it admits, advances its clock, and tells the other head-ends at once. etcd would
 **First attempt.** Without the lead, the clock restarted at the last start, and a retry with `age_ms` was dated before
 that. An independent model-run test found it: `takeover/retried_start_precedes_restored_clock.py`.
 
-**Left.** Until a group that is down has recovered, the others can start streams in the order of their own last start
-(`known/late_group_reorders_starts.py`).
+**A group that stays down.** Only the groups that had started a stream knew the clock, so the others could start a later stream with an earlier
+time (`known/late_group_reorders_starts.py`, which failed before and passes). Each poll of an owner now carries a reading, so every group that is up has it within a second.
 
 **Cost.** About 15 bytes in each frame of the position log.
 

@@ -1,4 +1,4 @@
-# A node whose clock was over two days ahead drops positions early and never copies them again (open)
+# A node whose clock was over two days ahead drops positions early and never copies them again
 
 **Found by** a model-run reading of the position store, and then reproduced with every clock ahead:
 `known/slow/wrong_clocks_purge_positions.py`.
@@ -10,4 +10,12 @@ everything. An independent model-run test showed that two nodes which merely boo
 their group's admissions until that copy ends. That is the likelier fault, so the fix was undone
 (`claims/slow/clock_behind_at_boot_stops_group.py`).
 
-**Untried.** Expire records only by a time that the node's peers confirm.
+**Fix.** A node deletes by a retention clock in its log, which advances with its running time and never exceeds the wall clock. It adopts the wall
+clock's lead only after 30 days of running without a rise of that lead by a day. The same clock keeps revocations of URLs, which a wrong clock had
+deleted too. A time that peers confirm would not have covered a wrong time server. Reads still go by the wall clock, so that no
+record outlasts its revocation; a wrong clock hides positions until it is corrected.
+
+**Cost.** After downtime and on a new disk, expired records can stay on disk for 30 more days. About 20 bytes in each frame of the log.
+
+**Test.** The script failed before and passes. `PositionStoreTest.AClockThatIsAheadDeletesNoPositionOrRevocation` replaces it in CI;
+`retention_clock_test.cc`.

@@ -66,5 +66,218 @@ TEST_F(GroupOfThreeTest, ANodeThatMissedAWriteGetsItsHintWithoutARestart) {
   EXPECT_EQ(ResumeStream(admission).value().start_time, 10s);
 }
 
+TEST_F(HintStoreTest, ANewOwnerGetsTheRecordsOfStreamsThatEndedLongBefore) {
+  headends[0]->process.SetPaused(true);
+  ReportPosition(*admission, {.generation = 1, .media_time = 10s, .is_closed = true}, 0b011);
+  world.RunFor(10min);
+  RestartNodes(0b011);
+  world.RunFor(10min);
+  SetOwner(0, 1, /*informs_other=*/false);
+  world.RunFor(2s);
+  LoseAcknowledgingDisks();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
+}
+
+TEST_F(HintStoreTest, ANodeThatCannotFetchHintsHasNotCaughtUp) {
+  ReportPosition(*admission, {.generation = 1, .media_time = 10s}, 0b011);
+  world.RunFor(1s);
+  for (const char* name : {"node-0-0", "node-0-1", "node-0-2"})
+    world.GetHost(name).blocked_destinations = {"headend-0"};
+  LoseAcknowledgingDisks();
+  world.RunFor(10s);
+  TestServer reader(world, "reader", keys);
+  const auto page = world.Await<proto::StreamPage>([&](auto done) {
+    proto::ScanStreams request;
+    request.set_group_id(configs[0].group_id());
+    reader.rpc_client->Call<proto::StreamPage>("node-0-0:1", request, 1s, done);
+  });
+  EXPECT_FALSE(page.value().is_current());
+}
+
+// The parameter is the group's size. Slot 1 stays dead after the power loss, the last slot misses writes, and the
+// others may return with old disks.
+class DurableHintTest : public StreamServiceTest, public testing::WithParamInterface<SlotIndex> {
+ protected:
+  DurableHintTest() {
+    group_size = GetParam();
+    can_write_etcd = true;
+  }
+
+  void SetUp() override {
+    StreamServiceTest::SetUp();
+    admission = AdmitStream().value();
+    ReportPosition(*admission, {.media_time = 500s}, GetSlotBit(group_size) - 1);
+    world.RunFor(3s);
+  }
+
+  [[nodiscard]] SlotMask GetWritingSlots() const { return GetSlotBit(group_size - 1) - 1; }
+
+  void CopyDisks() {
+    for (SlotIndex slot = 0; slot + 1 < group_size; ++slot)
+      old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
+  }
+
+  // Returns at the last acknowledgement.
+  void SeekWithoutLastSlot() {
+    nodes[0][group_size - 1].reset();
+    const proto::Ticket ticket = ReadTicket(*admission);
+    SlotIndex acknowledgement_count = 0;
+    for (SlotIndex slot = 0; slot + 1 < group_size; ++slot) {
+      PositionService& positions = *nodes[0][slot]->positions;
+      positions.RecordPosition(positions.AttachViewer(ticket).value(), ticket, {.generation = 1, .media_time = 10s},
+                               [&](const Result<>& stored) { acknowledgement_count += stored ? 1 : 0; });
+    }
+    while (acknowledgement_count + 1 < group_size) world.RunFor(100us);
+  }
+
+  void StartNode(SlotIndex slot) { nodes[0][slot].emplace(world, keys, configs[0], slot); }
+
+  void CyclePower() {
+    headends[0]->process.SetPaused(true);
+    for (SlotIndex slot = 0; slot < group_size; ++slot) {
+      if (nodes[0][slot]) nodes[0][slot]->process.CutPower();
+      nodes[0][slot].reset();
+    }
+    world.RunFor(1min);
+    for (SlotIndex slot = 0; slot < group_size; ++slot) {
+      if (slot == 1) continue;
+      if (old_disks.contains(slot)) world.GetHost(fmt::format("node-0-{}", slot)).file_system = old_disks[slot];
+      StartNode(slot);
+    }
+    world.RunFor(30s);
+    SetOwner(0, 1, /*informs_other=*/false);
+  }
+
+  void ReplaceDeadNode() {
+    world.GetHost("node-0-1").file_system = {};
+    StartNode(1);
+  }
+
+  void ExpectErrorUntilDeadNodeReturns() {
+    const Result<Admission> early_resume = ResumeStream(*admission);
+    EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+    StartNode(1);
+    EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
+  }
+
+  size_t CountHintKeys() { return database.ReadRange(MakePrefixRange("hints/0000000000000001/"))->entries.size(); }
+
+  std::optional<Admission> admission;
+  std::map<SlotIndex, SimulatedFileSystem> old_disks;
+};
+
+INSTANTIATE_TEST_SUITE_P(GroupSizes, DurableHintTest, testing::Values(3, 4));
+
+TEST_P(DurableHintTest, AnIdleStreamResumesAfterAPowerLossWithOneNodeDead) {
+  CyclePower();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 500s);
+}
+
+TEST_P(DurableHintTest, AnIdleStreamResumesAfterRestartsBesideADeadNode) {
+  nodes[0][1].reset();
+  for (int round = 0; round < 20; ++round) {
+    world.RunFor(world.random().DrawDuration({}, 3s));
+    RestartNodes(GetSlotBit(0) | GetSlotBit(2));
+    ASSERT_EQ(LookUpStream(*admission).value().position_s(), 500) << "in round " << round;
+  }
+}
+
+TEST_P(DurableHintTest, ASeekOutlastsTheOwnerAndEveryDiskFromItsAcknowledgement) {
+  CopyDisks();
+  SeekWithoutLastSlot();
+  CyclePower();
+  const Result<Admission> early_resume = ResumeStream(*admission);
+  EXPECT_TRUE(early_resume ? early_resume->start_time == 10s : early_resume.error().code == ErrorCode::kUnavailable);
+  ReplaceDeadNode();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
+}
+
+TEST_P(DurableHintTest, APeriodicReportOutlastsTheOwnerAndEveryDisk) {
+  CopyDisks();
+  nodes[0][group_size - 1].reset();
+  ReportPosition(*admission, {.media_time = 600s}, GetWritingSlots());
+  world.RunFor(1s);
+  CyclePower();
+  ReplaceDeadNode();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 600s);
+}
+
+TEST_P(DurableHintTest, HintsAreWrittenAgainAfterALossOfEtcd) {
+  CopyDisks();
+  SeekWithoutLastSlot();
+  database = {};
+  StoreFences(0);
+  world.RunFor(3s);
+  CyclePower();
+  ReplaceDeadNode();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
+}
+
+TEST_P(DurableHintTest, DisksFromBeforeAnOutageOfTheOwnerGiveAnError) {
+  CopyDisks();
+  world.RunFor(3s);
+  headends[0]->process.SetPaused(true);
+  SeekWithoutLastSlot();
+  CyclePower();
+  ExpectErrorUntilDeadNodeReturns();
+}
+
+TEST_P(DurableHintTest, DisksFromDuringAnOutageOfTheOwnerGiveAnError) {
+  headends[0]->process.SetPaused(true);
+  world.RunFor(3s);
+  CopyDisks();
+  SeekWithoutLastSlot();
+  CyclePower();
+  ExpectErrorUntilDeadNodeReturns();
+}
+
+TEST_P(DurableHintTest, OldDisksGiveAnErrorAfterALossOfEtcd) {
+  CopyDisks();
+  SeekWithoutLastSlot();
+  database = {};
+  CyclePower();
+  ExpectErrorUntilDeadNodeReturns();
+}
+
+// The surviving disks and etcd are those of a power loss at the time of the copy, after which the resume must succeed.
+TEST_P(DurableHintTest, ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndoASeek) {
+  CopyDisks();
+  headends[0]->process.SetPaused(true);
+  SeekWithoutLastSlot();
+  CyclePower();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 500s) << "the known issue is gone; expect 10 s or an error";
+}
+
+// The surviving disks and etcd are those of DisksFromDuringAnOutageOfTheOwnerGiveAnError.
+TEST_P(DurableHintTest, ExpectedFailureADeadNodeBlocksResumesIfTheOwnerHadStoppedEarlier) {
+  headends[0]->process.SetPaused(true);
+  world.RunFor(3s);
+  CyclePower();
+  EXPECT_FALSE(ResumeStream(*admission)) << "the known issue is gone; expect 500 s";
+}
+
+TEST_P(DurableHintTest, AnOwnerThatStopsAnsweringDelaysASeekByLessThanHalfASecond) {
+  headends[0]->process.SetPaused(true);
+  const TimePoint start_time = client_process.loop().Now();
+  SeekWithoutLastSlot();
+  EXPECT_LT(client_process.loop().Now() - start_time, 300ms);
+}
+
+TEST_P(DurableHintTest, EtcdHasHintsOnlyWhileASlotLacksThem) {
+  EXPECT_EQ(CountHintKeys(), 1);
+  SeekWithoutLastSlot();
+  EXPECT_EQ(CountHintKeys(), 2);
+  StartNode(group_size - 1);
+  world.RunFor(5s);
+  EXPECT_EQ(CountHintKeys(), 1);
+
+  RemoveGroup(0);
+  proto::GroupEntry& entry = *headends[1]->stamp.add_groups();
+  entry.set_group_id(configs[0].group_id());
+  entry.set_is_removed(true);
+  world.RunFor(2min);
+  EXPECT_EQ(CountHintKeys(), 0);
+}
+
 }  // namespace
 }  // namespace stripecast

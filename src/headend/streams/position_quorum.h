@@ -20,6 +20,9 @@ class PositionQuorum {
 
   [[nodiscard]] const proto::OwnerFence& fence() const { return fence_; }
 
+  // See PeerMonitor.
+  uint64_t ReadStartClock() { return peers_.ReadStartClock(); }
+
   // Returns the merged record, which has no ticket if the stream is unknown.
   void ReadRecord(StreamId id, RecordCompletion done);
   // Returns a superset of the records that have a reservation: a node may have missed a release. After it, no earlier

@@ -133,6 +133,7 @@ void ReservationTracker::PollNextNode() {
   const SlotIndex slot = next_slot_++;
   proto::PollViewers request;
   *request.mutable_fence() = quorum_.fence();
+  request.set_start_epoch(quorum_.ReadStartClock());
   const proto::SlotAssignment& node = context_.cluster.FindGroup(group_)->config.slots(static_cast<int>(slot));
   context_.rpc_client.Call<proto::ViewerList>(
       node.internal_address(), request, kPollRound,

@@ -7,6 +7,7 @@
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_limiter.h"
 #include "headend/streams/stream_routes.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -27,13 +28,16 @@ std::unexpected<Error> MakeNoOwnerError(GroupIndex group) {
 
 // The state of one group for one term of ownership, or one claim.
 struct OwnedGroup {
-  OwnedGroup(StreamContext context, PeerMonitor& peers, StreamRouter& router, GroupIndex group, uint64_t claim_number)
+  OwnedGroup(StreamContext context, KeyValueStore& store, PeerMonitor& peers, StreamRouter& router, GroupIndex group,
+             uint64_t claim_number)
       : quorum(context, peers, group, claim_number),
         admission(context, quorum),
         revocations(context, quorum),
         coordinator(context, router, quorum, admission, revocations),
         experience(context, group),
-        exporter(context, group, [this] { return IsIdle(); }) {}
+        exporter(context, group, [this] { return IsIdle(); }) {
+    if (UsesPositionHints(context.cluster.FindGroup(group)->config.slots_size())) hints.emplace(context, store, group);
+  }
 
   [[nodiscard]] bool IsIdle() const {
     return completions.empty() && admission.HasLease() && admission.GetStatus().admitted_viewers() == 0;
@@ -45,6 +49,7 @@ struct OwnedGroup {
   StreamCoordinator coordinator;
   ExperienceCollector experience;
   PositionExporter exporter;
+  std::optional<HintStore> hints;
   std::list<RecordCompletion> completions;  // Of the operations in progress.
 };
 
@@ -54,8 +59,8 @@ class StreamServiceImpl final : public StreamService {
                     proto::Topology topology)
       : options_(std::move(options)),
         context_{headend.runtime.loop, headend.rpc_client, cluster, catalog, options_},
+        store_(headend.store),
         peers_(context_, headend.rpc_server),
-        hints_(context_.loop, headend.rpc_server),
         claims_(context_, std::bind_front(&StreamServiceImpl::HandleClaim, this)),
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_, peers_),
@@ -67,6 +72,8 @@ class StreamServiceImpl final : public StreamService {
             record ? responder.Reply(*record) : responder.Fail(ForwardError(record));
           });
         });
+    headend.rpc_server.AddMethod<proto::ExchangeHints>(Role::kServer,
+                                                       std::bind_front(&StreamServiceImpl::ExchangeHints, this));
     cluster.AddOwnershipObserver(std::bind_front(&GroupClaims::HandleOwnership, &claims_));
     cluster.SetAdmissionSource([this](GroupIndex index) {
       const OwnedGroup* group = FindRecoveredGroup(index);
@@ -104,8 +111,17 @@ class StreamServiceImpl final : public StreamService {
     if (auto ended = groups_.extract(index)) completions = std::move(ended.mapped().completions);
     for (RecordCompletion& done : completions) done(MakeNoOwnerError(index));
     if (!claim_number) return;
-    groups_.try_emplace(index, context_, peers_, router_, index, *claim_number);
+    groups_.try_emplace(index, context_, store_, peers_, router_, index, *claim_number);
     limiter_.ScheduleFullCheck();  // The previous owner's checks may be unfinished.
+  }
+
+  void ExchangeHints(const proto::ExchangeHints& request, const RpcResponder& responder) {
+    const auto group = groups_.find(request.group());
+    if (group == groups_.end() || !group->second.hints ||
+        context_.cluster.FindGroup(request.group())->config.group_id() != request.group_id()) {
+      return responder.Fail(MakeNoOwnerError(request.group()));
+    }
+    group->second.hints->HandleExchange(request, responder);
   }
 
   void ExecuteOperation(proto::StreamOperation operation, RecordCompletion done) {
@@ -126,8 +142,8 @@ class StreamServiceImpl final : public StreamService {
 
   AdmissionOptions options_;
   StreamContext context_;
+  KeyValueStore& store_;
   PeerMonitor peers_;
-  HintStore hints_;
   GroupClaims claims_;
   StreamRouter router_;
   StreamRoutes routes_;
@@ -135,6 +151,7 @@ class StreamServiceImpl final : public StreamService {
   StreamLimiter limiter_{context_, accounts_, claims_};
   AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
+  Task<> hint_deletion_ = DeleteHintsOfRemovedGroups(context_, store_);
 };
 
 }  // namespace

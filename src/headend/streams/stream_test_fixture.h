@@ -5,6 +5,7 @@
 #include "client/api/headend_client.h"
 #include "client/api/stream_api.h"
 #include "headend/streams/stream_test_servers.h"
+#include "metadata/group_fence.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {
@@ -24,7 +25,7 @@ class StreamServiceTest : public testing::Test {
     version.mutable_renditions(0)->set_unit_count(3000);
     version.mutable_renditions(0)->set_data_bytes(3000'000'000);
     for (GroupIndex group = 0; group < configs.size(); ++group) {
-      headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog);
+      headends[group].emplace(world, fmt::format("headend-{}", group), keys, catalog, database);
       AddGroup(group);
     }
     SetServingGroup(0);
@@ -57,9 +58,16 @@ class StreamServiceTest : public testing::Test {
     owner.set_name(fmt::format("headend-{}", headend));
     owner.set_rpc_address(owner.name() + ":1");
     owner.set_term(owner.term() + 1);
+    if (can_write_etcd) StoreFences(group);
     headends[headend]->InstallConfig(configs[group]);
     if (informs_other) headends[1 - headend]->InstallConfig(configs[group]);
     world.RunFor(1s);
+  }
+
+  void StoreFences(GroupIndex group) {
+    Transaction transaction;
+    AddFenceMutations(configs[group], transaction);
+    database.Commit(transaction).value();
   }
 
   Result<> PrepareRemoval() {
@@ -142,6 +150,8 @@ class StreamServiceTest : public testing::Test {
   SimulatedWorld world;
   KeyRing keys = KeyRing::Generate();
   TestCatalog catalog;
+  MemoryDatabase database;
+  bool can_write_etcd = false;  // Otherwise `database` has no owner's fence, so it refuses hints.
   std::array<proto::GroupConfig, 2> configs;
   std::array<std::array<std::optional<TestNode>, kGroupSize>, 2> nodes;
   std::array<std::optional<TestHeadend>, 2> headends;

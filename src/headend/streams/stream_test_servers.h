@@ -77,8 +77,10 @@ struct TestCatalog : CatalogView {
 };
 
 struct TestHeadend : TestServer, ClusterView {
-  TestHeadend(SimulatedWorld& world, const std::string& name, const KeyRing& keys, CatalogView& catalog)
+  TestHeadend(SimulatedWorld& world, const std::string& name, const KeyRing& keys, CatalogView& catalog,
+              MemoryDatabase& database)
       : TestServer(world, name, keys),
+        store(process.loop(), database),
         http_server(*HttpServer::Listen(process.runtime(), name + ":2")),
         api(process.runtime(), *http_server, keys),
         streams(*StreamService::Start({process.runtime(), store, keys, *rpc_server, *rpc_client, api}, *this, catalog,
@@ -123,8 +125,7 @@ struct TestHeadend : TestServer, ClusterView {
   Callback<GroupIndex, bool> on_ownership;
   std::function<proto::AdmissionStatus(GroupIndex)> get_status;
   std::function<Result<>(GroupIndex)> check_removal;
-  MemoryDatabase database;
-  MemoryStore store{process.loop(), database};
+  MemoryStore store;
   std::unique_ptr<HttpServer> http_server;
   JsonApi api;
   std::unique_ptr<StreamService> streams;

@@ -6,8 +6,9 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kExchangeInterval = 500ms;
-// An owner that does not answer delays a catch-up by this time.
 constexpr Duration kExchangeTimeout = 1s;
+// An owner or an etcd that stops answering delays a seek by this time.
+constexpr Duration kUrgentTimeout = 250ms;
 constexpr size_t kMaxRecordCount = 1000;
 
 }  // namespace
@@ -19,6 +20,7 @@ HintClient::HintClient(NodeContext context, const Membership& membership, const 
       claims_(claims),
       store_(store),
       on_settled_(std::move(on_settled)),
+      disk_version_(context.runtime.loop, store.log()),
       timer_(context.runtime.loop.CreateTimer([this] { StartExchange(); })) {}
 
 bool HintClient::IsEnabled() const {
@@ -29,29 +31,56 @@ bool HintClient::IsSettled() const { return !IsEnabled() || settled_address_ == 
 
 void HintClient::Restart() {
   exchange_lifetime_.Reset();
+  disk_version_.Restart();
   unsent_ids_.clear();
+  unprotected_records_.clear();
+  if (IsEnabled()) QueueAllRecords();
   store_id_ = last_sequence_ = 0;
   settled_address_.reset();
   timer_->StartAfter({});
 }
 
+void HintClient::QueueRecord(StreamId id) {
+  unprotected_records_[id] = {store_.log().FindEntry(id)};
+  unsent_ids_.insert(id);
+}
+
+void HintClient::QueueAllRecords() {
+  for (const auto& [id, entry] : store_.log().entries()) QueueRecord(id);
+}
+
 void HintClient::AddRecord(StreamId id, bool is_urgent) {
   if (!IsEnabled()) return;
-  unsent_ids_.insert(id);
+  QueueRecord(id);
+  disk_version_.RecordWrite();
   if (!is_urgent) return;
   if (urgent_ids_.empty()) context_.runtime.loop.Post(lifetime_.Bind([this] { SendUrgentRecords(); }));
   urgent_ids_.insert(id);
+}
+
+void HintClient::SyncRecords(Completion<> done) {
+  if (urgent_ids_.empty() || !is_owner_responsive_) return store_.log().Sync(std::move(done));
+  syncs_.AddTask(SyncAndAwaitOwner(std::move(done)));
+}
+
+Task<> HintClient::SyncAndAwaitOwner(Completion<> done) {
+  const Task<> sync = CallAsync(&PositionLog::Sync, store_.log());
+  const Task<> response = CallAsync([this](Callback<> waiter) { urgent_waiters_.push_back(std::move(waiter)); });
+  co_await response;
+  done(co_await sync);
+  co_return {};
 }
 
 proto::ExchangeHints HintClient::MakeRequest(const std::set<StreamId>& ids) const {
   const proto::GroupConfig& config = membership_.GetGroupConfig();
   proto::ExchangeHints request;
   request.set_group_id(config.group_id());
-  request.set_group_size(config.slots_size());
+  request.set_group(config.group());
   request.set_slot(*membership_.GetSlot());
   request.set_slot_epoch(config.slots(static_cast<int>(request.slot())).epoch());
   request.set_store_id(store_id_);
   request.set_last_sequence(last_sequence_);
+  request.set_disk_version(disk_version_.synced_version());
   for (const StreamId id : ids) {
     if (const PositionLog::EntryHandle entry = store_.log().FindEntry(id)) *request.add_records() = entry->record;
   }
@@ -60,10 +89,15 @@ proto::ExchangeHints HintClient::MakeRequest(const std::set<StreamId>& ids) cons
 
 void HintClient::SendUrgentRecords() {
   const std::set<StreamId> ids = std::exchange(urgent_ids_, {});
-  if (!IsEnabled()) return;
+  auto finish = [this, waiters = std::exchange(urgent_waiters_, {})](const Result<proto::HintPage>& page) mutable {
+    if (!page) is_owner_responsive_ = false;
+    for (Callback<>& waiter : waiters) waiter();
+  };
+  if (!IsEnabled()) return finish(proto::HintPage());
   proto::ExchangeHints request = MakeRequest(ids);
-  request.set_is_notification(true);
-  context_.rpc_client.Notify(claims_.GetHolderAddress(), request);
+  request.set_is_urgent(true);
+  context_.rpc_client.Call<proto::HintPage>(claims_.GetHolderAddress(), request, kUrgentTimeout,
+                                            lifetime_.Bind(std::move(finish)));
 }
 
 void HintClient::StartExchange() {
@@ -74,19 +108,33 @@ void HintClient::StartExchange() {
   context_.rpc_client.Call<proto::HintPage>(
       address, MakeRequest(ids), kExchangeTimeout,
       exchange_lifetime_.Bind([this, address, ids](const Result<proto::HintPage>& page) {
-        if (page) return StorePage(address, *page);
-        unsent_ids_.insert(ids.begin(), ids.end());
-        std::erase_if(unsent_ids_, [this](StreamId id) { return !store_.log().entries().contains(id); });
-        FinishExchange(address, /*has_succeeded=*/false, /*has_more=*/false);
+        is_owner_responsive_ = page.has_value();
+        if (!page) {
+          unsent_ids_.insert(ids.begin(), ids.end());
+          return FinishExchange(address, /*has_succeeded=*/false, /*has_more=*/false);
+        }
+        // The previous store may have lost hints that it had not written, and etcd those that it had.
+        if (std::exchange(store_id_, page->store_id()) != page->store_id()) {
+          last_sequence_ = 0;
+          settled_address_.reset();
+          QueueAllRecords();
+        }
+        ReleaseProtectedRecords(ids, *page);
+        disk_version_.HandlePage(*page);
+        StorePage(address, *page);
       }));
 }
 
-void HintClient::StorePage(const std::string& address, const proto::HintPage& page) {
-  if (std::exchange(store_id_, page.store_id()) != page.store_id()) {
-    // A peer may still lack records of which only the previous store had a hint.
-    last_sequence_ = 0;
-    for (const auto& [id, entry] : store_.log().entries()) unsent_ids_.insert(id);
+void HintClient::ReleaseProtectedRecords(const std::set<StreamId>& sent_ids, const proto::HintPage& page) {
+  for (const StreamId id : sent_ids) {
+    if (!unsent_ids_.contains(id)) unprotected_records_.at(id).received_sequence = page.received_sequence();
   }
+  std::erase_if(unprotected_records_, [&page](const auto& entry) {
+    return entry.second.received_sequence && *entry.second.received_sequence <= page.protected_sequence();
+  });
+}
+
+void HintClient::StorePage(const std::string& address, const proto::HintPage& page) {
   if (page.records().empty()) return FinishExchange(address, /*has_succeeded=*/true, /*has_more=*/false);
   auto finish = exchange_lifetime_.Bind(
       [this, address, sequence = page.last_sequence(), has_more = page.has_more()](const Result<>& synced) {
@@ -104,7 +152,7 @@ void HintClient::FinishExchange(const std::string& address, bool has_succeeded, 
   const bool has_new_owner = IsEnabled() && address != claims_.GetHolderAddress();
   const bool has_backlog = has_succeeded && unsent_ids_.size() >= kMaxRecordCount;
   timer_->StartAfter(has_more || has_backlog || has_new_owner ? Duration() : kExchangeInterval);
-  if (!has_more) settled_address_ = address;
+  if (has_succeeded && !has_more) settled_address_ = address;
   if (IsSettled()) on_settled_();
 }
 

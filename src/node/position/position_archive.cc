@@ -47,10 +47,26 @@ std::optional<uint32_t> ParseFileNumber(absl::string_view name, absl::string_vie
   return number;
 }
 
+// Returns the records that pass `filter` and have not expired at `now`.
+Result<StreamRecordMap> DecodeRecords(const std::vector<EncodedRecord>& records,
+                                      const PositionArchive::RecordFilter& filter, WallTime now) {
+  const WallTime oldest_time = now - kPositionRetention;
+  StreamRecordMap decoded;
+  for (const EncodedRecord& encoded : records) {
+    if (encoded.update_time < oldest_time || !filter(encoded)) continue;
+    proto::StreamRecord record;
+    if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
+      return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
+    }
+    decoded[encoded.id].Swap(&record);
+  }
+  return decoded;
+}
+
 }  // namespace
 
-PositionArchive::PositionArchive(EventLoop& loop, Disk& disk, Callback<> on_data_loss)
-    : loop_(loop), disk_(disk), on_data_loss_(std::move(on_data_loss)) {}
+PositionArchive::PositionArchive(EventLoop& loop, Disk& disk, RetentionClock& retention_clock, Callback<> on_data_loss)
+    : loop_(loop), disk_(disk), retention_clock_(retention_clock), on_data_loss_(std::move(on_data_loss)) {}
 
 void PositionArchive::Open(Completion<> done) {
   disk_.CreateDirectory(kPositionDirectory, lifetime_.Bind([this, done = std::move(done)](Result<> created) mutable {
@@ -128,25 +144,10 @@ void PositionArchive::StartOperation() {
 
 void PositionArchive::ContinueOperation(const std::vector<EncodedRecord>& records) {
   if (operations_.front().filter) return FinishReads(records);
-  auto decoded = DecodeRecords(records, [](const EncodedRecord&) { return true; });
+  auto decoded = DecodeRecords(records, [](const EncodedRecord&) { return true; }, retention_clock_.ReadTime());
   if (!decoded) return FinishOperation(decoded);
   const bool has_expired_records = decoded->size() < records.size();
   ApplyUpdate(std::move(*decoded), has_expired_records);
-}
-
-Result<StreamRecordMap> PositionArchive::DecodeRecords(const std::vector<EncodedRecord>& records,
-                                                       const RecordFilter& filter) const {
-  const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
-  StreamRecordMap decoded;
-  for (const EncodedRecord& encoded : records) {
-    if (encoded.update_time < oldest_time || !filter(encoded)) continue;
-    proto::StreamRecord record;
-    if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
-      return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
-    }
-    decoded[encoded.id].Swap(&record);
-  }
-  return decoded;
 }
 
 void PositionArchive::IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records) {
@@ -166,12 +167,12 @@ void PositionArchive::FinishReads(const std::vector<EncodedRecord>& records) {
     if (operation->filter && operation->file_index == file_index) reads.splice(reads.end(), operations_, operation);
   }
   if (!operations_.empty()) StartOperation();
-  for (Operation& read : reads) read.done(DecodeRecords(records, read.filter));
+  for (Operation& read : reads) read.done(DecodeRecords(records, read.filter, loop_.GetWallTime()));
 }
 
 void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_records) {
   Operation& operation = operations_.front();
-  const WallTime oldest_time = loop_.GetWallTime() - kPositionRetention;
+  const WallTime oldest_time = retention_clock_.ReadTime() - kPositionRetention;
   bool has_changed = false;
   for (const auto& [id, record] : operation.update.merged_records) {
     if (records.contains(id) || GetUpdateTime(record) >= oldest_time)

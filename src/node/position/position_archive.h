@@ -9,6 +9,7 @@
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "node/position/position_frame.h"
+#include "node/position/retention_clock.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
@@ -41,7 +42,7 @@ class PositionArchive {
   static FileId GetBucketFile(uint32_t bucket) { return FileId{kRecentFileCount + bucket}; }
 
   // `on_data_loss` runs when a file is found corrupt. That operation fails, and the file then counts as empty.
-  PositionArchive(EventLoop& loop, Disk& disk, Callback<> on_data_loss);
+  PositionArchive(EventLoop& loop, Disk& disk, RetentionClock& retention_clock, Callback<> on_data_loss);
 
   // Creates the directory of the position files if needed. Call once, before any other method.
   void Open(Completion<> done);
@@ -55,10 +56,12 @@ class PositionArchive {
   // Returns false only if no record of `file` was updated at `time` or later.
   [[nodiscard]] bool MayHaveUpdateSince(FileId file, WallTime time) const;
 
-  // Returns the records of `file` that pass `filter` and have not expired. It decodes no others, and writes nothing.
+  // Returns the records of `file` that pass `filter` and have not expired by the wall clock. It decodes no
+  // others, and writes nothing.
   void ReadFile(FileId file, RecordFilter filter, FileCompletion done);
   // Durably applies `update`, which may be empty, to `file`. It also drops the records that are older than
-  // kPositionRetention, unless that is the only change and the disk refuses it. Returns all records of the file.
+  // kPositionRetention by `retention_clock`, unless that is the only change and the disk refuses it. Returns all
+  // records of the file.
   void UpdateFile(FileId file, Update update, FileCompletion done);
 
  private:
@@ -73,8 +76,6 @@ class PositionArchive {
   void QueueOperation(Operation operation);
   void StartOperation();
   void ContinueOperation(const std::vector<EncodedRecord>& records);
-  [[nodiscard]] Result<StreamRecordMap> DecodeRecords(const std::vector<EncodedRecord>& records,
-                                                      const RecordFilter& filter) const;
   void IndexFile(uint32_t file_index, const std::vector<EncodedRecord>& records);
   void FinishReads(const std::vector<EncodedRecord>& records);
   void ApplyUpdate(StreamRecordMap records, bool has_expired_records);
@@ -82,6 +83,7 @@ class PositionArchive {
 
   EventLoop& loop_;
   Disk& disk_;
+  RetentionClock& retention_clock_;
   Callback<> on_data_loss_;
   std::bitset<kRecentFileCount + kBucketCount> stored_files_;
   // For each recent file, a Bloom filter of its ids with one hash function. It is empty until the file has been read.

@@ -10,6 +10,8 @@ namespace stripecast {
 namespace {
 
 constexpr size_t kMinFileSize = size_t{256} << 10;
+// A smaller rise of the start clock's lead waits for the next commit.
+constexpr int64_t kMinCommittedLeadRiseUs = 10'000;
 
 std::string GetLogPath(size_t file_index) { return fmt::format("{}/log-{}", kPositionDirectory, file_index); }
 
@@ -72,6 +74,10 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     import_ids_ = {frame->import_ids().begin(), frame->import_ids().end()};
     archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
+    disk_version_ = frame->disk_version();
+    // Earlier versions deleted records by the wall clock, which the mark shows.
+    if (!frame->has_retention_clock()) frame->mutable_retention_clock()->set_unix_ms(catch_up_mark_.unix_ms());
+    retention_clock_.RestoreState(frame->retention_clock());
   }
   return {};
 }
@@ -83,11 +89,7 @@ PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
 
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
   const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
-  if (record.ticket().start_epoch() > max_start_epoch_) {
-    max_start_epoch_ = record.ticket().start_epoch();
-    const int64_t lead_us = static_cast<int64_t>(max_start_epoch_) - (loop_.GetWallTime().time_since_epoch() / 1us);
-    start_epoch_lead_us_ = std::max(start_epoch_lead_us_.value_or(lead_us), lead_us);
-  }
+  ObserveStartEpoch(record.ticket().start_epoch());
   if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
   return entry;
 }
@@ -115,6 +117,14 @@ void PositionLog::SetArchiveFileCount(uint32_t file_count) {
   if (std::exchange(archive_file_count_, file_count) != file_count) ScheduleCommit();
 }
 
+void PositionLog::ObserveStartEpoch(uint64_t start_epoch) {
+  if (start_epoch <= max_start_epoch_) return;
+  max_start_epoch_ = start_epoch;
+  const int64_t lead_us = static_cast<int64_t>(start_epoch) - (loop_.GetWallTime().time_since_epoch() / 1us);
+  if (!start_epoch_lead_us_ || lead_us > *start_epoch_lead_us_ + kMinCommittedLeadRiseUs) ScheduleCommit();
+  start_epoch_lead_us_ = std::max(start_epoch_lead_us_.value_or(lead_us), lead_us);
+}
+
 uint64_t PositionLog::EstimateStartClock() const {
   if (!start_epoch_lead_us_) return max_start_epoch_;
   const int64_t estimate = (loop_.GetWallTime().time_since_epoch() / 1us) + *start_epoch_lead_us_;
@@ -130,7 +140,7 @@ void PositionLog::ScheduleCommit() {
   if (!commit_timer_->IsRunning()) commit_timer_->StartAfter(kCommitInterval);
 }
 
-proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
+proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) {
   proto::PositionFrame frame;
   frame.set_checkpoint_number(checkpoint_number);
   *frame.mutable_catch_up_mark() = catch_up_mark_;
@@ -138,6 +148,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) const {
   frame.set_archive_file_count(archive_file_count_);
   if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
+  frame.set_disk_version(disk_version_);
+  *frame.mutable_retention_clock() = retention_clock_.ReadState();
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;
   return frame;
 }

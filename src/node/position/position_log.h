@@ -9,6 +9,7 @@
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "node/position/position_frame.pb.h"
+#include "node/position/retention_clock.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
@@ -58,6 +59,12 @@ class PositionLog {
   void SetArchiveFileCount(uint32_t file_count);
   // See proto::StreamPage.max_start_epoch.
   [[nodiscard]] uint64_t EstimateStartClock() const;
+  void ObserveStartEpoch(uint64_t start_epoch);
+  [[nodiscard]] uint64_t disk_version() const { return disk_version_; }
+  // The next commit stores it.
+  void SetDiskVersion(uint64_t version) { disk_version_ = version; }
+  // Each commit stores its state.
+  [[nodiscard]] RetentionClock& retention_clock() { return retention_clock_; }
   [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
   // The next commit stores it.
   void SetClaim(const proto::OwnerClaim& claim) { claim_ = claim; }
@@ -74,7 +81,7 @@ class PositionLog {
   void ScheduleCommit();
   // Returns a frame with the pending changes, and clears them.
   std::string TakeChanges();
-  [[nodiscard]] proto::PositionFrame MakeFrame(uint64_t checkpoint_number) const;
+  [[nodiscard]] proto::PositionFrame MakeFrame(uint64_t checkpoint_number);
   void StartCommit();
   // Writes `data` and then zeros up to `min_file_size`, in pieces, so that a large file takes no memory.
   void WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size, Completion<> done);
@@ -89,6 +96,8 @@ class PositionLog {
   std::optional<int64_t> start_epoch_lead_us_;
   std::set<uint64_t> import_ids_;
   uint32_t archive_file_count_ = 0;
+  uint64_t disk_version_ = 0;
+  RetentionClock retention_clock_{loop_};
 
   std::vector<EntryHandle> changed_entries_;
   std::vector<Completion<>> sync_completions_;

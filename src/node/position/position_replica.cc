@@ -7,6 +7,8 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
+// The marks of nodes that stopped together differ by at most kMarkInterval, their clocks' skew and the stop's duration.
+constexpr Duration kMaxMarkLag = 2 * kMarkInterval;
 constexpr Duration kRelayTimeout = 5s;
 
 // Replies with the merge of the store's page and `additions`.
@@ -63,7 +65,7 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
     on_written_(GetStreamId(record));
   }
   if (!request.needs_sync()) return responder.Reply(proto::Empty());
-  store_.log().Sync([responder](const Result<>& synced) {
+  hints_.SyncRecords([responder](const Result<>& synced) {
     if (!synced) return responder.Fail(ForwardError(synced));
     responder.Reply(proto::Empty());
   });
@@ -103,6 +105,7 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
+  additions.set_initial_mark_unix_ms(initial_mark_unix_ms_);
   const std::set<uint64_t>& import_ids = store_.log().import_ids();
   additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
   Duration max_age = std::chrono::milliseconds(request.max_age_ms());
@@ -171,6 +174,7 @@ void PositionReplica::StartCatchUp() {
   confirmed_ids_.clear();
   hints_.Restart();
   if (!assignment_) return;
+  initial_mark_unix_ms_ = HasCopiedRecords() ? store_.log().catch_up_mark().unix_ms() : 0;
   // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
   // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
@@ -186,16 +190,24 @@ void PositionReplica::StartCatchUp() {
       std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });
 }
 
+bool PositionReplica::MayOmitOnePeer() const {
+  if (initial_mark_unix_ms_ == 0) return false;
+  const bool uses_hints = UsesPositionHints(membership_.GetGroupConfig().slots_size());
+  if (store_.log().catch_up_mark().has_spare_copies()) return !uses_hints || hints_.disk_version().IsCurrent();
+  // 0.2.0 wrote this disk last. If it is old, the peers ran on after its mark.
+  const bool has_recent_mark = (catch_up_->max_initial_mark_unix_ms() - initial_mark_unix_ms_) * 1ms <= kMaxMarkLag;
+  return has_recent_mark && (!uses_hints || hints_.disk_version().IsAbsentFromEtcd());
+}
+
 void PositionReplica::HandleCatchUpProgress() {
   if (has_caught_up_ || !catch_up_) return;
   const uint32_t group_size = membership_.GetGroupConfig().slots_size();
-  const bool has_spare_copy =
-      !UsesPositionHints(group_size) && HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies();
   const bool has_copied_peers =
-      catch_up_->IsComplete() || (has_spare_copy && catch_up_->CountCopiedSources() + 2 >= group_size);
+      catch_up_->IsComplete() || (MayOmitOnePeer() && catch_up_->CountCopiedSources() + 2 >= group_size);
   has_caught_up_ = has_copied_peers && hints_.IsSettled();
   if (has_caught_up_) {
     confirmed_ids_.clear();
+    hints_.disk_version().RecordCatchUp();
     AdvanceCatchUpMark();
   } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= GetReadQuorum(group_size)) {
     // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.

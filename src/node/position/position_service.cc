@@ -126,7 +126,7 @@ class PositionServiceImpl final : public PositionService {
 
     if (!on_durable) return;
     if (!checked) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(on_durable))), checked);
-    log_.Sync(std::move(on_durable));
+    replica_.hints().SyncRecords(std::move(on_durable));
   }
 
   void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) override { evict_ = std::move(handler); }
@@ -183,6 +183,7 @@ class PositionServiceImpl final : public PositionService {
   void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
     const Result<> checked = replica_.claims().CheckOwner(request.fence());
     if (!checked) return responder.Fail(ForwardError(checked));
+    log_.ObserveStartEpoch(request.start_epoch());
     proto::ViewerList viewers;
     const TimePoint now = loop_.Now();
     const std::pair fence(request.fence().term(), request.fence().claim_number());

@@ -45,7 +45,7 @@ PositionStore::PositionStore(EventLoop& loop, Disk& disk, Callback<> on_data_los
     : loop_(loop),
       on_data_loss_(std::move(on_data_loss)),
       log_(loop, disk),
-      archive_(loop, disk, [this] { on_data_loss_(); }),
+      archive_(loop, disk, log_.retention_clock(), [this] { on_data_loss_(); }),
       archive_timer_(loop.CreateTimer([this] { ArchiveIdleRecords(); })),
       archive_step_(static_cast<uint32_t>(loop.GenerateRandom())) {}
 
@@ -202,12 +202,17 @@ Duration PositionStore::GetAge(const proto::StreamRecord& record) const {
   return loop_.GetWallTime() - GetUpdateTime(record);
 }
 
+bool PositionStore::HasExpired(const proto::StreamRecord& record) {
+  const Duration retention = IsLinkRevocation(record) ? kRevocationRetention : kPositionRetention;
+  return log_.retention_clock().ReadTime() - GetUpdateTime(record) > retention;
+}
+
 bool PositionStore::IsReserved(const proto::StreamRecord& record) const {
   return HasReservation(record, group_.value_or(record.ticket().group()));
 }
 
-bool PositionStore::IsIdle(const proto::StreamRecord& record) const {
-  if (IsLinkRevocation(record)) return GetAge(record) > kRevocationRetention;
+bool PositionStore::IsIdle(const proto::StreamRecord& record) {
+  if (IsLinkRevocation(record)) return HasExpired(record);
   if (IsReserved(record)) return GetAge(record) >= kReservationResidency;
   return GetAge(record) >= (record.is_revoked() ? kRevokedResidency : kEndedResidency);
 }
@@ -256,7 +261,7 @@ void PositionStore::ArchiveIdleRecords() {
     if (IsIdle(entry->record)) update.merged_records.emplace(id, entry->record);
   }
   for (const auto& [id, record] : update.merged_records) {
-    if (GetAge(record) > kPositionRetention) log_.EraseRecord(id);
+    if (HasExpired(record)) log_.EraseRecord(id);
   }
   auto on_updated = [this, bucket,
                      has_writes = !update.merged_records.empty()](const Result<StreamRecordMap>& records) {

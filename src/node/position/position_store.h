@@ -44,9 +44,11 @@ class PositionStore {
   using FileSet = std::set<PositionArchive::FileId>;
 
   [[nodiscard]] Duration GetAge(const proto::StreamRecord& record) const;
+  // Returns true if `record` may be deleted.
+  [[nodiscard]] bool HasExpired(const proto::StreamRecord& record);
   [[nodiscard]] bool IsReserved(const proto::StreamRecord& record) const;
   // Returns true if `record` may leave memory.
-  [[nodiscard]] bool IsIdle(const proto::StreamRecord& record) const;
+  [[nodiscard]] bool IsIdle(const proto::StreamRecord& record);
 
   // Adds the matches in memory from request.cursor() on to `page`. Returns the next cursor.
   uint32_t FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const;

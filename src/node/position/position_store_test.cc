@@ -213,6 +213,41 @@ TEST_F(PositionStoreTest, KeepsIdleRecordsOnDiskOnlyForThirtyDays) {
   }
 }
 
+TEST_F(PositionStoreTest, AClockThatIsAheadDeletesNoPositionOrRevocation) {
+  proto::StreamRecord revocation = MakeRecord(MakeId(0), 7);
+  revocation.set_link_revocation_unix_ms(1);
+  store->log().MergeRecord(revocation);
+  proto::StreamPage page;
+  *page.add_records() = MakeRecord(MakeId(1), 7);
+  for (uint64_t index = 2; index < 50; ++index) WriteRecord(MakeId(index), 7);
+  ASSERT_TRUE(SyncLog());
+
+  process->host().wall_clock_error = std::chrono::days(40);
+  CyclePower();
+  ASSERT_TRUE(ImportPage(page));
+  world.RunFor(10h);
+  process->host().wall_clock_error = {};
+  CyclePower();
+  EXPECT_NE(store->log().FindEntry(MakeId(0)), nullptr);
+  for (uint64_t index = 0; index < 50; ++index) ASSERT_EQ(ReadPosition(MakeId(index)), 7);
+}
+
+TEST_F(PositionStoreTest, DeletesExpiredRecordsFromTheDisk) {
+  proto::RetentionClockState state;
+  state.set_unix_ms(process->loop().GetWallTime().time_since_epoch() / 1ms);
+  store->log().retention_clock().RestoreState(state);
+  proto::StreamPage page;
+  SetUpdateTime(process->loop().GetWallTime() - kPositionRetention + 1h,
+                *page.add_records() = MakeRecord(MakeId(0), 7));
+  ASSERT_TRUE(ImportPage(page));
+  ASSERT_TRUE(SyncLog());
+  CyclePower();
+  ASSERT_EQ(ReadPosition(MakeId(0)), 7);
+  world.RunFor(7h);
+  process->loop().ShiftWallClock(-24h);
+  EXPECT_EQ(ReadPosition(MakeId(0)), 0);
+}
+
 TEST_F(PositionStoreTest, ReportsACorruptArchiveFileInsteadOfAnUnknownStream) {
   for (const auto& [age, path] : {std::pair(2min, "positions/recent-00"), std::pair(360min, "positions/bucket-0000")}) {
     WriteRecord(StreamId{1}, 7);
