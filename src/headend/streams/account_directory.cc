@@ -123,6 +123,7 @@ Task<> AccountDirectory::RevokeStreams(RecordList records) {
 Task<int64_t> AccountDirectory::ChooseRevocationTime(std::string account) {
   proto::FindStreams request;
   request.add_stream_ids(std::to_underlying(GetRevocationId(/*link_id=*/0, account)));
+  request.add_stream_ids(std::to_underlying(GetAllLinksRevocationId()));
   std::vector<Task<QuorumRead>> searches;
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     searches.push_back(SearchGroup(context_, group.config, request));
@@ -244,7 +245,13 @@ Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
 Task<int64_t> AccountDirectory::ChooseSigningTime(std::string account) {
   proto::Ticket ticket;
   ticket.set_account(account);
-  const auto revocations = co_await ReadRevocationSet(ListRevocationIds(ticket));
+  std::vector<StreamId> ids = ListRevocationIds(ticket);
+  // Only an abandonment causes that revocation, so other clusters sign a link without an account from memory.
+  if (ids.empty() &&
+      std::ranges::any_of(context_.cluster.GetCatalogStamp().groups(), &proto::GroupEntry::is_abandoned)) {
+    ids.push_back(GetAllLinksRevocationId());
+  }
+  const auto revocations = co_await ReadRevocationSet(std::move(ids));
   if (!revocations) co_return ForwardError(revocations);
   co_return GetIssueTime(revocations->GetRevocationTime(account), context_.loop.GetWallTime());
 }

@@ -1,5 +1,7 @@
 #include "headend/streams/group_revocations.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/loop_tasks.h"
 
 namespace stripecast {
@@ -66,11 +68,27 @@ Task<> GroupRevocations::LoadRevocations() {
   co_return {};
 }
 
+Task<> GroupRevocations::RevokeAllLinksIfLost() {
+  // The other groups copy the record from the lowest one.
+  if (context_.cluster.GetGroups().begin()->first != GetConfig().group()) {
+    co_return MakeError(ErrorCode::kUnavailable, "no group that has all revocations is available");
+  }
+  const Result<> lost = co_await ConfirmRevocationsAreLost(context_);
+  if (!lost) co_return lost;
+  spdlog::warn("the revocations were lost with an abandoned group; revoking all URLs that have been signed so far");
+  proto::StreamRecord revocation;
+  revocation.mutable_ticket()->set_stream_id(std::to_underlying(GetAllLinksRevocationId()));
+  revocation.set_link_revocation_unix_ms(
+      GetNextRevocationTime(set_.GetRevocationTime(""), context_.loop.GetWallTime()));
+  const auto stored = co_await CallAsync<proto::StreamRecord>(&GroupRevocations::StoreRevocation, this, revocation);
+  co_return stored ? Result<>() : ForwardError(stored);
+}
+
 Task<> GroupRevocations::ImportRevocations() {
   // A majority of every group lists this one by then, so a revocation that the copy misses cannot succeed without it.
   if (auto complete = context_.catalog.CheckComplete(); !complete) co_return complete;
   const auto revocations = co_await ReadRevocations(context_, {});
-  if (!revocations) co_return ForwardError(revocations);
+  if (!revocations) co_return co_await RevokeAllLinksIfLost();
   for (auto next = revocations->begin(); next != revocations->end();) {
     std::vector<Task<proto::StreamRecord>> writes;
     for (; next != revocations->end() && writes.size() < kImportBatchSize; ++next) {

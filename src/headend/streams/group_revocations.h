@@ -27,6 +27,8 @@ class GroupRevocations {
   // Succeeds if the group has all revocations.
   Task<> LoadRevocations();
   Task<> ImportRevocations();
+  // Any earlier link may have been revoked in the abandoned groups.
+  Task<> RevokeAllLinksIfLost();
   [[nodiscard]] const proto::GroupConfig& GetConfig() const;
 
   StreamContext context_;

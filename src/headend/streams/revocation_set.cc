@@ -16,12 +16,15 @@ StreamId GetRevocationId(uint64_t link_id, std::string_view account) {
   return DeriveStreamId(/*home_group=*/0, fmt::format("revocation {} {}", link_id, account));
 }
 
+StreamId GetAllLinksRevocationId() { return DeriveStreamId(/*home_group=*/0, "revocation of all links"); }
+
 std::vector<StreamId> ListRevocationIds(const proto::Ticket& ticket) {
   std::vector<StreamId> ids;
   if (!ticket.account().empty()) ids.push_back(GetRevocationId(/*link_id=*/0, ticket.account()));
   for (const uint64_t link_id : {ticket.link_id(), ticket.first_link_id()}) {
     if (link_id != 0) ids.push_back(GetRevocationId(link_id, ""));
   }
+  if (!ids.empty()) ids.push_back(GetAllLinksRevocationId());
   return ids;
 }
 
@@ -52,9 +55,13 @@ void RevocationSet::EraseExpired(WallTime now) {
   std::erase_if(times_unix_ms_, [oldest_unix_ms](const auto& entry) { return entry.second < oldest_unix_ms; });
 }
 
-int64_t RevocationSet::GetRevocationTime(std::string_view account) const {
-  const auto entry = times_unix_ms_.find(GetRevocationId(/*link_id=*/0, account));
+int64_t RevocationSet::FindTime(StreamId id) const {
+  const auto entry = times_unix_ms_.find(id);
   return entry == times_unix_ms_.end() ? 0 : entry->second;
+}
+
+int64_t RevocationSet::GetRevocationTime(std::string_view account) const {
+  return std::max(FindTime(GetRevocationId(/*link_id=*/0, account)), FindTime(GetAllLinksRevocationId()));
 }
 
 bool RevocationSet::CoversTicket(const proto::Ticket& ticket) const {
@@ -62,7 +69,9 @@ bool RevocationSet::CoversTicket(const proto::Ticket& ticket) const {
   for (const uint64_t link_id : {ticket.link_id(), ticket.first_link_id()}) {
     if (link_id != 0 && times_unix_ms_.contains(GetRevocationId(link_id, ""))) return true;
   }
-  const int64_t revocation_unix_ms = ticket.account().empty() ? 0 : GetRevocationTime(ticket.account());
+  const int64_t revocation_unix_ms =
+      std::max(ticket.account().empty() ? 0 : FindTime(GetRevocationId(/*link_id=*/0, ticket.account())),
+               ticket.link_id() == 0 ? 0 : FindTime(GetAllLinksRevocationId()));
   return revocation_unix_ms != 0 && GetTicketIssueTime(ticket) <= revocation_unix_ms;
 }
 

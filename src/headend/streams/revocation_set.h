@@ -11,6 +11,9 @@ namespace stripecast {
 // Returns the id of the record that revokes `link_id`, or else `account`. Exactly one of them is set.
 StreamId GetRevocationId(uint64_t link_id, std::string_view account);
 
+// Returns the id of the record that revokes every link up to its time, because the earlier revocations are lost.
+StreamId GetAllLinksRevocationId();
+
 // Returns the ids of the revocations that can cover `ticket`.
 std::vector<StreamId> ListRevocationIds(const proto::Ticket& ticket);
 
@@ -32,13 +35,15 @@ class RevocationSet {
   void AddRecords(const StreamRecordMap& records);
   void EraseExpired(WallTime now);
 
-  // Returns 0 if the account was not revoked.
+  // Returns the time of the last revocation of `account` or of all links, or 0 if there is none.
   [[nodiscard]] int64_t GetRevocationTime(std::string_view account) const;
   [[nodiscard]] bool CoversTicket(const proto::Ticket& ticket) const;
   // Sets is_revoked if `record` is that of a covered stream.
   void ApplyToRecord(proto::StreamRecord& record) const;
 
  private:
+  [[nodiscard]] int64_t FindTime(StreamId id) const;
+
   std::map<StreamId, int64_t> times_unix_ms_;
 };
 

@@ -6,6 +6,7 @@
 #include "headend/streams/account_streams.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/quorum.h"
 
 namespace stripecast {
@@ -98,10 +99,35 @@ bool HasStoredRevocations(uint32_t group_size, const QuorumRead& read) {
 // New groups get higher indexes, so the lowest one was there for every revocation, or has taken a removed group's.
 bool HasAllRevocations(const ClusterView& cluster, const proto::GroupConfig& config, const QuorumRead& read) {
   const auto is_older = [&](GroupIndex group) { return group < config.group() && !cluster.IsGroupRemoved(group); };
+  const proto::CatalogStamp& stamp = cluster.GetCatalogStamp();
+  const auto may_be_lost = [&](const proto::GroupEntry& entry) {
+    return entry.group() < config.group() && (!entry.is_removed() || entry.is_abandoned());
+  };
   const bool is_oldest = std::ranges::none_of(read.listed_groups, is_older) &&
-                         std::ranges::none_of(cluster.GetGroups() | std::views::keys, is_older);
+                         std::ranges::none_of(cluster.GetGroups() | std::views::keys, is_older) &&
+                         (config.group() == 0 || FindGroupEntry(stamp, config.group()) != nullptr) &&
+                         std::ranges::none_of(stamp.groups(), may_be_lost);
   return HasStoredRevocations(config.slots_size(), read) &&
          (is_oldest || read.records.contains(GetImportMarkId(config)));
+}
+
+Task<> ConfirmRevocationsAreLost(StreamContext context) {
+  const auto error = MakeError(ErrorCode::kUnavailable, "a group may have the revocations of URLs and accounts");
+  std::vector<proto::GroupConfig> configs;
+  for (const GroupView& group : context.cluster.GetGroups() | std::views::values) configs.push_back(group.config);
+  const auto is_abandoned_predecessor = [&configs](const proto::GroupEntry& entry) {
+    return entry.is_abandoned() && !configs.empty() && entry.group() < configs.front().group();
+  };
+  if (std::ranges::none_of(context.cluster.GetCatalogStamp().groups(), is_abandoned_predecessor)) co_return error;
+  for (const proto::GroupConfig& config : configs) {
+    proto::FindStreams request;
+    request.add_stream_ids(std::to_underlying(GetImportMarkId(config)));
+    const auto read = co_await SearchGroup(context, config, request);
+    if (!read || !HasStoredRevocations(config.slots_size(), *read) || read->records.contains(GetImportMarkId(config))) {
+      co_return error;
+    }
+  }
+  co_return {};
 }
 
 Task<StreamRecordMap> ReadRevocations(StreamContext context, std::vector<StreamId> ids) {

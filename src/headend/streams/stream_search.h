@@ -30,6 +30,9 @@ bool HasStoredRevocations(uint32_t group_size, const QuorumRead& read);
 // Returns whether the group of `config` has every acknowledged revocation. `read` must have asked for its import mark.
 bool HasAllRevocations(const ClusterView& cluster, const proto::GroupConfig& config, const QuorumRead& read);
 
+// Succeeds if a group was abandoned, and every present group answers that it had not copied the revocations by then.
+Task<> ConfirmRevocationsAreLost(StreamContext context);
+
 // Returns the revocations with `ids`, or all without `ids`, from the oldest available group that has all.
 Task<StreamRecordMap> ReadRevocations(StreamContext context, std::vector<StreamId> ids);
 
