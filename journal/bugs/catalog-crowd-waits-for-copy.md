@@ -24,7 +24,20 @@ is reconstructed and the source's own viewers come first. With links of 10 Gbit/
 incomplete copy would break the promise that an admitted viewer can seek anywhere, and copying everything in advance would break the storage
 budget. `titles prepare` does that for one title.
 
-A model-run review found that this argument does not cover the scenario's first refusals, which come from the start rate while the
-source group has capacity. Admitting those viewers with a delayed start could avoid them; that has not been tried.
+**Failed attempts.** A model-run review found that this argument does not cover the first refusals, which come from the start rate while the
+source group has capacity. Prototypes admitted those viewers with a later phase and that `connect_delay_ms`, or dropped the limit. None was kept.
+
+| Simulated, seed 33, one run each | First refusal | Refusals | Mean viewers | Start wait, p99 | Waited over 10 s |
+|---|---|---|---|---|---|
+| Unchanged | After 1 s | 4,742 | 535 | 0.3 s | 0 |
+| Delays of up to 8 s | After 8 s | 6,333 | 319 | 8.2 s | 0 |
+| Up to 15 s | Not noted | 6,762 | 318 | 15.2 s | 337 |
+| Up to 120 s | Not noted | 8,583 | 315 | 42.1 s | 336 |
+| No limit on the start rate | After 24 s | 9,830 | 322 | 0.4 s | 0 |
+
+The checker counts a wait of over 10 s as a stall. The group starts 5.6 viewers a second and 12 arrive, so shorter delays postpone the first refusal by less than 10 s, which is below the
+12 s that a copy needs at best. Without the limit, the group fills after about 25 s, and a copy needs the links that those viewers take.
+The prototypes did not tell the planner of delayed starts. In the run with 120 s, it therefore built a layer first and planned the copy 15 s later, which explains
+part of the lower mean; an earlier copy would not have removed the refusals, by the figures above.
 
 **Test.** `DemandPolicyTest.CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers` fails without the fix. The scenario still fails its bound of no refusal.
