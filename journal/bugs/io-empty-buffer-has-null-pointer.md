@@ -12,4 +12,5 @@ pointer. The first guesses were Beast's handling of a control character in the r
 
 **Cost.** None.
 
-**Tests.** The fuzzer's failing input, a status line whose expansion has exactly that length, passes now.
+**Tests.** `scripts/fuzz` always runs a request line of exactly that length, because only Clang's UBSan reports the offset.
+`HttpTest.RefusesAHeaderWhoseFirstLineHasExactlyTheLimit` checks the answer.

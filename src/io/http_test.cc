@@ -120,6 +120,13 @@ TEST_F(HttpTest, AppliesTheHeaderLimitToTheSumOfAllReads) {
   EXPECT_THAT(SendParts({"GET /titles/a HTTP/1.0\r\nx", field, field, field, ": a\r\n\r\n"}), HasSubstr(" 413 "));
 }
 
+TEST_F(HttpTest, RefusesAHeaderWhoseFirstLineHasExactlyTheLimit) {
+  const std::string_view end = " HTTP/1.0\r\n";
+  std::string line = "GET /titles/";
+  line.append(kMaxHttpHeaderLength - line.size() - end.size(), 'a').append(end);
+  EXPECT_THAT(SendRaw(line + "x: a\r\n\r\n"), HasSubstr(" 413 "));
+}
+
 TEST_F(HttpTest, ReportsAnAbortedRequestToItsHandler) {
   client_->Send(address_, {.target = "/"}, 15s, [](const auto&) {});
   RunUntil([&] { return responder_ != nullptr; });

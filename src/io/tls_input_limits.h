@@ -14,10 +14,11 @@ inline size_t GetMaxCiphertextPerRead(std::span<const MutableByteSpan> destinati
   return 2 * length;
 }
 
-// Limits the rate of key updates, session tickets and renegotiation attempts on one connection. Not thread-safe.
+// Limits the rate of key updates, session tickets, renegotiation attempts and empty records on one connection. Not
+// thread-safe.
 class PostHandshakeBudget {
  public:
-  static constexpr std::string_view kErrorMessage = "the peer sends too many handshake messages";
+  static constexpr std::string_view kErrorMessage = "the peer sends too many handshake messages or empty records";
 
   explicit PostHandshakeBudget(TimePoint now) : messages_(kMaxMessagesPerSecond, kMaxBurst, now) {}
 

@@ -102,6 +102,9 @@ class RecordReader {
     switch (content->type) {
       case TlsContentType::kApplicationData:
         on_ticket_record_ = nullptr;
+        if (content->bytes.empty() && !message_budget_.TryCharge(1, loop_.Now())) {
+          return Fail(PostHandshakeBudget::kErrorMessage, SSL_AD_UNEXPECTED_MESSAGE);
+        }
         if (overflow.empty()) return content->bytes.size();
         plaintext_ = overflow.Slice(0, content->bytes.size());
         return 0;

@@ -72,6 +72,7 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
     }
     if (auto options = own_session_->ExportRecordOptions()) {
       options->max_records_per_key = max_records_per_key_;
+      own_states_ = {options->read_state, options->write_state};
       own_ = CreateTlsRecordConnection(runtime().loop, std::move(own_end), std::move(*options));
     } else {
       ASSERT_NE(max_fragment_length_, TLSEXT_max_fragment_length_DISABLED);
@@ -120,6 +121,7 @@ class TlsRecordTest : public SystemRuntimeTest, public testing::WithParamInterfa
   std::mt19937 random_{1};  // NOLINT(cert-msc*): a seeded test.
   TlsOptions options_ = CreateTestCertificate();
   TlsContext client_context_ = TlsContext::Create(options_).value();
+  std::array<TlsTrafficState, 2> own_states_;  // For reading and writing, after the handshake.
   std::string own_input_;
   std::string peer_input_;
   std::shared_ptr<TlsSession> own_session_;
@@ -229,6 +231,27 @@ TEST_P(TlsRecordTest, EndsAFloodOfKeyUpdatesInOpenSslsRecordLayer) {
   Connect();
   for (int i = 0; i < 1000; ++i) ASSERT_EQ(own_->Write(std::array{AsBytes("a")}), 1U);
   EXPECT_THAT(ReadUntilError(*peer_), testing::HasSubstr("too many handshake messages"));
+}
+
+// OpenSSL limits only consecutive empty records, so each is followed by one with data.
+TEST_P(TlsRecordTest, EndsAFloodOfEmptyRecordsInBothRecordLayers) {
+  const auto append_records = [](const TlsTrafficState& state, std::string_view first_content, std::string& input) {
+    TlsRecordCipher cipher(state);
+    for (int i = 0; i < 2000; ++i) {
+      std::array<uint8_t, 1 + kTlsRecordOverhead> record{};
+      const TlsContent content{TlsContentType::kApplicationData, AsBytes(i % 2 == 0 ? first_content : "a")};
+      input += AsText(ByteSpan(record).first(cipher.SealRecord(content, record)));
+    }
+  };
+  for (const auto& [content, expected_error] : {std::pair("a", "no error"), {"", "empty records"}}) {
+    Connect();
+    // A server's first record is the ticket of a new session.
+    if (!GetParam() && SSL_session_reused(own_session_->ssl()) == 0) ++own_states_[0].sequence_number;
+    append_records(own_states_[0], content, own_input_);
+    append_records(own_states_[1], content, peer_input_);
+    EXPECT_THAT(ReadUntilError(*own_), testing::HasSubstr(expected_error));
+    EXPECT_THAT(ReadUntilError(*peer_), testing::HasSubstr(expected_error));
+  }
 }
 
 TEST_P(TlsRecordTest, ReturnsFromAReadDuringAFloodOfPadding) {

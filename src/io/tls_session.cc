@@ -22,8 +22,11 @@ TlsSession::TlsSession(SSL_CTX* context, std::shared_ptr<TlsTicket> ticket)
   SSL_set_bio(ssl(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_ex_data(ssl(), 0, this);
   SSL_set_msg_callback(ssl(), [](int is_sent, int /*version*/, int type, const void*, size_t, SSL* ssl, void*) {
-    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE)
-      ++static_cast<TlsSession*>(SSL_get_ex_data(ssl, 0))->handshake_message_count_;
+    if (is_sent != 0 || (type != SSL3_RT_HANDSHAKE && type != SSL3_RT_HEADER)) return;
+    // OpenSSL skips an empty record without a callback, so the next header shows it.
+    auto& session = *static_cast<TlsSession*>(SSL_get_ex_data(ssl, 0));
+    if (type == SSL3_RT_HANDSHAKE || !session.has_record_content_) ++session.handshake_message_count_;
+    session.has_record_content_ = type == SSL3_RT_HANDSHAKE;
   });
   // A copy, because OpenSSL invalidates the session of a connection that ends without close_notify.
   if (ticket_ && *ticket_) SSL_set_session(ssl(), TlsTicket(SSL_SESSION_dup(ticket_->get()), SSL_SESSION_free).get());
@@ -91,7 +94,10 @@ Result<size_t> TlsSession::Encrypt(ByteSpan content, MutableByteSpan output) {
 }
 
 Result<size_t> TlsSession::Decrypt(MutableByteSpan output) {
-  if (size_t length = 0; SSL_read_ex(ssl_.get(), output.data(), output.size(), &length) == 1) return length;
+  if (size_t length = 0; SSL_read_ex(ssl_.get(), output.data(), output.size(), &length) == 1) {
+    has_record_content_ = true;
+    return length;
+  }
   if (const auto status = CheckFailure(); !status) return ForwardError(status);
   return 0;
 }

@@ -37,7 +37,7 @@ class TlsSession : public std::enable_shared_from_this<TlsSession> {
   // Otherwise these protect them. Decrypt returns 0 if it needs more ciphertext.
   Result<size_t> Encrypt(ByteSpan content, MutableByteSpan output);
   Result<size_t> Decrypt(MutableByteSpan output);
-  // Returns how many handshake messages OpenSSL has received since the last call.
+  // Returns how many handshake messages and records without content OpenSSL has received since the last call.
   size_t TakeHandshakeMessageCount() { return std::exchange(handshake_message_count_, 0); }
   // Returns the record with close_notify, or with the alert for an error of Decrypt.
   std::string TakeFinalAlert();
@@ -50,6 +50,7 @@ class TlsSession : public std::enable_shared_from_this<TlsSession> {
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::shared_ptr<TlsTicket> ticket_;
   size_t handshake_message_count_ = 0;
+  bool has_record_content_ = true;  // The last record has given data or a handshake message.
   std::optional<TlsTrafficState> read_state_;
   std::optional<TlsTrafficState> write_state_;
 };
