@@ -56,6 +56,16 @@ paths:
                   stream_id: {type: string}
                   position_s: {type: number, description: Where the player should start.}
                   duration_s: {type: number, description: Of the version that this playback has.}
+                  long_gops:
+                    type: array
+                    description: >-
+                      The GOPs that are divided into several segments, in any rendition. A browser that starts inside
+                      one skips to its end, so start at its `start_s` and play on to the position.
+                    items:
+                      type: object
+                      properties:
+                        start_s: {type: number}
+                        end_s: {type: number}
                   url: {type: string, description: "The playback's directory, relative to this request."}
         default: *error
   /links/{token}/{manifest}:

@@ -60,9 +60,13 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
   if (link.title().empty()) link.set_title(*title);
 
   const auto describe_playback = [&shard, call](const StartedPlayback& started) {
+    Json long_gops = Json::array();
+    for (const auto& [start_time, end_time] : started.files.presentation().ListLongGops())
+      long_gops.push_back({{"start_s", ToSeconds(start_time)}, {"end_s", ToSeconds(end_time)}});
     call.ReplyJson({{"stream_id", FormatId(StreamId{started.claims.stream_id()})},
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
+                    {"long_gops", long_gops},
                     {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
   shard.starter.StartPlayback(std::move(link), *stream_id,

@@ -14,6 +14,7 @@ from tests.cluster.media_samples import encode_media
 from tests.cluster.polling import wait_until
 
 GET_STREAM_ID = "JSON.parse(Object.entries(localStorage).find(([key]) => key.includes('stripecast'))[1]).streamId"
+IS_VISIBLE = "video.checkVisibility({visibilityProperty: true})"
 
 
 def restart_engine_without_media(page: PlayerPage, engine: str, held_suffix: str) -> None:
@@ -173,3 +174,31 @@ def test_seek_before_the_first_frame_of_an_engine_is_stored(
     )
     release_media(page)
     assert 9.9 < page.evaluate_script("video.currentTime") < 10.6
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_restart_and_resume_inside_a_long_gop_keep_the_position(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", encode_media(tmp_path / "film.mp4", f"{TWO_TONES} -g 1500", 90), "--title", TITLE)
+    page = PlayerPage(browser, cluster, engine)
+    page.evaluate_script("video.playbackRate = 8")
+    page.wait_for("video.currentTime > 40 && (video.pause(), video.playbackRate = 1)")
+    position_s = page.evaluate_script("video.currentTime")
+    assert position_s < 55
+
+    page.evaluate_script("document.getElementById('format').dispatchEvent(new Event('change'))")
+    page.wait_for(f"video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking && {IS_VISIBLE}")
+    state = page.evaluate_script("[video.currentTime, video.paused, video.muted, video.playbackRate]")
+    assert state == [pytest.approx(position_s, abs=0.3), True, False, 1]
+
+    stream_id = page.evaluate_script(GET_STREAM_ID)
+    wait_until(
+        lambda: abs(look_up_stream(cluster, stream_id)["position_s"] - position_s) < 2.3, "the position is stored"
+    )
+    browser.get("about:blank")
+    page = PlayerPage(browser, cluster, engine)
+    page.wait_for(f"{IS_VISIBLE} && (window.shownSeconds ??= video.currentTime)")
+    assert page.evaluate_script("shownSeconds") == pytest.approx(position_s, abs=2.6)
+    page.wait_for_progress()

@@ -9,10 +9,17 @@ export interface TitlePage {
   has_more: boolean;
 }
 
+/** A GOP with segments that start without a keyframe. */
+export interface LongGop {
+  start_s: number;
+  end_s: number;
+}
+
 export interface Playback {
   streamId: string;
   positionSeconds: number;
   durationSeconds: number;
+  longGops: LongGop[];
   /** The directory of the playlists and of the position route. */
   url: URL;
 }
@@ -60,14 +67,18 @@ export function listTitles(after: string): Promise<TitlePage> {
 /** Continues at the position of `streamId` if that still exists, and otherwise starts at the beginning. */
 export async function startPlayback(title: string, streamId?: string): Promise<Playback> {
   try {
-    const started = await requestJson<{ stream_id: string; position_s: number; duration_s: number; url: string }>(
-      new URL("playbacks", linkUrl),
-      { title, stream_id: streamId, replaces_revoked_stream: true },
-    );
+    const started = await requestJson<{
+      stream_id: string;
+      position_s: number;
+      duration_s: number;
+      long_gops?: LongGop[];
+      url: string;
+    }>(new URL("playbacks", linkUrl), { title, stream_id: streamId, replaces_revoked_stream: true });
     return {
       streamId: started.stream_id,
       positionSeconds: started.position_s,
       durationSeconds: started.duration_s,
+      longGops: started.long_gops ?? [],
       url: new URL(started.url, linkUrl),
     };
   } catch (error) {

@@ -69,11 +69,20 @@ function setInitialChoices(player: DashModule.MediaPlayerClass, manifest: Parsed
   player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false }, initialBitrate } } });
 }
 
-export const attachDash: Engine = ({ video, playbackUrl, startSeconds, choices, signal, onError }) => {
+export const attachDash: Engine = ({
+  video,
+  playbackUrl,
+  startSeconds,
+  backBufferSeconds,
+  choices,
+  signal,
+  onError,
+}) => {
   const player = dashjs.MediaPlayer().create();
   player.updateSettings({
     streaming: {
       buffer: {
+        bufferToKeep: backBufferSeconds,
         bufferTimeDefault: BUFFER_TARGET_SECONDS,
         bufferTimeAtTopQuality: BUFFER_TARGET_SECONDS,
         bufferTimeAtTopQualityLongForm: BUFFER_TARGET_SECONDS,

@@ -7,6 +7,8 @@ export interface EngineOptions {
   video: HTMLVideoElement;
   playbackUrl: URL;
   startSeconds: number;
+  /** How much played media to keep. Removing the keyframe of the current GOP would remove all of it. */
+  backBufferSeconds: number;
   choices: Choices;
   /** Detaches the engine. */
   signal: AbortSignal;

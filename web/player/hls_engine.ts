@@ -56,7 +56,7 @@ export const attachHls: Engine = (options) => {
     audioPreference: choices.audio === undefined ? undefined : { name: choices.audio },
     maxBufferLength: BUFFER_TARGET_SECONDS,
     maxMaxBufferLength: BUFFER_TARGET_SECONDS,
-    backBufferLength: 30,
+    backBufferLength: options.backBufferSeconds,
   });
   hls.once(Hls.Events.MANIFEST_PARSED, () => {
     applyChoice(getMenus(hls, options).quality, choices.quality);

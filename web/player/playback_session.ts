@@ -7,11 +7,13 @@ import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
 import { MessageBox } from "./message_box.js";
+import { findDecodeStart, runPreRoll } from "./pre_roll.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
 /** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
 const MAX_PENDING_PERIODIC_REPORTS = 2;
 const MAX_SEGMENT_SECONDS = 12;
+const MIN_BACK_BUFFER_SECONDS = 30;
 const END_MARGIN_SECONDS = 0.5;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
@@ -37,6 +39,8 @@ export class PlaybackSession {
   private storedSeconds: number;
   private savedPositionSeconds: number | null = null;
   private isPaused = false;
+  /** The element plays from a keyframe to the viewer's position. */
+  private isPreRolling = false;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
   private pendingReportCount = 0;
@@ -112,29 +116,42 @@ export class PlaybackSession {
 
   private restartEngine(): void {
     this.readVideoState();
-    this.video.defaultPlaybackRate = this.video.playbackRate;
+    if (!this.isPreRolling) this.video.defaultPlaybackRate = this.video.playbackRate;
     this.engineLifetime.abort();
     this.engineLifetime = new AbortController();
     this.getMenus = null;
     this.outdatedUntilSeconds = this.underrunSeconds = 0;
     this.video.autoplay = !this.isPaused;
     const { signal } = this.engineLifetime;
+    // A shorter version may have replaced the title. For a position at or after the end, hls.js starts at 0.
+    const targetSeconds = Math.min(
+      this.positionSeconds,
+      Math.max(0, this.playback.durationSeconds - END_MARGIN_SECONDS),
+    );
+    const startSeconds = findDecodeStart(this.playback, targetSeconds);
+    this.isPreRolling = startSeconds < targetSeconds;
+    if (this.isPreRolling) runPreRoll(this.video, targetSeconds, signal, () => handleFirstFrame());
     const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
       video: this.video,
       playbackUrl: this.playback.url,
-      // A shorter version may have replaced the title. For a position at or after the end, hls.js starts at 0.
-      startSeconds: Math.min(this.positionSeconds, Math.max(0, this.playback.durationSeconds - END_MARGIN_SECONDS)),
+      startSeconds,
+      backBufferSeconds: Math.max(
+        MIN_BACK_BUFFER_SECONDS,
+        ...this.playback.longGops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
+      ),
       choices: this.choices,
       signal,
       onError: (error) => void this.recoverFrom(error),
     });
     this.attachSeconds = this.video.currentTime;
     const handleFirstFrame = (): void => {
+      if (this.isPreRolling && this.isPaused) this.video.pause();
+      this.isPreRolling = false;
       this.getMenus = getMenus;
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
       this.pendingSeekSeconds = 0;
     };
-    this.video.addEventListener("loadeddata", handleFirstFrame, { signal });
+    if (!this.isPreRolling) this.video.addEventListener("loadeddata", handleFirstFrame, { signal });
   }
 
   /** Before the first frame, the browser's controls would seek relative to time 0 instead of the viewer's position. */
@@ -148,7 +165,7 @@ export class PlaybackSession {
 
   /** The seek bar works before the engine's first frame, which an outage can delay until the viewer has left. */
   private adoptEarlySeek(): void {
-    if (this.getMenus !== null) return;
+    if (this.getMenus !== null || this.isPreRolling) return;
     const { currentTime, seeking } = this.video;
     // The engine itself may seek to the start of a segment.
     const isNear = Math.abs(currentTime - this.positionSeconds) <= MAX_SEGMENT_SECONDS;
@@ -166,7 +183,7 @@ export class PlaybackSession {
     const hasNewState = this.getState() !== this.reportedState;
     const needsReport = !this.isPaused || this.hasLastReportFailed;
     if (hasNewState || (needsReport && this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS)) this.reportState();
-    if (this.isPaused) return;
+    if (this.isPaused && !this.isPreRolling) return;
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;

@@ -177,7 +177,7 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
       start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
       return LookUpStream(start);  // The resume replaces the reservation.
     }
-    const Duration start_time = (*files)->presentation().renditions[index]->FindStartTime(media_time);
+    const Duration start_time = (*files)->presentation().renditions[index]->ConvertToPresentationTime(media_time);
     start->done(StartedPlayback{start->claims, **files, start_time});
   });
 }

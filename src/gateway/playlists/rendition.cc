@@ -179,15 +179,19 @@ Duration Presentation::GetMaxSegmentDuration() const {
   return duration;
 }
 
-Duration Rendition::FindStartTime(Duration media_time) const {
-  const UnitIndex unit = timeline.FindUnit(media_time);
-  const std::vector<Segment>& segments = tracks[kVideoTrack].segments;
-  const auto segment = std::ranges::lower_bound(segments, unit, {}, &Segment::last_unit);
-  if (const UnitIndex keyframe_unit = timeline.FindPreRollStart(unit);
-      segment != segments.end() && keyframe_unit < unit && keyframe_unit < segment->first_unit) {
-    media_time = timeline.GetStartTime(keyframe_unit);
+std::map<Duration, Duration> Presentation::ListLongGops() const {
+  std::map<Duration, Duration> gops;
+  for (const RenditionIndex index : ListRenditions()) {
+    const Rendition& rendition = *renditions[index];
+    const Timeline& timeline = rendition.timeline;
+    for (const Segment& segment : std::span(rendition.tracks[kVideoTrack].segments).subspan(1)) {
+      if (timeline.StartsOnKeyframe(segment.first_unit)) continue;
+      const Duration start_time = timeline.GetStartTime(timeline.FindPreRollStart(segment.first_unit));
+      Duration& end_time = gops[rendition.ConvertToPresentationTime(start_time)];
+      end_time = std::max(end_time, rendition.ConvertToPresentationTime(timeline.GetEndTime(segment.last_unit)));
+    }
   }
-  return std::max<Duration>(media_time - time_offset, 0s);
+  return gops;
 }
 
 Duration Presentation::GetDuration() const {

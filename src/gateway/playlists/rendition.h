@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -38,9 +39,9 @@ struct Rendition {
   [[nodiscard]] Duration ConvertToMediaTime(Duration presentation_time) const {
     return presentation_time + time_offset;
   }
-  // Returns the presentation time at which a player must start so as to show `media_time`. In a segment without a
-  // keyframe at its start, browsers skip to the next one, so that is the start of the GOP.
-  [[nodiscard]] Duration FindStartTime(Duration media_time) const;
+  [[nodiscard]] Duration ConvertToPresentationTime(Duration media_time) const {
+    return std::max<Duration>(media_time - time_offset, 0s);
+  }
 
   Timeline timeline;
   std::unique_ptr<const RenditionMedia> media;
@@ -66,6 +67,9 @@ struct Presentation {
   [[nodiscard]] const RenditionMedia& GetMedia(RenditionIndex index) const { return *renditions[index]->media; }
   [[nodiscard]] Duration GetDuration() const;
   [[nodiscard]] Duration GetMaxSegmentDuration() const;
+  // Returns the end of each GOP, by its start, that has a segment without a keyframe at its start in any rendition. A
+  // browser that starts in such a segment skips to the next keyframe. Both are presentation times.
+  [[nodiscard]] std::map<Duration, Duration> ListLongGops() const;
 
   std::vector<std::shared_ptr<const Rendition>> renditions;  // Null for a rendition that is not listed; not all are.
 };
