@@ -9,7 +9,7 @@
 **Fix.** Tracks are paired by language, roles, codec, size, bitrate rank, name and ids, the most similar first.
 Subtitles need equal language and roles. The streams of HLS parts are paired by language, roles and PID.
 
-**Cost.** A title that was saved with swapped tracks has another source hash, so a second ingest asks for `--replace`.
+**Cost.** A title that was saved with swapped tracks needs `--replace`, and a second ingest warns of that.
 
 **Tests.** `tests/reproductions/media/dash_periods_swap_tracks.py`, which fails on 0.2.0 and now passes with its
 control.

@@ -192,3 +192,22 @@ def test_changed_manifest_is_noticed_for_a_title_of_version_0_2(cluster: LocalCl
         manifest_path.write_text(text.replace(old, new))
         result = cluster.run("ingest", manifest_path)
         assert "Already saved" in result.stdout and ("correct it with --replace" in result.stderr) == bool(old), new
+
+
+def test_packages_from_which_version_0_2_took_other_segments_are_skipped(cluster: LocalCluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).with_name("misread-packages-0.2.0.tar.xz"), tmp_path)
+    cluster.run("ingest", tmp_path / "backups")
+    library, count = tmp_path / "library", 4
+    result = cluster.run("ingest", library)
+    assert (result.stdout.count("Already saved"), result.stderr.count("title with --replace")) == (count, count)
+    assert cluster.run("ingest", library, "--replace").stdout.count("Saved") == count
+    result = cluster.run("ingest", library)
+    assert result.stdout.count("Already saved") == count and "--replace" not in result.stderr
+
+    # A title of this version with both videos, whose manifest then changes, is a conflict.
+    manifest_path = library / "sign/manifest.mpd"
+    text = manifest_path.read_text()
+    manifest_path.write_text(text.replace('"sign"', '"main"'))
+    cluster.run("ingest", manifest_path, "--replace")
+    manifest_path.write_text(text)
+    assert_refused(cluster, manifest_path, "exists")

@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "cli/commands/former_sources.h"
 #include "cli/commands/ingest_plan.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
@@ -148,7 +149,9 @@ class IngestCommand {
     request.keeps_subtitles = [](const Manifest& saved, const Manifest& uploaded) {
       return HasSubtitlesOf(uploaded.media_description, saved.media_description);
     };
-    client.IngestTitle(std::move(request), [&loop, &client, &title, store_result](Result<IngestResult> result) {
+    client.IngestTitle(std::move(request), [this, &loop, &client, &title, store_result](Result<IngestResult> result) {
+      if (!result && result.error().code == ErrorCode::kAlreadyExists && !is_replacing_)
+        return FindFormerTitle(loop, client, title, result.error(), store_result);
       if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
           (!title.has_unhashed_sources && !title.first_backup)) {
         return store_result(std::move(result));

@@ -104,7 +104,7 @@ void ReadAdaptationSet(const MpdElement& set, const MpdElement& main_video, cons
   for (const MpdElement& child : set.ListChildren("Representation")) {
     const MpdElement element = child.InheritFrom(set);
     std::string type = GetContentType(element);
-    if (type == "video" && HasOtherPictures(set, main_video)) type.clear();
+    if (type == "video" && builder.has_current_rules() && HasOtherPictures(set, main_video)) type.clear();
     representations_by_type[type].push_back(
         {{fmt::format("representation {:?}", element.GetAttribute("id")),
           {ListDashSegments(element, ResolveBaseUri(base_uri, child), times, builder)},
@@ -147,7 +147,8 @@ void ReadAdaptationSet(const MpdElement& set, const MpdElement& main_video, cons
 // Returns the pairs of an index in `tracks` and one in `continuations`, the most similar first. Video of one codec and
 // size is told apart by the rank of its bitrate. Subtitles need the same language and roles.
 std::vector<std::pair<size_t, size_t>> RankPairs(const std::string& type, std::span<const Representation> tracks,
-                                                 std::span<const Representation> continuations) {
+                                                 std::span<const Representation> continuations,
+                                                 bool has_current_rules) {
   const auto get_bitrate_rank = [](std::span<const Representation> all, const Representation& one) {
     return std::ranges::count_if(all, [&](const Representation& other) { return other.bandwidth < one.bandwidth; });
   };
@@ -163,6 +164,7 @@ std::vector<std::pair<size_t, size_t>> RankPairs(const std::string& type, std::s
         differences[kBitrateImportance] =
             std::abs(get_bitrate_rank(tracks, tracks[track]) - get_bitrate_rank(continuations, continuations[next]));
       }
+      if (!has_current_rules) differences = {static_cast<int64_t>(track), differences[0]};
       pairs.emplace(std::move(differences), std::pair(track, next));
     }
   }
@@ -185,7 +187,7 @@ void AppendPeriod(PeriodInputs period, Duration start_time, PackageBuilder& buil
           ToSeconds(start_time), continuations.size(), type, inputs[type].size());
     }
     std::set<size_t> continued_tracks;
-    for (const auto& [track, next] : RankPairs(type, inputs[type], continuations)) {
+    for (const auto& [track, next] : RankPairs(type, inputs[type], continuations, builder.has_current_rules())) {
       std::vector<InputPart>& parts = continuations[next].input.parts;
       if (parts.empty() || !continued_tracks.insert(track).second) continue;
       inputs[type][track].input.parts.push_back(std::exchange(parts, {}).front());
@@ -220,7 +222,8 @@ void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
     // An empty period marks where an advertisement may be inserted.
     const bool has_end = !period->GetAttribute("duration").empty() ||
                          (period + 1 != periods.end() && !period[1].GetAttribute("start").empty());
-    if (periods.size() > 1 && has_end && times.duration == 0s) continue;
+    const bool is_empty = periods.size() > 1 && has_end && times.duration == 0s && builder.has_current_rules();
+    const Result<> validity = builder.package().validity;
     const std::string base_uri = ResolveBaseUri(ResolveBaseUri("", mpd), *period);
     PeriodInputs period_inputs;
     const MpdElement main_video = FindMainVideo(period->ListChildren("AdaptationSet"));
@@ -228,7 +231,9 @@ void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
       ReadAdaptationSet(set.InheritFrom(*period), main_video, ResolveBaseUri(base_uri, set), times, builder,
                         period_inputs);
     }
-    if (inputs.empty()) {
+    if (is_empty) {  // Its files belong to the package, but its faults do not matter.
+      if (!builder.is_full()) builder.package().validity = validity;
+    } else if (inputs.empty()) {
       inputs = std::move(period_inputs);
     } else {
       AppendPeriod(std::move(period_inputs), times.start_time, builder, inputs);

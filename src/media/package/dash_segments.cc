@@ -84,7 +84,8 @@ class SegmentLister {
                            int64_t end_ticks) {
     const std::string pattern = segment_template.GetAttribute("media");
     int64_t number = GetInteger(segment_template, "startNumber", 1);
-    const int64_t end_number = GetInteger(segment_template, "endNumber", kMaxTicks);
+    const int64_t end_number =
+        builder_.has_current_rules() ? GetInteger(segment_template, "endNumber", kMaxTicks) : kMaxTicks;
     const std::vector<MpdElement> runs = segment_template.MergeChildren("SegmentTimeline").ListChildren("S");
     int64_t ticks = runs.empty() ? first_ticks : 0;
     const auto add_run = [&](int64_t duration, int64_t count, int64_t limit) {

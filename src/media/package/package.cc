@@ -4,8 +4,8 @@
 
 namespace stripecast {
 
-std::optional<Package> ReadPackage(const std::filesystem::path& manifest_path) {
-  PackageBuilder builder(manifest_path.parent_path());
+std::optional<Package> ReadPackage(const std::filesystem::path& manifest_path, MpdRules rules) {
+  PackageBuilder builder(manifest_path.parent_path(), rules);
   const std::string text = builder.ReadManifest(manifest_path);
   if (text.contains("#EXT-X-")) {
     ReadHlsPackage(text, builder);

@@ -14,8 +14,12 @@ struct Package {
   std::vector<std::string> warnings;   // What the renditions leave out.
 };
 
+// The rules of 0.2.0 serve only to compute the source hashes of its titles. It took every video as a rendition, joined
+// periods by language and order, and ignored `endNumber` and empty periods' durations.
+enum class MpdRules : uint8_t { kCurrent, kVersion02 };
+
 // Returns nullopt unless `manifest_path` is an MPD, or an HLS playlist rather than a list of films. A package that
 // refers to a URL, or to a file outside the manifest's directory, is invalid.
-std::optional<Package> ReadPackage(const std::filesystem::path& manifest_path);
+std::optional<Package> ReadPackage(const std::filesystem::path& manifest_path, MpdRules rules = MpdRules::kCurrent);
 
 }  // namespace stripecast

@@ -7,9 +7,11 @@ namespace stripecast {
 // What the HLS and DASH readers share. They continue after a failure, to find all files of the package.
 class PackageBuilder {
  public:
-  explicit PackageBuilder(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit PackageBuilder(std::filesystem::path directory, MpdRules rules = MpdRules::kCurrent)
+      : directory_(std::move(directory)), rules_(rules) {}
 
   [[nodiscard]] Package& package() { return package_; }
+  [[nodiscard]] bool has_current_rules() const { return rules_ == MpdRules::kCurrent; }
   // Once this is true, the package is invalid, and readers stop.
   [[nodiscard]] bool is_full() const {
     return reference_count_ > kMaxReferenceCount || missing_count_ > kMaxMissingCount;
@@ -35,6 +37,7 @@ class PackageBuilder {
   static constexpr size_t kMaxMissingCount = 50'000;
 
   std::filesystem::path directory_;
+  MpdRules rules_;
   Package package_;
   size_t reference_count_ = 0;
   size_t missing_count_ = 0;
