@@ -83,6 +83,9 @@ class RemuxContainer : public Container {
                       "them need them; cut at keyframes to avoid that",
                       count));
     }
+    for (const FrameQueue& queue : queues_) {
+      if (const auto warning = queue.DescribeAacChanges()) selection_.warnings.push_back(*warning);
+    }
     std::vector<CueList> subtitles;
     for (RemuxInput& input : inputs_) {
       for (const AVStream* late_stream : input.reader.first_demuxer().streams().subspan(input.probed_stream_count)) {
@@ -159,25 +162,34 @@ class RemuxContainer : public Container {
 struct TrackOrigin {
   size_t input_index = 0;
   int stream_index = 0;
+  std::optional<AacPlan> aac_plan;
 };
 
 Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, TrackSelection& selection) {
   std::vector<std::unique_ptr<Demuxer>> demuxers;
   std::vector<HeaderTrack> tracks;
-  std::map<const AVStream*, size_t> input_indexes;
+  std::map<const AVStream*, TrackOrigin> origins_by_stream;
   for (const TrackInput& input : inputs) {
     Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
     const auto streams = demuxer ? selection.FindMainStreams(**demuxer, demuxers.empty()) : ForwardError(demuxer);
     auto input_tracks = streams ? ReadFirstPackets(**demuxer, *streams) : ForwardError(streams);
     if (!input_tracks) return ForwardError(input_tracks);
-    std::ranges::move(*input_tracks, std::back_inserter(tracks));
-    for (const AVStream* stream : *streams) input_indexes[stream] = demuxers.size();
+    const Result<std::map<int, AacPlan>> aac_plans = PlanAacStreams(input, **demuxer);
+    if (!aac_plans) return ForwardError(aac_plans);
+    for (HeaderTrack& track : *input_tracks) {
+      TrackOrigin& origin = origins_by_stream[track.stream] = {demuxers.size(), track.stream->index};
+      if (const auto plan = aac_plans->find(origin.stream_index); plan != aac_plans->end() && track.first_packet) {
+        origin.aac_plan = plan->second;
+        DeclareAacFormat(plan->second.format, track);
+      }
+      tracks.push_back(std::move(track));
+    }
     demuxers.push_back(std::move(*demuxer));
   }
   if (const Result<> added = selection.AddTracksAndHeader(tracks); !added) return ForwardError(added);
   std::vector<TrackOrigin> origins;
   for (auto track = selection.description.mutable_tracks()->begin(); const HeaderTrack& header_track : tracks) {
-    origins.push_back({input_indexes.at(header_track.stream), header_track.stream->index});
+    origins.push_back(origins_by_stream.at(header_track.stream));
     if (IsAudioStream(*header_track.stream)) {
       OverrideLabel(std::exchange(inputs[origins.back().input_index].label, {}), *track->mutable_label());
     }
@@ -201,10 +213,11 @@ Result<std::unique_ptr<Container>> OpenRemuxContainer(const InputFile& source, s
     remux_inputs.push_back({std::move(*reader)});
   }
   std::deque<FrameQueue> queues;
-  for (const auto& [input_index, stream_index] : *origins) {
+  for (const auto& [input_index, stream_index, aac_plan] : *origins) {
     RemuxInput& input = remux_inputs[input_index];
     input.tracks[stream_index] = queues.size();
-    queues.emplace_back(*input.reader.first_demuxer().streams()[stream_index], movie->tracks[queues.size()].timescale);
+    queues.emplace_back(*input.reader.first_demuxer().streams()[stream_index], movie->tracks[queues.size()].timescale,
+                        aac_plan);
   }
   return std::make_unique<RemuxContainer>(source, std::move(remux_inputs), std::move(selection), std::move(queues));
 }

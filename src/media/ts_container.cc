@@ -1,8 +1,7 @@
 #include "media/ts_container.h"
 
-#include "media/mp4/sample_entry.h"
+#include "media/input/aac_transcoder.h"
 #include "media/tracks/pid_map.h"
-#include "media/ts/aac_upmix.h"
 #include "media/ts_index.h"
 
 namespace stripecast {
@@ -13,23 +12,10 @@ constexpr int64_t kMaxStepError = 2 * kTsTimescale / 1000;
 
 uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
 
-// `movie` refers to the header of `description`, which keeps its size.
-void DeclareUpmix(const Movie& movie, int track_index, proto::MediaDescription& description) {
-  constexpr size_t kChannelCountOffset = 17;
-  std::string& header = *description.mutable_movie_header();
-  const auto get_byte = [&](ByteSpan bytes, size_t index) -> char& {
-    return header[&bytes[index] - AsBytes(header).data()];
-  };
-  const MovieTrack& movie_track = movie.tracks[track_index];
-  get_byte(movie_track.sample_entry.payload, kChannelCountOffset) = kUpmixedAacChannelCount;
-  // The AudioSpecificConfig has 5 bits for the object type, 4 for the frequency and 4 for the channels.
-  char& fields = get_byte(ParseMpeg4Configuration(FindEntryBox(movie_track, "esds")).decoder_info, 1);
-  fields = static_cast<char>((fields & ~0x78) | kUpmixedAacConfiguration << 3);
-  description.mutable_tracks(track_index)->set_is_upmixed(true);
-  description.mutable_tracks(track_index)->set_channel_count(kUpmixedAacChannelCount);
-}
+// Gateways hold the description in memory, and it travels in one message.
+constexpr double kMaxEncodedAacSize = 8 << 20;
 
-// Indexes the file at the first call for a cut point, so that opening it stays cheap.
+// Indexes the file in PrepareReading, so that opening it stays cheap.
 class TsContainer : public Container {
  public:
   TsContainer(InputFile file, TsTracks tracks, TsFraming framing, Duration max_gap)
@@ -44,8 +30,22 @@ class TsContainer : public Container {
   const proto::MediaDescription& GetDescription() const override { return tracks_.selection.description; }
   uint64_t GetEndOffset() const override { return file_.size(); }
 
+  Result<std::string> PrepareReading() override {
+    Result<TsIndex> index = IndexTsFile(file_, tracks_, {});
+    if (!index) return ForwardError(index);
+    const std::map<int, AacPlan> plans = index->aac_plans;
+    double encoded_size = 0;
+    for (const auto& [track, plan] : plans)
+      encoded_size +=
+          ToSeconds(plan.encoded_duration) * static_cast<double>(AacTranscoder::GetBitrate(plan.format)) / 8;
+    if (encoded_size > kMaxEncodedAacSize) return ExplainRemuxing();
+    Result<> prepared = plans.empty() ? Result<>() : tracks_.DeclareAacPlans(plans);
+    if (prepared && encoded_size > 0) index = IndexTsFile(file_, tracks_, plans);
+    if (prepared) prepared = index ? AdoptIndex(std::move(*index)) : ForwardError(index);
+    return prepared ? Result<std::string>() : ForwardError(prepared);
+  }
+
   Result<std::optional<CutPoint>> ReadCutPoint() override {
-    if (const Result<> indexed = index_ ? Result<>() : BuildIndex(); !indexed) return ForwardError(indexed);
     if (cut_points_.empty()) return std::nullopt;
     const CutPoint point = cut_points_.front();
     cut_points_.pop_front();
@@ -66,20 +66,33 @@ class TsContainer : public Container {
   }
 
   Result<Summary> FinishReading() override {
+    std::ranges::copy(index_->warnings, std::back_inserter(tracks_.selection.warnings));
     return Summary{{.init_segment = index_->init_segment, .warnings = tracks_.selection.warnings}};
   }
 
  private:
-  Result<> BuildIndex() {
-    Result<TsIndex> index = IndexTsFile(file_, tracks_);
-    if (Result<> assigned = index ? AssignTsTimes(GetDescription(), max_gap_, *index) : ForwardError(index); !assigned)
-      return assigned;
+  // The remuxer would not follow a track to another PID.
+  [[nodiscard]] Result<std::string> ExplainRemuxing() const {
+    const std::string reason =
+        fmt::format("over {} MiB of its AAC must be encoded again", kMaxEncodedAacSize / (1 << 20));
+    for (const proto::MediaTrack& track : GetDescription().tracks()) {
+      if (std::ranges::count(track.pid_ranges(), track.pid_ranges(0).pid(), &proto::PidRange::pid) <
+          track.pid_ranges_size()) {
+        return MakeError(
+            ErrorCode::kInvalidArgument,
+            "the file changes both its PIDs and its audio configuration, and {}; split it at those changes", reason);
+      }
+    }
+    return reason;
+  }
+
+  Result<> AdoptIndex(TsIndex index) {
+    if (Result<> assigned = AssignTsTimes(GetDescription(), max_gap_, index); !assigned) return assigned;
     const Result<Movie> movie = Movie::Parse(AsBytes(GetDescription().movie_header()));
     if (!movie) return ForwardError(movie);
     for (const MovieTrack& track : movie->tracks) timescales_.push_back(track.timescale);
-    for (const int track : index->upmixed_tracks) DeclareUpmix(*movie, track, tracks_.selection.description);
     audio_times_.resize(timescales_.size());
-    index_ = std::move(*index);
+    index_ = std::move(index);
     ListCutPoints();
     return {};
   }
@@ -199,9 +212,22 @@ class TsContainer : public Container {
         *time += duration;
       }
     }
-    if (table.ends_stream() || std::ranges::count(table.durations(), frame_duration) < table.durations_size())
+    if (index_->aac_edits.contains(track)) TakeAacEdits(index_->aac_edits.at(track), unit, table);
+    if (table.ends_stream() || !table.aac_edits().empty() ||
+        std::ranges::count(table.durations(), frame_duration) < table.durations_size())
       timing.table = std::move(table);
     return timing;
+  }
+
+  void TakeAacEdits(std::deque<TsAacEdit>& edits, const PlannedUnit& unit, proto::SampleTable& table) const {
+    bool has_change = false;
+    for (; !edits.empty() && (edits.front().offset < unit.end_offset || unit.end_offset == file_.size());
+         edits.pop_front()) {
+      if (edits.front().offset == file_.size()) table.set_ends_stream(true);
+      has_change |= edits.front().edit.ByteSizeLong() > 0;
+      *table.add_aac_edits() = std::move(edits.front().edit);
+    }
+    if (!has_change) table.clear_aac_edits();
   }
 
   InputFile file_;

@@ -2,11 +2,11 @@
 
 #include <map>
 
+#include "media/input/aac_transcoder.h"
 #include "media/input/last_frame_check.h"
 #include "media/tracks/pid_map.h"
 #include "media/tracks/rendition_media.h"
 #include "media/tracks/ts_audio_splitter.h"
-#include "media/ts/aac_upmix.h"
 #include "media/ts/elementary_stream.h"
 
 namespace stripecast {
@@ -14,12 +14,10 @@ namespace {
 
 constexpr uint32_t kPatPid = 0;
 constexpr uint32_t kMaxTablePid = 0x1f;
-// A reception error can change the header of a few frames.
-constexpr size_t kMaxStrayFrameCount = 8;
 
 class TsIndexer {
  public:
-  TsIndexer(const InputFile& file, const TsTracks& tracks)
+  TsIndexer(const InputFile& file, const TsTracks& tracks, const std::map<int, AacPlan>& aac_plans)
       : file_(file),
         description_(tracks.selection.description),
         programs_(tracks.programs),
@@ -28,6 +26,11 @@ class TsIndexer {
     for (int index = 1; index < description_.tracks_size(); ++index) {
       tracks_[index].splitter.emplace(description_.tracks(index), kMediaDescriptionVersion,
                                       std::bind_front(&TsIndexer::AddAudioFrame, this, index));
+    }
+    for (const auto& [index, plan] : aac_plans) {
+      if (plan.encoded_duration == 0s) continue;
+      tracks_[index].aac_plan = plan;
+      tracks_[index].transcoder.emplace(plan.format);
     }
   }
 
@@ -40,11 +43,7 @@ class TsIndexer {
     offset_ = file_.size();
     video_.FinishStream();
     TsIndex index{std::move(video_.frames()), video_.stream_size()};
-    for (Track& track : std::span(tracks_).subspan(1)) {
-      track.splitter->FinishStream();
-      index.audio_runs.push_back(std::move(track.runs));
-      if (track.needs_upmix) index.upmixed_tracks.push_back(static_cast<int>(index.audio_runs.size()));
-    }
+    for (int track = 1; track < description_.tracks_size(); ++track) FinishAudioTrack(track, index);
     if (const Result<> checked = CheckTracks(); !checked) return ForwardError(checked);
     for (const auto& [pid, table] : tables_) index.init_segment += table.packets;
     if (const std::string headers = video_.GetInitPayload(); !headers.empty()) {
@@ -67,11 +66,11 @@ class TsIndexer {
     // The rest is for audio.
     std::optional<TsAudioSplitter> splitter;
     std::deque<TsAudioRun> runs;
-    std::optional<uint16_t> first_adts_format;
-    uint16_t last_adts_format = 0;
-    bool needs_upmix = false;
-    size_t stray_frame_count = 0;                              // Consecutive frames in an incompatible format.
-    std::optional<std::pair<uint16_t, uint64_t>> adts_change;  // The format and the offset.
+    AacFormatTracker aac_tracker;
+    AacFormatCounter aac_counter;
+    AacPlan aac_plan;  // Valid with a transcoder.
+    std::optional<AacTranscoder> transcoder;
+    std::deque<TsAacEdit> aac_edits;
   };
 
   Result<> AddPacket(const TsPacket& packet) {
@@ -100,21 +99,55 @@ class TsIndexer {
     return video_.AddPacket(packet, cut_offset, end_offset);
   }
 
-  void AddAudioFrame(int index, ByteSpan frame, std::optional<int64_t> timestamp) {
-    Track& track = tracks_[index];
-    if (timestamp || track.runs.empty() || track.runs.back().offset != offset_) {
-      track.runs.push_back({offset_, track.pes_cut_offset, timestamp.value_or(0), 0, timestamp.has_value()});
+  static void AddToRuns(Track& track, uint64_t offset, std::optional<int64_t> timestamp) {
+    if (timestamp || track.runs.empty() || track.runs.back().offset != offset) {
+      track.runs.push_back({offset, track.pes_cut_offset, timestamp.value_or(0), 0, timestamp.has_value()});
     }
     ++track.runs.back().frame_count;
-    const auto format = description_.tracks(index).codec_name() == "aac" ? ReadAdtsFormat(frame) : std::nullopt;
-    if (!format) return;
-    if (!track.first_adts_format) track.first_adts_format = format;
-    const bool has_changed = format != track.first_adts_format;
-    const bool can_upmix = CanUpmixAacFormats(*track.first_adts_format, *format);
-    const bool is_repeated = std::exchange(track.last_adts_format, *format) == *format;
-    track.needs_upmix |= has_changed && can_upmix && is_repeated;
-    track.stray_frame_count = has_changed && !can_upmix ? track.stray_frame_count + 1 : 0;
-    if (track.stray_frame_count > kMaxStrayFrameCount && !track.adts_change) track.adts_change = {*format, offset_};
+  }
+
+  // Adds `frames` to the last edit.
+  static void InsertFrames(std::span<const AacTranscoder::Frame> frames, Track& track) {
+    for (const auto& [data, time] : frames) {
+      track.aac_edits.back().edit.add_inserted_frames(data);
+      AddToRuns(track, track.aac_edits.back().offset, time.transform([](Duration value) {
+        return ConvertDurationToTicks(value, kTsTimescale) & (kTsWrapTicks - 1);
+      }));
+    }
+  }
+
+  void AddAudioFrame(int index, ByteSpan frame, std::optional<int64_t> timestamp) {
+    Track& track = tracks_[index];
+    if (description_.tracks(index).codec_name() != "aac") return AddToRuns(track, offset_, timestamp);
+    const AacFormat& format = track.aac_tracker.AddFrame(frame);
+    track.aac_counter.AddFrame(format);
+    if (!track.transcoder) return AddToRuns(track, offset_, timestamp);
+    const bool is_kept = track.aac_plan.IsLossless(format);
+    track.aac_edits.emplace_back(offset_).edit.set_is_removed(!is_kept);
+    std::vector<AacTranscoder::Frame> frames;
+    if (is_kept) {
+      track.transcoder->FinishRun(frames);
+    } else {
+      const auto time = timestamp.transform([](int64_t ticks) { return ConvertTicksToDuration(ticks, kTsTimescale); });
+      track.transcoder->AddFrame(frame, format, time, frames);
+    }
+    InsertFrames(frames, track);
+    if (is_kept) AddToRuns(track, offset_, timestamp);
+  }
+
+  void FinishAudioTrack(int track_index, TsIndex& index) {
+    Track& track = tracks_[track_index];
+    track.splitter->FinishStream();
+    if (track.transcoder) {
+      std::vector<AacTranscoder::Frame> frames;
+      track.transcoder->FinishRun(frames);
+      InsertFrames(frames, track);
+      index.aac_edits[track_index] = std::move(track.aac_edits);
+      if (const auto warning = track.transcoder->DescribeChanges(fmt::format("audio track {}", track_index + 1)))
+        index.warnings.push_back(*warning + " for HLS and DASH; the stored file is unchanged");
+    }
+    index.audio_runs.push_back(std::move(track.runs));
+    if (auto plan = track.aac_counter.ChoosePlan()) index.aac_plans.emplace(track_index, std::move(*plan));
   }
 
   [[nodiscard]] Result<> CheckTracks() const {
@@ -123,14 +156,6 @@ class TsIndexer {
         return MakeError(ErrorCode::kInvalidArgument,
                          "the file is truncated: the last frame of track {} lacks {} bytes", number,
                          track.missing_size);
-      }
-      if (track.adts_change) {
-        return MakeError(
-            ErrorCode::kInvalidArgument,
-            "audio track {} changes its configuration from {} to {} near byte {}; split the file there, or "
-            "encode the audio again",
-            number, DescribeAdtsFormat(*track.first_adts_format), DescribeAdtsFormat(track.adts_change->first),
-            track.adts_change->second);
       }
       ++number;
     }
@@ -152,8 +177,8 @@ class TsIndexer {
 
 }  // namespace
 
-Result<TsIndex> IndexTsFile(const InputFile& file, const TsTracks& tracks) {
-  return TsIndexer(file, tracks).BuildIndex();
+Result<TsIndex> IndexTsFile(const InputFile& file, const TsTracks& tracks, const std::map<int, AacPlan>& aac_plans) {
+  return TsIndexer(file, tracks, aac_plans).BuildIndex();
 }
 
 }  // namespace stripecast

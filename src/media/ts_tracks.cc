@@ -174,7 +174,7 @@ Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing) {
   if (video == streams->end()) return MakeError(ErrorCode::kInvalidArgument, "the file has no video stream");
   result.program_index = video->stream->program_index;
 
-  std::vector<HeaderTrack> tracks;
+  std::vector<HeaderTrack>& tracks = result.header_tracks;
   tracks.push_back({video->track.stream, std::move(video->track.first_packet)});
   for (ProbedStream& probed : *streams) {
     if (&probed == &*video) continue;
@@ -190,8 +190,25 @@ Result<TsTracks> SelectTsTracks(const InputFile& file, TsFraming framing) {
     const auto probed =
         std::ranges::find(*streams, track.stream, [](const ProbedStream& entry) { return entry.track.stream; });
     SetPids(*probed, track, *result.selection.description.mutable_tracks(index++));
+    result.demuxers.push_back(probed->demuxer);
   }
   return result;
+}
+
+Result<> TsTracks::DeclareAacPlans(const std::map<int, AacPlan>& plans) {
+  for (const auto& [index, plan] : plans) {
+    DeclareAacFormat(plan.format, header_tracks[index]);
+    const AVCodecParameters& codec = *header_tracks[index].stream->codecpar;
+    proto::MediaTrack& track = *selection.description.mutable_tracks(index);
+    track.set_sample_rate(codec.sample_rate);
+    track.set_channel_count(codec.ch_layout.nb_channels);
+    if (codec.frame_size > 0) track.set_frame_duration(codec.frame_size);
+    track.set_is_upmixed(plan.is_upmixed);
+  }
+  const std::optional<std::string> header = MuxMovieHeader(header_tracks);
+  if (!header) return MakeError(ErrorCode::kInvalidArgument, "the configuration of an AAC track is corrupt");
+  selection.description.set_movie_header(*header);
+  return {};
 }
 
 }  // namespace stripecast

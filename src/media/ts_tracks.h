@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/input/aac_format.h"
 #include "media/input/track_selection.h"
 #include "media/ts/program_scanner.h"
 
@@ -30,9 +31,14 @@ class TsPacketReader {
 };
 
 struct TsTracks {
+  // Changes the header and the tracks of the description to the formats of `plans`, which are by track index.
+  Result<> DeclareAacPlans(const std::map<int, AacPlan>& plans);
+
   TrackSelection selection{.is_source_stored = true};
   ProgramScanner programs;
   size_t program_index = 0;
+  std::vector<HeaderTrack> header_tracks;
+  std::vector<std::shared_ptr<Demuxer>> demuxers;  // They own the streams of `header_tracks`.
 };
 
 // Reads all program maps of `file`, and selects the first video stream and the audio streams that its program has at

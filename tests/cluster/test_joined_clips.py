@@ -19,6 +19,8 @@ from tests.cluster.ts_repacker import repack_stream
 CLIP_COUNT = 5
 AUDIO_FRAME_S = 1024 / 48000
 H264 = "-c:v libx264 -preset veryfast -g 25 -sc_threshold 0 -pix_fmt yuv420p -c:a aac"
+OPEN_H264 = "-c:v libx264 -preset veryfast -x264-params open-gop=1:scenecut=0"
+OPEN_HEVC = "-c:v libx265 -preset ultrafast -x265-params log-level=error:pools=1"
 # The hash of each decoded picture or audio packet, and its presentation time in seconds.
 FrameTimes = list[tuple[str, float]]
 
@@ -266,3 +268,28 @@ def test_frames_that_cuts_hide_last_under_2_ms_together(cluster: LocalCluster, t
 def test_frames_that_cuts_hide_are_not_served(cluster: LocalCluster, tmp_path: Path) -> None:
     served, shown = ingest_cut_film(cluster, tmp_path / "film.mp4", seed=0)
     assert len(served) == len(shown)
+
+
+@pytest.mark.parametrize(
+    "options, edits_ms",
+    [
+        # The picture order goes back at a splice.
+        (f"{OPEN_H264}:bframes=3:ref=3 -g 50", [(0, 1914), (6023, 1838)]),
+        (f"{OPEN_H264}:bframes=2:ref=1 -g 50", [(7047, 1071), (14252, 700)]),
+        (f"{OPEN_HEVC} -g 120", [(1655, 2805), (15543, 400)]),
+        # An edit starts at a frame that refers to the GOP before its keyframe.
+        ("-c:v mpeg2video -bf 2 -g 24", [(0, 1000), (3800, 900), (7630, 1000)]),
+        (f"{OPEN_HEVC} -g 24", [(0, 1000), (3800, 900), (7630, 1000)]),
+    ],
+)
+def test_cuts_in_open_gops_keep_every_shown_picture(
+    cluster: LocalCluster, tmp_path: Path, options: str, edits_ms: list[tuple[int, int]]
+) -> None:
+    path = tmp_path / "film.mp4"
+    run_ffmpeg(f"-f lavfi -i testsrc2=d=17:s=160x90 {options} -video_track_timescale 90000 {path}")
+    pictures = [digest for digest, _ in read_frame_times(run_ffmpeg(f"-i {path} -c:v ffv1 -f nut -"), True)]
+    path.write_bytes(cut_with_edit_list(path.read_bytes(), edits_ms))
+    title, _ = ingest_title(cluster, path)
+    served = (digest for digest, _ in read_frame_times(title.fetch_track("0/0/playlist.m3u8"), True))
+    shown_indexes = [index for start, size in edits_ms for index in range(425) if 0 <= 40 * index - start < size]
+    assert [index for index in shown_indexes if pictures[index] not in served] == []  # In this order.

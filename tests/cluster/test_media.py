@@ -13,7 +13,7 @@ from tests.cluster import compare_playback
 from tests.cluster.hls_client import HlsClient, issue_url
 from tests.cluster.hls_conformance import check_presentation
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_checks import assert_refused
+from tests.cluster.media_checks import assert_refused, ingest_title
 from tests.cluster.media_samples import (
     AAC,
     H264,
@@ -138,7 +138,9 @@ def test_cut_between_packets_is_refused_exactly_if_a_frame_is_incomplete(
             assert_refused(cluster, path, "truncated")
 
 
-def test_configuration_change_is_kept_for_video_and_refused_for_audio(cluster: LocalCluster, tmp_path: Path) -> None:
+def test_configuration_change_is_kept_for_video_and_encoded_again_for_aac(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
     first, smaller, resampled = (
         encode_media(tmp_path / "part.flv", f"{H264} {AAC} -bf 0 {arguments}", 2).read_bytes()
         for arguments in ("", "-output_ts_offset 2.06 -s 160x90", "-output_ts_offset 2.06 -ar 44100")
@@ -147,6 +149,14 @@ def test_configuration_change_is_kept_for_video_and_refused_for_audio(cluster: L
     source.write_bytes(first + smaller[flv_header_size:])
     assert find_mismatches(cluster, source) == []
     source.write_bytes(first + resampled[flv_header_size:])
+    title, warnings = ingest_title(cluster, source)
+    assert "encoded again as AAC at" in warnings
+    assert sum(title.client.fetch_durations("0/1")) == pytest.approx(4.1, abs=0.1)
+    parts = (
+        encode_media(tmp_path / "part.flv", f"{H264} -bf 0 -c:a pcm_s16le -ar {arguments}", 2).read_bytes()
+        for arguments in ("44100", "22050 -output_ts_offset 2.06")
+    )
+    source.write_bytes(next(parts) + next(parts)[flv_header_size:])
     assert_refused(cluster, source, "changes its configuration")
 
 

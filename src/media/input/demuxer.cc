@@ -167,6 +167,25 @@ Result<> Demuxer::CheckDuration() const {
       static_cast<double>(context_->duration) / AV_TIME_BASE, static_cast<double>(end_time_us_) / AV_TIME_BASE);
 }
 
+Packet CopyToPacket(ByteSpan data) {
+  Packet packet(CheckAllocation(av_packet_alloc()));
+  CheckAllocation(av_new_packet(packet.get(), static_cast<int>(data.size())));
+  std::ranges::copy(data, packet->data);
+  return packet;
+}
+
+ByteSpan GetNewExtradata(const AVPacket& packet) {
+  size_t size = 0;
+  const uint8_t* data = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
+  return {data, size};
+}
+
+CodecPointer<AVCodecContext> OpenDecoder(AVCodecID codec_id, ByteSpan configuration) {
+  CodecPointer<AVCodecContext> decoder(CheckAllocation(avcodec_alloc_context3(avcodec_find_decoder(codec_id))));
+  SetExtradata(configuration, *decoder);
+  return avcodec_open2(decoder.get(), nullptr, nullptr) < 0 ? nullptr : std::move(decoder);
+}
+
 void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet) {
   for (int64_t* time : {&packet.pts, &packet.dts}) {
     if (*time != AV_NOPTS_VALUE)

@@ -29,6 +29,7 @@ class Demuxer {
   Demuxer& operator=(const Demuxer&) = delete;
   ~Demuxer();
 
+  [[nodiscard]] const InputFile& file() const { return file_; }
   [[nodiscard]] AVFormatContext& context() const { return *context_; }
   [[nodiscard]] std::span<AVStream*> streams() const { return {context_->streams, context_->nb_streams}; }
   // `names` lists libavformat's names, such as "mov" or "mpeg,mpegts".
@@ -59,6 +60,11 @@ class Demuxer {
   int64_t end_time_us_ = 0;
 };
 
+Packet CopyToPacket(ByteSpan data);
+// Returns the codec configuration that applies from `packet` on, or no bytes.
+ByteSpan GetNewExtradata(const AVPacket& packet);
+// Returns null if `configuration` is invalid.
+CodecPointer<AVCodecContext> OpenDecoder(AVCodecID codec_id, ByteSpan configuration);
 void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet);
 std::string FormatLibavError(int error_number);
 proto::TrackLabel GetTrackLabel(const AVStream& stream);

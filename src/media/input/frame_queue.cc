@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kFrameOverhead = 512;
 // Matroska and FLV round timestamps to 1 ms. Audio that is this close to the end of the previous frame has no gap.
 constexpr Duration kAudioRoundingError = 2ms;
-constexpr size_t kMaxHiddenFrameCount = 600;
 // Chromium drops a frame that follows another by less than 1 ms.
 constexpr Duration kMinFrameDistance = 1100us;
 // DivX and Xvid pack a B-frame with the frame before it, and fill its own packet with an uncoded frame.
@@ -23,41 +22,44 @@ void ReplacePacketData(AVPacket& packet, std::string_view data) {
   std::copy_n(AsBytes(data).data(), data.size(), packet.data);
 }
 
-// `packet` is H.264 in the form of MP4. With start codes, the result may be a false negative.
-bool HasIdrSlice(const AVCodecParameters& codec, const AVPacket& packet) {
-  constexpr int kIdrSliceType = 5;
-  const size_t length_size = GetNalLengthSize(ByteSpan(codec.extradata, codec.extradata_size), /*is_hevc=*/false);
-  for (ByteReader reader(ByteSpan(packet.data, packet.size)); !reader.remainder().empty() && !reader.has_failed();) {
-    const ByteSpan unit = reader.ReadBytes(reader.ReadInteger(length_size));
-    if (!unit.empty() && (unit[0] & 0x1f) == kIdrSliceType) return true;
-  }
-  return false;
-}
-
 uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 1, INT32_MAX); }
 
 }  // namespace
 
-FrameQueue::FrameQueue(const AVStream& stream, uint32_t timescale) : stream_(stream), timescale_(timescale) {}
+FrameQueue::FrameQueue(const AVStream& stream, uint32_t timescale, std::optional<AacPlan> aac_plan)
+    : stream_(stream), timescale_(timescale) {
+  if (codec_id_ == AV_CODEC_ID_AAC) aac_converter_.emplace(stream, std::move(aac_plan));
+  if (stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) cut_filter_.emplace(*stream.codecpar);
+}
 
 Result<> FrameQueue::AddPacket(Packet packet) {
-  if (Result<> updated = UpdateConfiguration(*packet); !updated || packet->size == 0) return updated;
+  if (Result<> updated = UpdateConfiguration(*packet); !updated) return updated;
+  Result<std::vector<Packet>> packets;
+  if (aac_converter_) {
+    packets = aac_converter_->ConvertPacket(std::move(packet));
+  } else if (packet->size > 0 && cut_filter_) {
+    packets = cut_filter_->AddPacket(std::move(packet));
+  } else if (packet->size > 0 && (!frames_.empty() || CanStartTrack(*stream_.codecpar, *packet))) {
+    packets->push_back(std::move(packet));
+  }
+  if (!packets) return ForwardError(packets);
+  for (Packet& converted : *packets) QueuePacket(std::move(converted));
+  return {};
+}
+
+void FrameQueue::QueuePacket(Packet packet) {
   const bool is_video = stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
   // The title's edit list hides the pre-roll before time 0.
   const bool is_discarded = (packet->flags & AV_PKT_FLAG_DISCARD) != 0;
   if (!is_video || (packet->flags & AV_PKT_FLAG_KEY) != 0) {
-    // No later frame needs those before a keyframe. But at an open GOP, an H.264 decoder keeps its references and
-    // picture order, so it gets the same frames as from the source.
-    const bool keeps_state = codec_id_ == AV_CODEC_ID_H264 && first_shown_gop_index_ && !hidden_packets_.empty() &&
-                             !HasIdrSlice(*stream_.codecpar, *packet);
-    if (!keeps_state || hidden_packets_.size() > kMaxHiddenFrameCount) hidden_packets_.clear();
+    if (!is_video) hidden_packets_.clear();
     PlaceHiddenFrames();
     gop_start_pts_.reset();
     ++gop_index_;
   }
   if (is_discarded && (packet->pts > 0 || first_shown_gop_index_)) {
     hidden_packets_.emplace_back(std::move(packet), gop_index_);
-    return {};
+    return;
   }
   if (!is_discarded && !first_shown_gop_index_) first_shown_gop_index_ = gop_index_;
   AppendHiddenFrames(*packet);
@@ -67,7 +69,6 @@ Result<> FrameQueue::AddPacket(Packet packet) {
     if (packet->dts >= *gop_start_pts_) PlaceHiddenFrames();
   }
   AppendFrame(std::move(packet));
-  return {};
 }
 
 void FrameQueue::AppendHiddenFrames(const AVPacket& next_packet) {
@@ -108,23 +109,17 @@ void FrameQueue::PlaceHiddenFrames() {
 
 Result<> FrameQueue::UpdateConfiguration(const AVPacket& packet) {
   const AVCodecParameters& codec = *stream_.codecpar;
-  size_t size = 0;
-  const uint8_t* configuration = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
-  const bool is_initial =
-      std::ranges::equal(ByteSpan(configuration, size), ByteSpan(codec.extradata, codec.extradata_size));
-  const bool has_new_extradata = size > 0 && !(is_initial && parameter_sets_.empty());
-  const auto adts_format =
-      codec_id_ == AV_CODEC_ID_AAC ? ReadAdtsFormat(ByteSpan(packet.data, packet.size)) : std::nullopt;
-  if (!adts_format_) adts_format_ = adts_format;
-  if (codec.codec_id != codec_id_ || (adts_format && adts_format != adts_format_) ||
+  const ByteSpan configuration = GetNewExtradata(packet);
+  const bool is_initial = std::ranges::equal(configuration, ByteSpan(codec.extradata, codec.extradata_size));
+  const bool has_new_extradata = !aac_converter_ && !configuration.empty() && !(is_initial && parameter_sets_.empty());
+  if (codec.codec_id != codec_id_ ||
       (av_get_exact_bits_per_sample(codec_id_) > 0 &&
        av_packet_get_side_data(&packet, AV_PKT_DATA_PARAM_CHANGE, nullptr) != nullptr) ||
       (has_new_extradata && !HasNalUnits(avcodec_get_name(codec_id_)))) {
     return MakeError(ErrorCode::kInvalidArgument, "{} changes its configuration near byte {}; encode it again",
                      DescribeStream(stream_), packet.pos);
   }
-  if (has_new_extradata)
-    parameter_sets_ = ExtractParameterSets({configuration, size}, codec.codec_id == AV_CODEC_ID_HEVC);
+  if (has_new_extradata) parameter_sets_ = ExtractParameterSets(configuration, codec.codec_id == AV_CODEC_ID_HEVC);
   return {};
 }
 
@@ -175,12 +170,8 @@ void FrameQueue::AnchorFirstFrames(const AVPacket& packet) {
 void FrameQueue::ConvertBitstream(AVPacket& packet) const {
   const AVCodecParameters& codec = *stream_.codecpar;
   const ByteSpan data(packet.data, packet.size);
-  if (codec.codec_id == AV_CODEC_ID_AAC) {
-    const auto header_size = static_cast<int>(data.size() - RemoveAdtsHeader(data).size());
-    packet.data += header_size;
-    packet.size -= header_size;
-  } else if (HasNalUnits(avcodec_get_name(codec.codec_id)) &&
-             ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) <= 1) {  // A start code.
+  if (HasNalUnits(avcodec_get_name(codec.codec_id)) &&
+      ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) <= 1) {  // A start code.
     std::string converted;
     AppendLengthPrefixedFrame(data, converted);
     ReplacePacketData(packet, converted);
@@ -194,6 +185,8 @@ int64_t FrameQueue::RescaleTime(int64_t time) const {
 }
 
 int64_t FrameQueue::GetNominalDuration(const AVPacket& packet) const {
+  if (aac_converter_ && aac_converter_->planned_sample_rate() > 0)
+    return av_rescale(kAacFrameSize, timescale_, aac_converter_->planned_sample_rate());
   const int64_t duration = RescaleTime(packet.duration);
   if (stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
     const int64_t exact_duration = av_rescale(av_get_audio_frame_duration2(stream_.codecpar, packet.size), timescale_,
@@ -241,11 +234,19 @@ void FrameQueue::PresentFirstUnorderedFrame(int64_t presentation_time) {
   frame.sample.composition_offset = static_cast<int32_t>(presentation_time - frame.decode_time);
 }
 
+std::optional<std::string> FrameQueue::DescribeAacChanges() const {
+  return aac_converter_ ? aac_converter_->DescribeChanges() : std::nullopt;
+}
+
 void FrameQueue::FinishStream() {
+  std::vector<Packet> packets = aac_converter_ ? aac_converter_->FinishStream() : std::vector<Packet>();
+  if (cut_filter_) packets = cut_filter_->FinishStream();
+  for (Packet& packet : packets) QueuePacket(std::move(packet));
   is_finished_ = true;
   is_awaiting_time_ = false;
   PlaceHiddenFrames();
-  unplaced_frames_.clear();
+  // The last shown frames need these, and no later frame can end them.
+  unhidden_frame_count_ += std::exchange(unplaced_frames_, {}).size();
   for (int64_t count = 1; !unordered_frames_.empty(); ++count) {
     PresentFirstUnorderedFrame(frames_.back().decode_time + count * frames_.back().sample.duration);
   }

@@ -3,7 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "media/input/demuxer.h"
+#include "media/input/aac_packet_converter.h"
+#include "media/input/cut_filter.h"
 #include "media/mp4/fragment.h"
 #include "media/mp4/movie.h"
 
@@ -20,10 +21,10 @@ struct Frame {
 // next one has given its duration.
 class FrameQueue {
  public:
-  // `stream` must outlive the queue.
-  FrameQueue(const AVStream& stream, uint32_t timescale);
+  // `stream` must outlive the queue. `aac_plan` is for AAC that changes its format.
+  FrameQueue(const AVStream& stream, uint32_t timescale, std::optional<AacPlan> aac_plan);
 
-  // Fails if the codec configuration changes, except for H.264 and HEVC. Drops a packet with
+  // Fails if the codec configuration changes, except for H.264, HEVC and AAC. Drops a packet with
   // AV_PKT_FLAG_DISCARD unless it is pre-roll or a later frame needs it.
   Result<> AddPacket(Packet packet);
   // Ends the stream, and drops the final frames that its edit list hides.
@@ -36,6 +37,8 @@ class FrameQueue {
   [[nodiscard]] Duration untimed_lead() const { return untimed_lead_; }
   // The frames that the source hides before a cut, but that the frames after it need.
   [[nodiscard]] size_t unhidden_frame_count() const { return unhidden_frame_count_; }
+  // Returns a warning if AAC has been encoded again.
+  [[nodiscard]] std::optional<std::string> DescribeAacChanges() const;
   // The decode time of the first frame, or 0 if that is later or not yet known.
   [[nodiscard]] int64_t min_decode_time() const { return min_decode_time_; }
 
@@ -52,6 +55,7 @@ class FrameQueue {
   };
 
   Result<> UpdateConfiguration(const AVPacket& packet);
+  void QueuePacket(Packet packet);
   void AppendHiddenFrames(const AVPacket& next_packet);
   void PlaceHiddenFrames();
   void AppendFrame(Packet packet);
@@ -66,7 +70,8 @@ class FrameQueue {
 
   const AVStream& stream_;
   AVCodecID codec_id_ = stream_.codecpar->codec_id;
-  std::optional<uint16_t> adts_format_;
+  std::optional<AacPacketConverter> aac_converter_;
+  std::optional<CutFilter> cut_filter_;
   uint32_t timescale_;
   std::deque<Frame> frames_;
   std::vector<std::pair<Packet, size_t>> hidden_packets_;  // With their GOP indexes.

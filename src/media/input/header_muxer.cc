@@ -4,6 +4,10 @@
 
 #include "media/mp4/movie.h"
 
+extern "C" {
+#include <libavcodec/ac3_parser.h>
+}
+
 namespace stripecast {
 namespace {
 
@@ -73,6 +77,8 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
 
   uint8_t* output = nullptr;
   const size_t output_size = avio_get_dyn_buf(muxer->pb, &output);
+  // After an error in a sample entry, libavformat leaves the boxes open and still reports success.
+  if (FindBox(ByteSpan(output, output_size), {"moov", "mvex"}).empty()) return std::nullopt;
   TrackEdits edits;
   for (uint32_t track_id = 1; track_id <= tracks.size(); ++track_id) edits[track_id] = 0;
   std::string header = WriteInitSegment({output, output_size}, edits);
@@ -94,6 +100,16 @@ bool HasQuickTimeEntry(const HeaderTrack& track) {
 }
 
 }  // namespace
+
+bool CanStartTrack(const AVCodecParameters& codec, const AVPacket& packet) {
+  constexpr uint64_t kTrueHdMajorSync = 0xf8726fba;
+  if (codec.codec_id == AV_CODEC_ID_TRUEHD)
+    return ByteReader(ByteSpan(packet.data, packet.size)).SkipBytes(4).ReadInteger(4) == kTrueHdMajorSync;
+  if (codec.codec_id != AV_CODEC_ID_AC3 && codec.codec_id != AV_CODEC_ID_EAC3) return true;
+  uint8_t bitstream_id = 0;
+  uint16_t frame_size = 0;
+  return av_ac3_parse_header(packet.data, packet.size, &bitstream_id, &frame_size) >= 0 && frame_size <= packet.size;
+}
 
 std::optional<std::string> MuxMovieHeader(std::span<const HeaderTrack> tracks) {
   std::optional<std::string> header = MuxHeaderInFormat("mp4", tracks);

@@ -64,6 +64,7 @@ Result<std::unique_ptr<Demuxer>> OpenDemuxer(const InputPart& part) {
 PartDemuxer::PartDemuxer(InputPart part, std::unique_ptr<Demuxer> demuxer)
     : part_(std::move(part)),
       demuxer_(std::move(demuxer)),
+      reader_(*demuxer_),
       joiner_(AV_TIME_BASE, ChooseMaxGap(part_, *demuxer_).count()) {
   if (demuxer_->HasFormat("matroska")) untimed_counts_ = CountUntimedAudioFrames(part_);
 }
@@ -78,7 +79,7 @@ void PartDemuxer::SkipTo(Duration time) { av_seek_frame(&demuxer_->context(), -1
 
 Result<Packet> PartDemuxer::ReadUnshiftedPacket() {
   frame_times_.reset();
-  Result<Packet> result = demuxer_->ReadPacket();
+  Result<Packet> result = reader_.ReadPacket();
   if (!result || *result == nullptr) return result;
   AVPacket& packet = **result;
   if (size_t& count = untimed_counts_[packet.stream_index]; count > 0) {

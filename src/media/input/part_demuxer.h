@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/input/demuxer.h"
+#include "media/input/edit_pre_roll.h"
 #include "media/input/media_input.h"
 #include "media/tracks/timeline_joiner.h"
 
@@ -28,6 +28,7 @@ class PartDemuxer {
 
   InputPart part_;
   std::unique_ptr<Demuxer> demuxer_;
+  EditPreRollReader reader_;
   TimelineJoiner joiner_;
   std::map<int, int64_t> next_decode_times_;  // By stream index.
   std::map<int, FrameTimes> latest_times_;    // Likewise, for video whose decode times are guessed.

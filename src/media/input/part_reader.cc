@@ -118,8 +118,9 @@ Result<bool> PartReader::ConvertToFirstPart(AVPacket& packet) {
       later_part_->demuxer().context().iformat != first_demuxer().context().iformat) {
     return MakeMismatchError(fmt::format("adds {} or changes its codec or container", DescribeStream(stream)));
   }
-  if (codec.sample_rate > 0 && (codec.sample_rate != counterpart->codecpar->sample_rate ||
-                                codec.ch_layout.nb_channels != counterpart->codecpar->ch_layout.nb_channels)) {
+  if (codec.codec_id != AV_CODEC_ID_AAC && codec.sample_rate > 0 &&
+      (codec.sample_rate != counterpart->codecpar->sample_rate ||
+       codec.ch_layout.nb_channels != counterpart->codecpar->ch_layout.nb_channels)) {
     return MakeMismatchError(fmt::format("changes the sample rate or the channels of {}", DescribeStream(stream)));
   }
   av_packet_rescale_ts(&packet, stream.time_base, counterpart->time_base);

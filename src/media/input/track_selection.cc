@@ -41,7 +41,7 @@ Result<std::vector<HeaderTrack>> ReadFirstPackets(Demuxer& demuxer, const std::v
     if (!packet) return ForwardError(packet);
     if (*packet == nullptr) break;
     const auto track = std::ranges::find(tracks, demuxer.streams()[(*packet)->stream_index], &HeaderTrack::stream);
-    if (track == tracks.end() || track->first_packet) continue;
+    if (track == tracks.end() || track->first_packet || !CanStartTrack(*track->stream->codecpar, **packet)) continue;
     track->first_packet = std::move(*packet);
     --missing_count;
   }

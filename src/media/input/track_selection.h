@@ -30,7 +30,8 @@ bool IsAudioStream(const AVStream& stream);
 // Returns why a stream of this type is omitted, if it is.
 std::string_view GetOmissionReason(const AVStream& stream);
 
-// Reads `demuxer` up to the first packet of each of `streams`. Leaves `first_packet` null for a stream that has none.
+// Reads `demuxer` up to the first packet of each of `streams` that can start a track. Leaves `first_packet` null for a
+// stream that has none.
 Result<std::vector<HeaderTrack>> ReadFirstPackets(Demuxer& demuxer, const std::vector<const AVStream*>& streams);
 
 }  // namespace stripecast

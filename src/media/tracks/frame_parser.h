@@ -34,8 +34,8 @@ inline void CheckAllocation(int status) {
   if (status < 0) throw std::bad_alloc();
 }
 
-// `codec` must have no extradata yet.
-inline void SetExtradata(ByteSpan bytes, AVCodecContext& codec) {
+// `codec` is a context or parameters, and must have no extradata yet.
+void SetExtradata(ByteSpan bytes, auto& codec) {
   codec.extradata = static_cast<uint8_t*>(CheckAllocation(av_mallocz(bytes.size() + AV_INPUT_BUFFER_PADDING_SIZE)));
   codec.extradata_size = static_cast<int>(bytes.size());
   std::ranges::copy(bytes, codec.extradata);

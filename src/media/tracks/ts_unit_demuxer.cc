@@ -112,13 +112,26 @@ class VideoConverter : public TrackConverter {
 class AudioConverter : public TrackConverter {
  public:
   AudioConverter(const proto::MediaTrack& track, uint32_t format_version)
-      : TrackConverter(track), splitter_(track, format_version, [this](ByteSpan frame, auto) { AddSample(frame); }) {}
+      : TrackConverter(track), splitter_(track, format_version, [this](ByteSpan frame, auto) { AddFrame(frame); }) {}
 
   void AddPacket(const TsPacket& packet) override { splitter_.AddPacket(packet); }
 
  private:
   void FinishSamples() override {
     if (table_ != nullptr && table_->ends_stream()) splitter_.FinishStream();
+    if (unedited_frames_.empty()) return;
+    // The first frames may be missing.
+    const auto& edits = table_->aac_edits();
+    for (int count = std::min(edits.size(), static_cast<int>(unedited_frames_.size())); count > 0; --count) {
+      for (const std::string& frame : edits.end()[-count].inserted_frames()) AddSample(AsBytes(frame));
+      if (!edits.end()[-count].is_removed()) AddSample(AsBytes(unedited_frames_.end()[-count]));
+    }
+    unedited_frames_.clear();
+  }
+
+  void AddFrame(ByteSpan frame) {
+    if (table_ == nullptr || table_->aac_edits().empty()) return AddSample(frame);
+    unedited_frames_.emplace_back(AsText(frame));
   }
 
   void AddSample(ByteSpan frame) {
@@ -138,6 +151,7 @@ class AudioConverter : public TrackConverter {
   }
 
   TsAudioSplitter splitter_;
+  std::vector<std::string> unedited_frames_;
 };
 
 class TsUnitDemuxer : public UnitDemuxer {

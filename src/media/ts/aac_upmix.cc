@@ -5,6 +5,7 @@
 namespace stripecast {
 namespace {
 
+constexpr uint8_t kUpmixedAacConfiguration = 6;
 constexpr uint16_t kConfigurationMask = 7 << 6;
 enum Configuration : uint8_t { kCenter = 1, kFront = 2, kCenterAndFront = 3, kAllButLfe = 5 };
 
@@ -55,6 +56,8 @@ bool IsSubsetOfUpmix(uint16_t format) {
 }
 
 }  // namespace
+
+uint16_t GetUpmixedAacFormat(uint16_t format) { return (format & ~kConfigurationMask) | kUpmixedAacConfiguration << 6; }
 
 bool CanUpmixAacFormats(uint16_t first, uint16_t second) {
   return ((first ^ second) & ~kConfigurationMask) == 0 && IsSubsetOfUpmix(first) && IsSubsetOfUpmix(second);

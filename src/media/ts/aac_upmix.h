@@ -10,8 +10,8 @@
 // elements turn a smaller layout into 5.1 without decoding it. Formats are those of ReadAdtsFormat.
 namespace stripecast {
 
-constexpr uint8_t kUpmixedAacConfiguration = 6;
-constexpr uint32_t kUpmixedAacChannelCount = 6;
+// Returns `format` with the channels of 5.1.
+uint16_t GetUpmixedAacFormat(uint16_t format);
 
 // Returns whether both formats have one profile and sampling frequency, and only channels that 5.1 has.
 bool CanUpmixAacFormats(uint16_t first, uint16_t second);

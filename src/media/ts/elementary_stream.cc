@@ -115,11 +115,9 @@ std::string DescribeAudioFormat(int sample_rate, int channel_count) {
 
 std::string DescribeAdtsFormat(uint16_t format) {
   constexpr std::string_view kProfiles[] = {"Main", "LC", "SSR", "LTP"};
-  constexpr int kSampleRates[16] = {96000, 88200, 64000, 48000, 44100, 32000, 24000,
-                                    22050, 16000, 12000, 11025, 8000,  7350};
   const int layout = format >> 6 & 7;
   return fmt::format("AAC-{} at {}", kProfiles[format >> 14],
-                     DescribeAudioFormat(kSampleRates[format >> 10 & 0xf], layout == 7 ? 8 : layout));
+                     DescribeAudioFormat(kAacSampleRates[format >> 10 & 0xf], layout == 7 ? 8 : layout));
 }
 
 std::optional<bool> DetectKeyframe(std::string_view codec_name, ByteSpan frame_start, bool is_random_access) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,10 @@
 // The forms that frames have in a transport stream, and their conversion to MP4 samples. Codecs have libavcodec's
 // names.
 namespace stripecast {
+
+// By the frequency index of AAC; 0 for one that is reserved or escaped.
+constexpr std::array<int, 16> kAacSampleRates = {96000, 88200, 64000, 48000, 44100, 32000, 24000,
+                                                 22050, 16000, 12000, 11025, 8000,  7350};
 
 // Returns whether `codec_name` consists of NAL units.
 bool HasNalUnits(std::string_view codec_name);
