@@ -30,3 +30,20 @@ bounds**, because the hypervisor withheld a quarter of the cores throughout.
 | `server_gbit_per_cpu_s` | 3.32 | 3.55 |
 
 One pair cannot tell whether the differences are costs of the fixes.
+
+## Three pairs on an idle machine
+
+0.2.0 and c150540 ran alternately on a fresh 32-core machine, with TLS and node data in memory. Its cores waited at most 18 s in
+total for the hypervisor in a run. No run stalled a viewer or refused an admitted one. **All six failed the bounds of 0.25 s on starts and
+seeks,** and met the others.
+
+| Key | c150540 | 0.2.0 |
+|---|---|---|
+| `viewers_mean` | 11,954, 11,958, 11,978 | 11,951, 11,968, 11,972 |
+| `start_wait_p99_s` | 0.72, 0.70, 0.55 | 0.59, 0.50, 0.48 |
+| `seek_wait_p99_s` | 0.68, 0.57, 0.28 | 0.50, 0.34, 0.25 |
+| `min_slack_s` | 2.21, 2.03, 2.53 | 2.14, 2.55, 2.64 |
+| `rebuild_mbit` | 619, 660, 778 | 708, 737, 786 |
+| `server_gbit_per_cpu_s` | 3.49, 3.47, 3.77 | 3.54, 3.76, 3.77 |
+
+The fixes cost no admissions. Starts and seeks were slower in each pair, by 0.03 to 0.23 s at the 99th percentile.
