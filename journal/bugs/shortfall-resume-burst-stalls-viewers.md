@@ -21,12 +21,14 @@ timeouts would repeat the request.
 A low priority for handshakes is the obvious remedy, and wrong. First frames come sooner, and the other six connections of viewers that already play starve.
 
 **Not fixed.** In `crowd_resumes_in_phase.json` on two cores, the viewers' half of each handshake runs on the nodes' cores too, which no head-end can foresee. About 650 resumes then take
-both cores for 7 of every 10 s, and the load process's own timers are up to 1 s late. `open/resumes_on_two_cores.json` is that case. The resumes of a gateway, and viewers of 0.2.0, are not paced;
-pacing a gateway was not tried.
+both cores for 7 of every 10 s, and the load process's own timers are up to 1 s late. `open/resumes_on_two_cores.json` is that case. Viewers of 0.2.0 are not paced.
+
+**Gateways** were exempt at first, because a playback opens further sessions with its ticket, and each would have waited again. The delay now counts from the grant's arrival, so their resumes are paced too.
+A takeover joins the queue but does not wait: its player is playing, so a delay would only move the stall to it.
 
 **K47,** judged by a reviewer who had not written it: more cores for a run are right where the load process is the bottleneck, but they left no test of nodes that are short of CPU time.
 `resume_burst_on_one_core.json` is that test. It gives all nodes one core and the viewers another.
 
 **Cost.** In a burst, the last viewers wait longer than the CPUs require, and new viewers are refused with `cpu` until it ends. The ticket has one more field.
 
-**Tests.** `ResumeBurstTest`, `GroupLinksTest.OpensNoLinkDuringTheConnectDelay`, and that scenario, whose bound of 2 s of slack lies between its two runs above.
+**Tests.** `ResumeBurstTest`, `GroupLinksTest.OpensNoLinkDuringTheConnectDelay`, `StreamSessionTest.WaitsOnlyForTheRestOfTheConnectDelay`, and that scenario, whose bound of 2 s of slack lies between its two runs above.

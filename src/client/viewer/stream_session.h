@@ -54,6 +54,8 @@ struct SessionOptions {
   uint32_t session_index = 0;
   // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues.
   bool suspends_when_fenced = true;
+  // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
+  Duration grant_age{};
 };
 
 enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };

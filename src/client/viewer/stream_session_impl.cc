@@ -165,8 +165,9 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   requester_.Reset();
   timeline_request_count_ = 0;
   const bool is_opening = GetTimeline().unit_count() == 0;
+  const Duration connect_delay = std::max(ticket->connect_delay_ms() * 1ms - options_.grant_age, Duration::zero());
   links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
-                 is_opening ? grant->deferrable_slots : 0, is_opening ? ticket->connect_delay_ms() * 1ms : 0ms);
+                 is_opening ? grant->deferrable_slots : 0, is_opening ? connect_delay : 0ms);
   hedging_.Restart();
 }
 

@@ -81,17 +81,21 @@ struct FakeNode final : Channel::Handler {
 class StreamSessionTest : public testing::Test, private StreamObserver {
  protected:
   StreamSessionTest() {
+    for (SlotIndex slot = 0; slot < kMap.group_size; ++slot)
+      nodes_.emplace_back(node_process_.runtime(), fmt::format("nodes:{}", slot + 1));
+    OpenSession(/*connect_delay=*/0s, {});
+  }
+
+  void OpenSession(Duration connect_delay, const SessionOptions& options) {
     proto::Ticket ticket;
     ticket.set_replica_id(1);
     ticket.set_seed(kMap.seed);
+    ticket.set_connect_delay_ms(connect_delay / 1ms);
     const KeyRing keys{"test", 1, {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
     StreamGrant grant{.ticket = SignTicket(keys, ticket)};
-    for (SlotIndex slot = 0; slot < kMap.group_size; ++slot) {
-      const std::string address = fmt::format("nodes:{}", slot + 1);
-      grant.group.add_slots()->set_viewer_address(address);
-      nodes_.emplace_back(node_process_.runtime(), address);
-    }
-    session_ = StreamSession::Open(viewer_process_.runtime(), grant, {}, {}, *this);
+    for (SlotIndex slot = 0; slot < kMap.group_size; ++slot)
+      grant.group.add_slots()->set_viewer_address(fmt::format("nodes:{}", slot + 1));
+    session_ = StreamSession::Open(viewer_process_.runtime(), grant, {}, options, *this);
     world_.RunFor(100ms);
   }
 
@@ -132,6 +136,16 @@ class StreamSessionTest : public testing::Test, private StreamObserver {
   int received_count_ = 0;
   int exclusion_count_ = 0;
 };
+
+TEST_F(StreamSessionTest, WaitsOnlyForTheRestOfTheConnectDelay) {
+  OpenSession(/*connect_delay=*/5s, {.grant_age = 3s});
+  world_.RunFor(1800ms);
+  EXPECT_EQ(GetStoringNode(0).connection_count, 1);
+  world_.RunFor(200ms);
+  EXPECT_EQ(GetStoringNode(0).connection_count, 2);
+  OpenSession(/*connect_delay=*/5s, {.grant_age = 1min});
+  EXPECT_EQ(GetStoringNode(0).connection_count, 3);
+}
 
 TEST_F(StreamSessionTest, HedgesOnlyTheMissingSuffixAndKeepsTheConnection) {
   StartPlayback();

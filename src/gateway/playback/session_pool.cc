@@ -103,7 +103,8 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
   const SessionOptions options{.needs_media_description = (unloaded_ & GetRenditionBit(rendition)) != 0,
                                .rendition = rendition,
                                .session_index = index,
-                               .suspends_when_fenced = false};
+                               .suspends_when_fenced = false,
+                               .grant_age = context_.runtime.loop.Now() - admission_time_};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
   if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
   // The session's first report must not end a pause from before the takeover.

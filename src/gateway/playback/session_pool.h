@@ -84,6 +84,7 @@ class SessionPool {
   PlaybackContext context_;
   TitleVersion title_;
   Admission admission_;
+  TimePoint admission_time_ = context_.runtime.loop.Now();
   bool is_takeover_;
   Observer& observer_;
   Presentation presentation_;

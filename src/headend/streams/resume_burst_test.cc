@@ -37,6 +37,32 @@ TEST_F(ResumeBurstTest, LaterViewersWaitToConnectAndNewOnesAreRefused) {
   EXPECT_TRUE(AdmitStream());
 }
 
+TEST_F(ResumeBurstTest, ResumesThroughAGatewayWaitToo) {
+  std::vector<Duration> delays;
+  for (const Admission& admission : admissions_) {
+    api.ResumeStreamAs(admission.stream_id, {.is_adaptive = true}, [&](const AdmissionResult& result) {
+      EXPECT_TRUE(ReadTicket(result.value()).is_adaptive());
+      delays.push_back(GetConnectDelay(result.value()));
+    });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return delays.size() == admissions_.size(); }));
+  EXPECT_NEAR(ToSeconds(std::ranges::max(delays)), 1.4, 0.1);
+}
+
+TEST_F(ResumeBurstTest, TakeoversDoNotWaitButDelayResumesAndNewViewers) {
+  size_t takeover_count = 0;
+  for (const Admission& admission : std::span(admissions_).subspan(1)) {
+    api.TakeOverStream(admission.stream_id, ReadTicket(admission).resume_epoch(), {},
+                       [&](const AdmissionResult& result) {
+                         EXPECT_EQ(GetConnectDelay(result.value()), 0s);
+                         ++takeover_count;
+                       });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return takeover_count == admissions_.size() - 1; }));
+  EXPECT_GT(GetConnectDelay(ResumeStream(admissions_[0]).value()), 1s);
+  EXPECT_TRUE(AdmitStream().error().message.contains("resource=cpu"));
+}
+
 TEST_F(ResumeBurstTest, AViewerThatResumesInALoopDelaysNoOther) {
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(ResumeStream(admissions_[0]));
   EXPECT_EQ(GetConnectDelay(ResumeStream(admissions_[1]).value()), 0s);

@@ -329,6 +329,8 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
     return quorum_.WriteRecord(record, std::move(done));
   }
 
+  // A takeover's player is playing and cannot wait, so its handshakes only delay later starts and resumes.
+  if (operation.is_takeover() && reservation != nullptr) admission_.ScheduleResume(id);
   if (is_other_holder) ticket.set_has_several_holders(true);
   if (is_new_resume) *ticket.mutable_resume_request() = request.resume_request();
   if (is_other_admission) ticket.set_admission_id(request.admission_id());
@@ -395,9 +397,7 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
     // The evicted viewer may still report. Without a reservation it cannot, and it must be able to continue if the new
     // ticket is stored in another group but never granted.
     if (is_new_viewer) record.clear_position_version();
-    // An adaptive stream opens a session with its ticket at every seek.
-    if (is_new_viewer && !ticket.is_adaptive())
-      ticket.set_connect_delay_ms(admission_.ScheduleResume(GetStreamId(record)) / 1ms);
+    if (is_new_viewer) ticket.set_connect_delay_ms(admission_.ScheduleResume(GetStreamId(record)) / 1ms);
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
   // The new reservation may use other secondary groups, and a revocation would then miss these.
