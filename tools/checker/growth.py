@@ -13,7 +13,7 @@ MIN_TREND_S = 600
 
 COLUMNS_BY_REPORT_KEY = {
     **{f"{role}_rss_growth_mib": f"max_{role}_rss_mib" for role in ("node", "headend", "etcd")},
-    "etcd_heap_growth_mib": "max_etcd_heap_mib",
+    **{f"{role}_heap_growth_mib": f"max_{role}_heap_mib" for role in ("node", "headend", "etcd")},
     "node_descriptor_growth": "max_node_other_descriptors",
     **{f"{role}_descriptor_growth": f"max_{role}_descriptors" for role in ("headend", "etcd")},
     **{f"{role}_disk_growth_mib": f"total_{role}_disk_mib" for role in ("node", "etcd")},

@@ -53,6 +53,10 @@ class Cluster:
                 node.set_disk_limit(shape.disk_mib_s)
             if shape.cache_mib:
                 node.control_group.set_memory_limit(shape.cache_mib)
+        for role, servers in (("node", self.nodes), ("headend", self.headends)):
+            if f"{role}_heap_growth_mib" in testbed.scenario.expectation.maximums:
+                for server in servers:
+                    server.preload_heap_probe(testbed.options.program_directory)
 
     async def start_servers(self) -> None:
         """Returns when every group is formed and admits viewers."""

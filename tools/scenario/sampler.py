@@ -93,6 +93,8 @@ class Sampler:
             cpu_s[role] = sum(self._cpu_s_by_process[role].values())
             row[f"max_{role}_rss_mib"] = round(max((usage[1] for usage in usages.values()), default=0), 1)
             row[f"max_{role}_descriptors"] = max(map(count_descriptors, process_ids), default=0)
+            if heap_bytes := max(map(Server.read_heap_bytes, servers), default=0):
+                row[f"max_{role}_heap_mib"] = round(heap_bytes / 2**20, 2)
         row["max_node_other_descriptors"] = max(self._other_descriptor_counts.values(), default=0)
         counters = Counters(now, cpu_s, read_link_bytes())
         if self._previous_counters:

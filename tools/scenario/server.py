@@ -16,6 +16,7 @@ class Server:
         self.name = host.name
         self.data_directory = data_directory
         self.log_path = log_directory / f"{host.name}.log"
+        self.heap_path = workspace / f"{host.name}.heap"
         self.control_group = ControlGroup(workspace, host.name)
         self.shared_control_group: ControlGroup | None = None
         self.command: Command = []
@@ -29,6 +30,14 @@ class Server:
         self.process = start_process(self.host.wrap_command(self.command), self.log_path)
         for group in filter(None, (self.control_group, self.shared_control_group)):
             group.add_process(self.process.pid)
+
+    def preload_heap_probe(self, program_directory: Path) -> None:
+        library_path = program_directory / "libstripecast-heap-probe.so"
+        self.command = ["env", f"LD_PRELOAD={library_path}", f"STRIPECAST_HEAP_PATH={self.heap_path}", *self.command]
+
+    def read_heap_bytes(self) -> int:
+        """Returns 0 without preload_heap_probe, and while the probe rewrites its file."""
+        return int(self.heap_path.read_text() or 0) if self.heap_path.exists() else 0
 
     def get_process_id(self) -> int | None:
         return self.process.pid if self.process and self.process.poll() is None else None
