@@ -30,10 +30,7 @@ one unit and stall again, because a unit's first slice reported the backlog of t
 
 No run admitted a viewer during a stall. Two runs between those columns failed `shortfall_with_arrivals.json`, each by one viewer's second stall at 72 s against 70.
 
-**Not fixed.** Stalled viewers refill from spare capacity, so the last continued 8 to 10 s after the capacity had returned in `shortfall_films.json`; `open/stalls_outlast_shortfall.json`
-shows it. The links are full throughout that time. Each of 170 viewers needs 6 s of media to continue, about 600 Mbit in all, and a full, degraded group has 40% of its 230 Mbit/s to spare at first and
-a tenth at the end. Serving them first would gain only the 1.5 s of slack that the others have above the guard. A reviewer found that this is no physical limit, since a viewer could continue
-with 4 s of media. That was not tried.
+The last stalled viewers then still continued 8 to 10 s after the capacity had returned; see [that remainder](shortfall-stalls-outlast-shortfall.md).
 
 **Cost.** After a shortfall, a group needs up to 30 s to fill again, and refuses viewers meanwhile.
 

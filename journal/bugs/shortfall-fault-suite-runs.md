@@ -98,3 +98,8 @@ The runs that led to those fixes are in their own files. `ci/small_slow_node.jso
 
 The final build, in which no node lags while most links are slow, passed one run each of `dead_and_throttled_node` (last stall at 38.4 s), `full_restart`, `dead_node_and_viewer_partition`,
 `overload_group_size_7`, `rolling_faults_at_capacity`, `slow_link`, `throttle_during_hold_down`, `downlink_6_mbit` and `downlink_8_mbit`, and five of `short_link_shortfall`.
+
+## On an idle host
+
+One run of the whole suite with TLS, on c150540 and 32 idle cores, passed 65 of 65 files in 12 minutes. The last stall began at 38.1 s in `dead_and_throttled_node` (bound 40),
+36.8 s in `dead_and_deeply_throttled_node` (39) and 38.8 s in `partitioned_and_throttled_node` (40).

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.programs import PROGRAM_DIRECTORY, REPOSITORY
+from tools.checker.playback_check import BUFFER_S
 from tools.scenario_file import load_scenario
 from tools.simulate_scenario import NetworkConditions, choose_scale, simulate_scenario
 
@@ -24,3 +25,14 @@ def test_simulated_scenario_meets_its_bounds(name: str, tmp_path: Path) -> None:
     scenario = load_scenario(REPOSITORY / f"scenarios/{name}.json")
     report = simulate_scenario(PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, choose_scale(scenario), RUNS[name])
     assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
+
+
+def test_stalls_end_within_one_buffer_after_a_shortfall(tmp_path: Path) -> None:
+    """The file's bound of 4 s is for real runs. Simulated seeds need 3.7 to 4.6 s, so any change could cross it."""
+    scenario = load_scenario(REPOSITORY / "scenarios/stalls_outlast_shortfall.json")
+    report = simulate_scenario(
+        PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, choose_scale(scenario), NetworkConditions()
+    )
+    shortfall_end_s = max(event.at_s + event.for_s for event in scenario.events)
+    assert shortfall_end_s < report["last_stall_end_s"] < shortfall_end_s + BUFFER_S
+    assert report["admissions_during_stalls"] == 0

@@ -94,6 +94,9 @@ void LoadMonitor::Update() {
   if (const auto slot = membership_.GetSlot(); slot && !HasSlot(suspected_slots, *slot)) loads.push_back(load);
   group_load_ = SummarizeGroupLoad(loads, suspected_slots != 0);
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
+  // In a shortfall, a stalled stream that continued on the others' slack would displace one of them.
+  data_path_.disk_scheduler().SetServesDeferredEarly(load.capacity_share() >= kMinCapacityShare &&
+                                                     !load.has_admission_cutoff() && !group_load_.are_most_slots_slow);
   if (!FindSheddingTime()) shedding_start_time_ = now;
   if (group_load_.admission_cutoff != kNoCutoff || (group_load_.is_late && FindSheddingTime())) shedding_time_ = now;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {

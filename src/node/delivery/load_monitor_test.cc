@@ -65,6 +65,19 @@ TEST_F(LoadMonitorTest, AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnr
   EXPECT_EQ(monitor_.GetChainClass(2), WorkClass::kScheduled);
 }
 
+TEST_F(LoadMonitorTest, StalledStreamsUseTheOthersSlackOnlyOutsideAShortfall) {
+  for (const bool is_shortfall : {true, false}) {
+    for (proto::NodeLoad& load : membership_.peer_loads) load.set_capacity_share(is_shortfall ? 0.5F : 1);
+    world_.RunFor(2s);
+    bool has_read = false;
+    QueueReads(1s, {WorkClass::kScheduled, node_.loop().Now() + 4s});
+    QueueReads(kReadDuration, {WorkClass::kDeferred}, [&] { has_read = true; });
+    world_.RunFor(500ms);
+    EXPECT_NE(has_read, is_shortfall);
+    world_.RunFor(1s);
+  }
+}
+
 TEST_F(LoadMonitorTest, OnlyALastingQueueOfStartsStopsAdmissions) {
   QueueReads(4s, {WorkClass::kStartup});
   world_.RunFor(1s);

@@ -39,6 +39,7 @@ Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
     playhead = std::max(playhead, GetPlayhead(now) - ((now - update_time_) / kDriftDivisor));
   }
   if (schedule.generation() != schedule_.generation()) generation_time_ = now;
+  if (schedule.clock_epoch() != schedule_.clock_epoch()) clock_epoch_time_ = now;
   schedule_ = schedule;
   playhead_ = playhead;
   update_time_ = now;
@@ -79,7 +80,9 @@ Priority PushSchedule::GetPriority(UnitIndex unit, TimePoint now) const {
   if (schedule_.state() == proto::Schedule::STARTING) {
     return {WorkClass::kStartup, generation_time_ + (schedule_.generation() > 1 ? 0s : kStartDelay), admission_time_};
   }
-  return {WorkClass::kScheduled, now + time_to_deadline - GetTransferMargin(unit), admission_time_};
+  // A deadline that moved with each report of a pause would never be reached while the node has a backlog.
+  const TimePoint playhead_time = schedule_.state() == proto::Schedule::PAUSED ? clock_epoch_time_ : now;
+  return {WorkClass::kScheduled, playhead_time + time_to_deadline - GetTransferMargin(unit), admission_time_};
 }
 
 Duration PushSchedule::GetTransferMargin(UnitIndex unit) const {

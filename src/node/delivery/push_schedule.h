@@ -56,6 +56,7 @@ class PushSchedule {
   proto::Schedule schedule_;
   UnitPlanner planner_;
   TimePoint generation_time_;  // Orders all units of a start or seek, so that it queues only once.
+  TimePoint clock_epoch_time_;
   TimePoint update_time_;
   Duration playhead_{};  // At update_time_.
 };

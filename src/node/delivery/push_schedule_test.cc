@@ -48,6 +48,16 @@ TEST_F(PushScheduleTest, APauseStopsPushes) {
   EXPECT_FALSE(schedule_.FindPush(0, kStart + 1h));
 }
 
+TEST_F(PushScheduleTest, APauseDoesNotPostponeAReleasedUnit) {
+  message_.set_state(proto::Schedule::PAUSED);
+  message_.set_clock_epoch(2);
+  message_.set_playhead_us(Duration(7s).count());
+  for (const TimePoint now : {kStart + 7s, kStart + 9s}) {
+    ASSERT_TRUE(schedule_.Update(message_, now));
+    EXPECT_EQ(schedule_.FindPush(0, now).value_or(Push{}).priority, (Priority{WorkClass::kScheduled, kStart + 10s}));
+  }
+}
+
 TEST_F(PushScheduleTest, AnExclusionFencesThePush) {
   const Push push = schedule_.FindPush(0, kStart).value_or(Push{});
   message_.set_excluded_slot(push.plan.sender);

@@ -71,6 +71,11 @@ void DiskScheduler::SetAdmissionCutoff(AdmissionTime cutoff) {
   egress_.SetAdmissionCutoff(cutoff);
 }
 
+void DiskScheduler::SetServesDeferredEarly(bool is_enabled) {
+  queue_.set_serves_deferred_early(is_enabled);
+  egress_.SetServesDeferredEarly(is_enabled);
+}
+
 DiskScheduler::OperationId DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {
   if (operations_.empty()) was_queue_empty_ = true;
   auto operation = std::make_unique<Operation>(WorkQueue::Job{priority, byte_count}, std::move(start));

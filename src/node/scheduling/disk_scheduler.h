@@ -37,8 +37,9 @@ class DiskScheduler {
 
   // Updates the rate from which the queue predicts. Call about five times a second.
   void MeasureServiceRate();
-  // Applies to the link's queue too; see WorkQueue.
+  // Both apply to the link's queue too; see WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff);
+  void SetServesDeferredEarly(bool is_enabled);
 
   [[nodiscard]] const WorkQueue& queue() const { return queue_; }
   // Returns the configured rate of the link or the disk, whichever is less.

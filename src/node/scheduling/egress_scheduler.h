@@ -117,6 +117,7 @@ class EgressScheduler {
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;
   // See WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff) { queue_.SetAdmissionCutoff(cutoff); }
+  void SetServesDeferredEarly(bool is_enabled) { queue_.set_serves_deferred_early(is_enabled); }
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
   // `handler` must write to the flow of each peer; see LinkRateEstimator.

@@ -77,6 +77,7 @@ AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now, D
 WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
   Job* preferred = rebuild_bytes_.GetBalance(now) > 0 ? GetFirstJob(WorkClass::kRebuild) : nullptr;
   if (preferred == nullptr) preferred = GetFirstJob(WorkClass::kStartup);
+  if (preferred == nullptr && serves_deferred_early_) preferred = GetFirstJob(WorkClass::kDeferred);
   if (preferred != nullptr && HasSlack(slack_guard_, 0s, now)) return preferred;
   for (const ClassQueue& queue : queues_) {
     if (!queue.jobs.empty()) return queue.jobs.begin()->second;

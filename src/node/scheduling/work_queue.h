@@ -13,8 +13,9 @@ namespace stripecast {
 // Decides which job may use a link or a disk next.
 //
 // The classes are served in the order of WorkClass, with one exception: while all scheduled jobs, served back to back,
-// would still finish `slack_guard` before their deadlines, rebuild goes first up to its reserved share, and then
-// startup jobs. Deferred jobs run oldest admission first, and all others earliest deadline first.
+// would still finish `slack_guard` before their deadlines, rebuild goes first up to its reserved share, then
+// startup jobs, and then deferred ones if serves_deferred_early is set. Deferred jobs run oldest admission first, and
+// all others earliest deadline first.
 //
 // Scheduled bytes are also summed in bins of deadlines, so no method but the two for the cutoff visits every job.
 // Not thread-safe.
@@ -41,6 +42,7 @@ class WorkQueue {
   void set_bytes_per_second(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Treats the scheduled and startup jobs of streams that were admitted after `cutoff` as deferred.
   void SetAdmissionCutoff(AdmissionTime cutoff);
+  void set_serves_deferred_early(bool is_enabled) { serves_deferred_early_ = is_enabled; }
   // Returns the latest cutoff with which the scheduled jobs would meet the deadlines at `rate_share` of the rate,
   // with `slack` to spare.
   [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now, Duration slack = {}) const;
@@ -76,6 +78,7 @@ class WorkQueue {
   double bytes_per_second_;
   Duration slack_guard_;
   AdmissionTime cutoff_ = kNoCutoff;
+  bool serves_deferred_early_ = false;
   TokenBucket rebuild_bytes_;
   std::array<ClassQueue, static_cast<size_t>(WorkClass::kIdle) + 1> queues_;
   std::map<TimePoint, int64_t> scheduled_bytes_;  // By the start of a bin of deadlines.

@@ -79,6 +79,18 @@ TEST_F(WorkQueueTest, SpareCapacityGoesToTheOldestDeferredStreamAndThenToExcess)
   }
 }
 
+TEST_F(WorkQueueTest, EarlyDeferredJobsFollowStartupJobsAndKeepTheSlackGuard) {
+  WorkQueue::Job deferred{{WorkClass::kDeferred, kNow}, 10};
+  WorkQueue::Job startup{{WorkClass::kStartup, kNow}, 10};
+  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 2000};
+  for (auto* job : {&deferred, &startup, &scheduled}) queue_.Insert(*job);
+  queue_.set_serves_deferred_early(true);
+  EXPECT_EQ(queue_.SelectJob(kNow), &startup);
+  queue_.Remove(startup);
+  EXPECT_EQ(queue_.SelectJob(kNow), &deferred);
+  EXPECT_EQ(queue_.SelectJob(kNow + 600ms), &scheduled);
+}
+
 TEST_F(WorkQueueTest, TheSlackGuardUsesTheMeasuredRateAndTheRemainingBytes) {
   WorkQueue::Job startup{{WorkClass::kStartup, kNow}, 10};
   WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 2000};
