@@ -42,3 +42,5 @@ known to be slow in the last 3 s, and such a peer does not count as healthy. Fiv
 
 **Tests.** `LagDetectorTest.OverloadAndFaultsOfPeersExplainABacklog`. `scenarios/short_link_shortfall.json` is the same run with bounds: half of the viewers that do not fit may stall. `ShortfallTest.AGroupThatAllViewersHaveLeftAdmitsAgain`,
 `LinkRateEstimatorTest.StaysNearALimitThatOnlyTheViewersShowAgain`, and `LoadMonitorTest.AShortfallOfMostSlotsReservesReconstructionsOnlyForAnUnreachableOne`.
+The unit tests were later run with each of these rules removed, and one failed each time: the return to the last decrease, its timeout, the check for bursts,
+both rules of the chain class, and the slow link of a peer.

@@ -14,3 +14,4 @@ shedding, for 4 s more.
 throttle, against 4.3 s in the failed run.
 
 **Real runs.** One run of each with TLS passed. The last underrun began at 37.9 s in `dead_and_throttled_node.json` (bound 40) and at 37.6 s in `dead_and_deeply_throttled_node.json` (bound 39).
+The unit test was later seen to fail without the doubling.

@@ -32,3 +32,4 @@ A takeover joins the queue but does not wait: its player is playing, so a delay 
 **Cost.** In a burst, the last viewers wait longer than the CPUs require, and new viewers are refused with `cpu` until it ends. The ticket has one more field.
 
 **Tests.** `ResumeBurstTest`, `GroupLinksTest.OpensNoLinkDuringTheConnectDelay`, `StreamSessionTest.WaitsOnlyForTheRestOfTheConnectDelay`, and that scenario, whose bound of 2 s of slack lies between its two runs above.
+The unit tests were seen to fail without each of these: the ticket's delay, the delay for gateways, the count of takeovers, the limit of one resume in 5 s, the grant's age, and both of the viewer's waits.

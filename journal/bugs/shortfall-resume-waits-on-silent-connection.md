@@ -11,3 +11,4 @@ Admissions are not repeated, because one without an idempotency key would take a
 **Cost.** A head-end that needs more than 2 s gets a resume up to four times.
 
 **Test.** `HeadendClientTest.RepeatsAnUnansweredResumeOnAnotherHeadendAndAcceptsEitherResponse`.
+It was seen to fail without the resume's timeout.

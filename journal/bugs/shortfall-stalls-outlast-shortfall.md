@@ -26,3 +26,4 @@ backlog at 1.5 s of slack, as it also does in a burst of seeks, never reached it
 
 **Tests.** `test_stalls_end_within_one_buffer_after_a_shortfall`, `LoadMonitorTest.StalledStreamsUseTheOthersSlackOnlyOutsideAShortfall`, `WorkQueueTest.EarlyDeferredJobsFollowStartupJobsAndKeepTheSlackGuard`
 and `PushScheduleTest.APauseDoesNotPostponeAReleasedUnit`.
+Each unit test was seen to fail without its rule.
