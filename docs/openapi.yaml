@@ -708,6 +708,7 @@ components:
         stored_bytes: {type: integer}
         is_draining: {type: boolean}
         down_nodes: {type: array, items: {type: string}}
+        drain_obstacle: {type: string, description: Why the group's drain cannot continue; empty if it can.}
     CatalogSummary:
       type: object
       properties:

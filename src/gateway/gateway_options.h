@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "io/address_syntax.h"
+
 namespace stripecast {
 
 // The settings of a gateway. VisitFields names the keys of its configuration file.
@@ -22,9 +24,9 @@ struct GatewayOptions {
 
   void VisitFields(auto&& visit) {
     visit("name", name);
-    visit("listen", listen);
-    visit("headends", headends);
-    visit("link_mbit", link_mbit);
+    visit("listen", listen, kListenSyntax);
+    visit("headends", headends, kHttpServerSyntax);
+    visit("link_mbit", link_mbit, 0.01);
     visit("takeover_reserve_mbit", takeover_reserve_mbit);
     visit("max_playbacks_per_url", max_playbacks_per_url);
     visit("worker_threads", worker_threads, 1, 64);

@@ -5,6 +5,7 @@
 
 #include "headend/catalog/catalog_options.h"
 #include "headend/streams/admission_options.h"
+#include "io/address_syntax.h"
 #include "layout/stripe_map.h"
 #include "metadata/etcd_store.h"
 
@@ -26,9 +27,9 @@ struct HeadendOptions {
 
   void VisitFields(auto&& visit) {
     visit("name", name);
-    visit("listen", listen);
-    visit("http_listen", http_listen);
-    visit("advertise_host", advertise_host);
+    visit("listen", listen, kListenSyntax);
+    visit("http_listen", http_listen, kListenSyntax);
+    visit("advertise_host", advertise_host, kHostSyntax);
     visit("group_size", group_size, kMinGroupSize, kMaxGroupSize);
     visit("spare_delay_s", spare_delay);
     visit("etcd", etcd);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "io/address_syntax.h"
 #include "io/runtime.h"
 #include "metadata/key_value_store.h"
 
@@ -27,7 +28,7 @@ struct EtcdOptions {
   std::function<EtcdPasswords()> get_default_passwords;
 
   void VisitFields(auto&& visit) {
-    visit("endpoints", endpoints);
+    visit("endpoints", endpoints, kHttpServerSyntax);
     visit("user", user);
     visit("password", password);
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "io/address_syntax.h"
 
 namespace stripecast {
 
@@ -47,14 +48,14 @@ struct NodeOptions {
     visit("name", name);
     visit("data_directory", data_directory);
     visit("failure_domain", failure_domain);
-    visit("listen", listen);
-    visit("viewer_listen", viewer_listen);
-    visit("http_listen", http_listen);
-    visit("advertise_host", advertise_host);
-    visit("viewer_advertise_host", viewer_advertise_host);
-    visit("headends", headends);
-    visit("link_mbit", link_mbit);
-    visit("disk_mib_s", disk_mib_s);
+    visit("listen", listen, kListenSyntax);
+    visit("viewer_listen", viewer_listen, kListenSyntax);
+    visit("http_listen", http_listen, kListenSyntax);
+    visit("advertise_host", advertise_host, kHostSyntax);
+    visit("viewer_advertise_host", viewer_advertise_host, kHostSyntax);
+    visit("headends", headends, kServerSyntax);
+    visit("link_mbit", link_mbit, 1.0);
+    visit("disk_mib_s", disk_mib_s, 0.01);
     visit("cache_mib", cache_mib);
     visit("reserved_memory_mib", reserved_memory_mib);
     visit("delivery", delivery);

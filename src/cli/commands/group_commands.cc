@@ -57,6 +57,7 @@ struct DrainCommand {
   void WaitUntilEmpty(ClientSession& session) const {
     ProgressBar progress_bar("Draining");
     TimePoint draining_time = session.GetRuntime().loop.Now();
+    TimePoint progress_time = draining_time;
     for (uint64_t total_bytes = 0;; session.Sleep(kPollInterval)) {
       const proto::CatalogSummary summary = FetchSummary(session);
       const auto storage = std::ranges::find(summary.groups(), group, &proto::GroupStorage::group);
@@ -64,6 +65,10 @@ struct DrainCommand {
       const TimePoint now = session.GetRuntime().loop.Now();
       if (storage->is_draining()) draining_time = now;
       if (now - draining_time > kDrainFlagTimeout) ThrowError("the drain of group {} was cancelled", group);
+      if (storage->drain_obstacle().empty()) progress_time = now;
+      if (now - progress_time > kBlockedTimeout) {
+        ThrowError("the drain of group {} continues, but cannot finish yet: {}", group, storage->drain_obstacle());
+      }
       total_bytes = std::max(total_bytes, storage->stored_bytes());
       progress_bar.Update(total_bytes - storage->stored_bytes(), total_bytes);
     }

@@ -30,10 +30,15 @@ void TableReader::ReadValue(const toml::node& value, std::string& field, std::sp
     RejectValue(value, fmt::format("\"{}\"", fmt::join(choices, "\" or \"")));
 }
 
-void TableReader::ReadValue(const toml::node& value, std::vector<std::string>& field) const {
+void TableReader::ReadValue(const toml::node& value, std::string& field, StringSyntax syntax) const {
+  ReadValue(value, field);
+  if (syntax.is_valid != nullptr && !syntax.is_valid(field)) RejectValue(value, syntax.description);
+}
+
+void TableReader::ReadValue(const toml::node& value, std::vector<std::string>& field, StringSyntax syntax) const {
   if (!value.is_array()) RejectValue(value, R"(an array of strings, such as ["a", "b"])");
   field.clear();
-  for (const toml::node& element : *value.as_array()) ReadValue(element, field.emplace_back());
+  for (const toml::node& element : *value.as_array()) ReadValue(element, field.emplace_back(), syntax);
 }
 
 void TableReader::ReadValue(const toml::node& value, double& field, double minimum, double maximum) const {

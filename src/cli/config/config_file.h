@@ -11,13 +11,14 @@
 #include <vector>
 
 #include "base/time.h"
+#include "io/address_syntax.h"
 
 namespace stripecast {
 
 // The visitor that reads one TOML table into the fields of an options struct.
 //
 // A struct's VisitFields calls it as `visit(key, field)` or, for a number, `visit(key, field, minimum, maximum)`,
-// or for a string with fixed values, `visit(key, field, std::array{"a", "b"})`.
+// or for a string with fixed values, `visit(key, field, std::array{"a", "b"})`. Strings can also have a StringSyntax.
 // Numbers without bounds must not be negative, a Duration is in seconds, and a nested struct is a table. An absent key
 // keeps the field's value. An unknown key, a wrong type or a value out of range throws "FILE:LINE: KEY: ...".
 class TableReader {
@@ -45,7 +46,8 @@ class TableReader {
   void ReadValue(const toml::node& value, bool& field) const;
   void ReadValue(const toml::node& value, std::string& field) const;
   void ReadValue(const toml::node& value, std::string& field, std::span<const char* const> choices) const;
-  void ReadValue(const toml::node& value, std::vector<std::string>& field) const;
+  void ReadValue(const toml::node& value, std::string& field, StringSyntax syntax) const;
+  void ReadValue(const toml::node& value, std::vector<std::string>& field, StringSyntax syntax = {}) const;
   void ReadValue(const toml::node& value, double& field, double minimum = 0, double maximum = kMaxNumber) const;
   void ReadValue(const toml::node& value, Duration& field, double minimum = 0, double maximum = kMaxNumber) const;
 

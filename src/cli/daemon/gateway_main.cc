@@ -4,6 +4,7 @@
 
 #include "cli/daemon/daemon.h"
 #include "gateway/gateway.h"
+#include "protocol/address.h"
 
 namespace stripecast {
 namespace {
@@ -15,6 +16,7 @@ void CompleteGatewayOptions(GatewayOptions& options) {
     uname(&host);
     options.name = fmt::format("{}-{}", host.nodename, options.listen.substr(options.listen.rfind(':') + 1));
   }
+  GetValueOrThrow(ValidateServerName(options.name));
 }
 
 void ServeGateway(Daemon& daemon, GatewayOptions options) {

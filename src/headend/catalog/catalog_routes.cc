@@ -212,6 +212,7 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
   summary.set_is_rebalancing(IsRebalancing(context.store.state()));
+  MovePlan plan = PlanMoves(GetGroupSpaces(context.cluster.GetGroups(), index), index, /*is_rebalancing=*/false);
   for (const auto& [group_index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = index.GetGroupContents(group_index);
     proto::GroupStorage& storage = *summary.add_groups();
@@ -219,6 +220,7 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
     storage.set_replica_count(contents.replicas.size());
     storage.set_stored_bytes(contents.stored_bytes);
     storage.set_is_draining(group.config.is_draining());
+    if (plan.is_complete && plan.moves.empty()) storage.set_drain_obstacle(plan.drain_obstacles[group_index]);
     for (int slot = 0; slot < group.config.slots_size(); ++slot) {
       if (HasSlot(group.unreachable_slots | group.suspected_slots, slot)) {
         storage.add_down_nodes(group.config.slots(slot).node_name());

@@ -8,6 +8,7 @@
 #include "headend/catalog/node_directory.h"
 #include "headend/catalog/orphan_collector.h"
 #include "headend/catalog/preparation_routes.h"
+#include "headend/catalog/record_migration.h"
 #include "headend/catalog/repair_service.h"
 #include "headend/catalog/replica_planner.h"
 #include "headend/catalog/replica_reconciler.h"
@@ -57,6 +58,7 @@ class CatalogServiceImpl final : public CatalogService {
   void MonitorCatalog() {
     monitoring_timer_->StartAfter(kMonitoringInterval);
     if (!context_.store.IsLoaded()) return;
+    MigrateRecords(context_);
     repair_service_.RecordDamage();
     orphan_collector_.CollectOrphans();
     const proto::CatalogSummary summary = SummarizeCatalog(context_);

@@ -64,25 +64,65 @@ class MovePlanner {
   void PlanMove(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
     if (moving_titles_.contains(title.title_id())) return;
     const GroupSpace& source = groups_[replica.info().group()];
-    const uint64_t byte_count = GetMovedBytes(title, replica);
+    for (const auto& [index, group] : groups_) {
+      const auto* existing = FindActiveReplica(title, replica.info().rendition(), index);
+      if (source.is_draining && group.refusal_cause.empty() && existing != nullptr && IsServing(*existing) &&
+          !existing->is_damaged()) {
+        return plan_.moves.push_back({GetReplicaId(replica)});
+      }
+    }
+    uint32_t mirror_level = GetPlannedMirrorLevel(replica);
+    std::optional<GroupIndex> target = ChooseTarget(title, replica, mirror_level);
+    if (!target && source.is_draining) target = ChooseTarget(title, replica, mirror_level = 0);
+    if (!target || replica.is_damaged() || !source.is_readable) {
+      if (source.is_draining) RecordObstacle(title, replica);
+      return;
+    }
+    if (IsSaturated(*target)) return;
+    const uint64_t byte_count = GetStoredBytes(*FindRendition(title, replica), mirror_level);
+    const auto moved_bytes = static_cast<double>(byte_count);
+    if (!source.is_draining && groups_[*target].GetFill(moved_bytes) > source.GetFill(-moved_bytes / 2)) return;
+    plan_.moves.push_back({GetReplicaId(replica), target, mirror_level});
+    groups_[*target].AddBytes(byte_count);
+    CountMove(title, replica, *target);
+  }
+
+  [[nodiscard]] std::optional<GroupIndex> ChooseTarget(const proto::TitleRecord& title,
+                                                       const proto::ReplicaRecord& replica,
+                                                       uint32_t mirror_level) const {
+    const uint64_t byte_count = GetStoredBytes(*FindRendition(title, replica), mirror_level);
     std::optional<GroupIndex> target;
     for (const auto& [index, group] : groups_) {
-      if (!group.refusal_cause.empty()) continue;
-      if (const auto* existing = FindActiveReplica(title, replica.info().rendition(), index)) {
-        if (source.is_draining && IsServing(*existing) && !existing->is_damaged()) {
-          return plan_.moves.push_back({GetReplicaId(replica)});
-        }
-      } else if (group.group_size == source.group_size && group.free_bytes > byte_count &&
-                 (!target || group.GetFill() < groups_[*target].GetFill())) {
+      if (group.refusal_cause.empty() && FindActiveReplica(title, replica.info().rendition(), index) == nullptr &&
+          group.group_size == groups_.at(replica.info().group()).group_size && group.free_bytes > byte_count &&
+          (!target || group.GetFill() < groups_.at(*target).GetFill())) {
         target = index;
       }
     }
-    if (!target || replica.is_damaged() || !source.is_readable || IsSaturated(*target)) return;
-    const auto moved_bytes = static_cast<double>(byte_count);
-    if (!source.is_draining && groups_[*target].GetFill(moved_bytes) > source.GetFill(-moved_bytes / 2)) return;
-    plan_.moves.push_back({GetReplicaId(replica), target});
-    groups_[*target].AddBytes(byte_count);
-    CountMove(title, replica, *target);
+    return target;
+  }
+
+  void RecordObstacle(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
+    const GroupIndex source = replica.info().group();
+    if (plan_.drain_obstacles.contains(source)) return;
+    std::vector<std::string> causes;
+    for (const auto& [index, group] : groups_) {
+      if (index == source) continue;
+      const proto::ReplicaRecord* existing = FindActiveReplica(title, replica.info().rendition(), index);
+      std::string_view cause = group.refusal_cause;
+      if (group.group_size != groups_[source].group_size) {
+        cause = "has another size";
+      } else if (group.is_rebuilding || (existing != nullptr && IsCopying(*existing))) {
+        return;  // That ends by itself.
+      } else if (cause.empty()) {
+        cause = existing != nullptr ? "has a damaged copy" : "lacks the space";
+      }
+      if (causes.size() < kMaxListedCauseCount) causes.push_back(fmt::format("group {} {}", index, cause));
+    }
+    if (causes.empty()) causes = {"there is no other group"};
+    if (replica.is_damaged()) causes = {"it is damaged; repair or delete it"};
+    if (!groups_[source].is_readable) causes = {"two slots of its group are faulty"};
+    plan_.drain_obstacles[source] = fmt::format("\"{}\" cannot move: {}", title.name(), fmt::join(causes, ", "));
   }
 
   [[nodiscard]] bool IsSaturated(GroupIndex target) const {

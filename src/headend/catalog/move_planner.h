@@ -11,12 +11,16 @@ struct ReplicaMove {
   ReplicaId replica{};
   // Absent if another group already has the rendition.
   std::optional<GroupIndex> target;
+  // Of the copy. A drain omits the layers for which no group has space.
+  uint32_t mirror_level = 0;
 };
 
 struct MovePlan {
   std::vector<ReplicaMove> moves;
   // No move is planned or in progress, and none would be if every group were healthy.
   bool is_complete = false;
+  // For each draining group with a replica that cannot move until an operator acts, why one of them cannot.
+  std::map<GroupIndex, std::string> drain_obstacles;
 };
 
 bool IsRebalancing(const proto::CatalogState& state);

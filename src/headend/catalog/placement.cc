@@ -11,7 +11,6 @@ namespace {
 // Each node keeps this share of its disk, up to kMaxDiskReserve, for manifests, markers and positions.
 constexpr uint64_t kDiskReserveDivisor = 100;
 constexpr uint64_t kMaxDiskReserve = 256 << 20;
-constexpr size_t kMaxListedCauseCount = 8;
 
 std::string GetRefusalCause(const GroupView& group) {
   if (group.config.is_draining()) return "is draining";
@@ -58,7 +57,9 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
                            .total_bytes = total_bytes * group_size,
                            .used_bytes = contents.stored_bytes - contents.reclaiming_bytes,
                            .free_bytes = free_bytes * group_size,
-                           .is_readable = is_readable};
+                           .is_readable = is_readable,
+                           .is_rebuilding = !group.config.is_draining() && group.unrebuilt_slots != 0 &&
+                                            (group.suspected_slots | group.unreachable_slots) == 0};
   }
   return spaces;
 }

@@ -8,6 +8,9 @@
 
 namespace stripecast {
 
+// Bounds the length of a message that names a cause for each group.
+constexpr size_t kMaxListedCauseCount = 8;
+
 // The storage of one group, over all slots.
 struct GroupSpace {
   void AddBytes(uint64_t byte_count);
@@ -25,6 +28,8 @@ struct GroupSpace {
   uint64_t free_bytes = 0;
   // At most one slot is faulty.
   bool is_readable = true;
+  // The refusal_cause is a rebuild on a running node.
+  bool is_rebuilding = false;
 };
 
 using GroupSpaces = std::map<GroupIndex, GroupSpace>;

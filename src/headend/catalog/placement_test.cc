@@ -87,6 +87,26 @@ TEST_F(PlacementTest, RebalanceMovesTheFewestReplicas) {
   EXPECT_THAT(CountReplicas(), testing::ElementsAre(20, 20, 20));
 }
 
+TEST_F(PlacementTest, ABlockedDrainNamesItsObstacle) {
+  AddGroup();
+  AddTitles(1);
+  groups[0].config.set_is_draining(true);
+  const auto get_obstacle = [this] {
+    return PlanMoves(GetGroupSpaces(groups, index), index, false).drain_obstacles[0];
+  };
+  EXPECT_THAT(get_obstacle(), HasSubstr("no other group"));
+  AddGroup(4);
+  AddGroup();
+  EXPECT_EQ(get_obstacle(), "");
+  groups[2].unrebuilt_slots = GetSlotBit(5);
+  EXPECT_EQ(get_obstacle(), "");
+  groups[2].unreachable_slots = GetSlotBit(5);
+  EXPECT_THAT(get_obstacle(), HasSubstr("group 1 has another size, group 2 slot 5 is down"));
+  groups[2].unrebuilt_slots = groups[2].unreachable_slots = 0;
+  groups[2].slots[0].status.mutable_storage()->clear_free_bytes();
+  EXPECT_THAT(get_obstacle(), HasSubstr("group 2 lacks the space"));
+}
+
 TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {
   for (int i = 0; i < 3; ++i) AddGroup();
   AddTitles(60);

@@ -187,7 +187,7 @@ void ReplicaPlanner::RecordMove(const ReplicaMove& move, Completion<> done) {
   const proto::ReplicaRecord& replica = *FindReplica(title, move.replica);
   if (move.target && !context_.IsIntact(replica)) return done({});
   RecordAction({move.target ? Kind::kCopy : Kind::kRetire, TitleId{title.title_id()}, replica.info().rendition(),
-                move.target.value_or(replica.info().group()), GetPlannedMirrorLevel(replica)},
+                move.target.value_or(replica.info().group()), move.mirror_level},
                move.replica, std::move(done));
 }
 

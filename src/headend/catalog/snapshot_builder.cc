@@ -18,6 +18,8 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     group.group_size = space.group_size;
     group.is_healthy = space.refusal_cause.empty();
     group.writable_bytes = space.accepts_copies ? space.free_bytes : 0;
+    group.total_bytes = space.is_readable ? space.total_bytes : 0;
+    group.unused_bytes = space.free_bytes + index.GetGroupContents(group_index).reclaiming_bytes;
     group.level_costs.resize(cost_model.has_mirrors ? GetMaxMirrorLevel(space.group_size) + 1 : 1);
     for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
       group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.viewer_xor).transfer_count;

@@ -110,6 +110,21 @@ TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) 
   EXPECT_EQ(run.IngestFilm(run.second_content, 0).value().title.version(), 2);
 }
 
+TEST(StoredRecordTest, APreparationOfVersion020SurvivesALossOfEtcd) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  run.world.RunFor(3min);
+  proto::TitleRecord record = run.ReadFirstRecord();
+  record.set_prepared_viewer_count(1);
+  ASSERT_TRUE(run.cluster.database().Commit({.mutations = {{run.ReadFirstEntry().key, record.SerializeAsString()}}}));
+  // The nodes have the record's revision, in markers without the count.
+  run.RestartHeadends();
+  run.world.RunFor(10s);
+  run.cluster.EraseMetadata();
+  run.world.RunFor(15s);
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles/film/preparation").value().at("viewers"), 1);
+}
+
 // The parameter is the number of nodes that the head-end cannot reach.
 using AbandonmentGuardTest = testing::TestWithParam<SlotIndex>;
 INSTANTIATE_TEST_SUITE_P(CutOffCounts, AbandonmentGuardTest, testing::Values(2, 4, 7));

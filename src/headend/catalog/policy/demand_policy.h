@@ -30,7 +30,8 @@ struct PreparationStatus {
 //    utilized group to the least utilized. A copy that prevents refusals may exceed the budget.
 // 2. It adds the mirror layers that save the most degraded traffic per byte. The budget for them is released in
 //    proportion to the load, because early demand figures are noisy and reservations pin what has been built.
-// 3. If the budget is exceeded or blocks an addition, it reclaims what is worth much less than that addition.
+// 3. It reclaims from the groups whose disks are short of space for titles.
+// 4. If the budget is exceeded or blocks an addition, it reclaims what is worth much less than that addition.
 std::vector<PolicyAction> PlanForDemand(const PolicySettings& settings, DemandSnapshot snapshot);
 
 // Returns what PlanForDemand does for the preparation of `title_id`; all zeros if the snapshot has none.

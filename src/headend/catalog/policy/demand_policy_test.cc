@@ -71,6 +71,33 @@ TEST(DemandPolicyTest, AddsOneLayerBeyondTheBudgetOnlyIfAGroupWithHeadroomRefuse
   EXPECT_TRUE(plan_actions(700, 900).empty());
 }
 
+TEST(DemandPolicyTest, AdditionsWithinTheBudgetYieldDiskSpaceToTitles) {
+  // Returns the mirror level that a replica with one layer gets, in a group with disks of 10,000 bytes.
+  const auto plan_level = [](uint64_t unused_bytes, double demand) {
+    const GroupSnapshot group{.capacity = 1000,
+                              .level_costs = {1.4, 1.2, 1},
+                              .is_healthy = true,
+                              .writable_bytes = unused_bytes,
+                              .total_bytes = 10'000,
+                              .unused_bytes = unused_bytes};
+    const RenditionSnapshot rendition{.data_bytes = 70,
+                                      .parity_bytes = 10,
+                                      .replicas = {{.mirror_level = 1, .admitted_bitrate = demand}},
+                                      .demand = demand,
+                                      .recent_peak_demand = demand,
+                                      .is_reclaimable = true};
+    const auto actions = PlanForDemand(
+        {kModelStorageBudget},
+        {.groups = {group}, .renditions = {rendition}, .title_bytes = 7000, .base_bytes = 8000, .stored_bytes = 8010});
+    return actions.empty() ? 1 : actions.front().mirror_level;
+  };
+  EXPECT_EQ(plan_level(3000, 0), 1);
+  EXPECT_EQ(plan_level(2000, 0), 0);
+  EXPECT_EQ(plan_level(2000, 800), 2);
+  EXPECT_EQ(plan_level(250, 800), 1);
+  EXPECT_EQ(plan_level(100, 800), 0);
+}
+
 TEST(DemandPolicyTest, CopiesFromAGroupThatTheForecastLimitsBelowItsCapacity) {
   const auto plan_actions = [](bool is_limited_by_backlog) {
     const GroupSnapshot idle_group{.capacity = 1000, .is_healthy = true, .writable_bytes = 1000};

@@ -14,6 +14,11 @@ namespace stripecast {
 // Below this forecast utilization, a group gets no help.
 constexpr double kBusyUtilization = 0.6;
 
+// Titles come before additions. These are shares of a group's disks that are unused.
+constexpr double kIdleReclamationShare = 0.25;  // Below it, the additions without demand are withdrawn.
+constexpr double kMinAdditionShare = 0.03;      // Only a preparation adds anything below it.
+constexpr double kMinUnusedShare = 0.02;        // Below it, those with demand are withdrawn too.
+
 // An addition that did not fit in the budget. Values are in saved bits per second for each byte.
 struct BlockedAddition {
   double value = 0;
@@ -84,6 +89,7 @@ inline bool HasRefusedCrowd(const DemandSnapshot& snapshot, const RenditionSnaps
 PreparationStatus PlanPreparation(Plan& plan, const Preparation& preparation);
 void PlanCopies(Plan& plan);
 void PlanMirrors(Plan& plan);
+void PlanSpaceReclamation(Plan& plan);
 void PlanReclamation(Plan& plan);
 
 }  // namespace stripecast

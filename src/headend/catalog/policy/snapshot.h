@@ -23,6 +23,10 @@ struct GroupSnapshot {
   uint32_t active_mirror_count = 0;
   // Admission's forecast refuses viewers, so the group is full at its present load, whatever its `capacity`.
   bool is_limited_by_backlog = false;
+  // Of the disks; 0 if unknown.
+  uint64_t total_bytes = 0;
+  // What is free once the pending writes and reclamations are complete.
+  uint64_t unused_bytes = 0;
 };
 
 struct ReplicaSnapshot {
