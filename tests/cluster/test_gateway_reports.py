@@ -33,6 +33,20 @@ def get_position_s(cluster: LocalCluster, stream_id: str) -> int:
     return round(look_up_stream(cluster, stream_id)["position_s"])
 
 
+def restart_gateway_with_clock_offset(
+    cluster: LocalCluster, offset_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The gateway's monotonic clock then leads by one second for each byte of the new file `offset_path`."""
+    offset_path.touch()
+    cluster.kill_all("gateways")
+    with monkeypatch.context() as patch:
+        library = compile_preload_library(
+            "monotonic_clock_offset.cc", offset_path.parent, f'-DOFFSET_PATH="{offset_path}"'
+        )
+        patch.setenv("LD_PRELOAD", library)
+        cluster.up()
+
+
 def get_gateway_status(cluster: LocalCluster) -> Any:
     return cluster.request("GET", "/v1/status").json["gateways"][0]
 
@@ -81,6 +95,33 @@ def test_gateway_drops_a_report_whose_connection_has_ended(start_cluster: StartC
     assert get_position_s(cluster, stream_id) == 4
 
 
+def test_full_gateway_stores_a_stopped_report(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.max_playbacks_per_url": 1}, group_size=3, spares=0)
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    stream_id = send_report(client, 2.5, "stopped", 1).json["stream_id"]
+    wait_until(lambda: client.send_request(url).status == 200, "another playback fills the gateway")
+    assert send_report(client, 6.5, "paused", 2).status == 503
+    assert send_report(client, 8.5, "stopped", 3).status == 200
+    assert get_position_s(cluster, stream_id) == 8
+
+
+def test_player_without_reports_is_paused_between_its_segments(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    url, offset_path = ingest_film(cluster, make_film()), tmp_path / "offset"
+    restart_gateway_with_clock_offset(cluster, offset_path, monkeypatch)
+    stream_id = send_report(HlsClient(cluster, url), 4.5, "stopped", 1).json["stream_id"]
+    client, _ = resume_playback(cluster, url, stream_id)
+    client.fetch_body("0/0/2.m4s")
+    os.truncate(offset_path, 20)
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "paused", "the pause is stored")
+    client.fetch_body("0/0/3.m4s")
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "playing", "the end of the pause is stored")
+    assert get_position_s(cluster, stream_id) == 4
+
+
 def test_invalid_sequence_is_refused(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     client = HlsClient(cluster, ingest_film(cluster, make_film()))
@@ -112,12 +153,7 @@ def test_player_without_reports_keeps_its_reservation_for_a_pause_of_30_minutes(
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0)
     url, offset_path = ingest_film(cluster, make_film()), tmp_path / "offset"
-    offset_path.touch()
-    cluster.kill_all("gateways")
-    with monkeypatch.context() as patch:
-        library = compile_preload_library("monotonic_clock_offset.cc", tmp_path, f'-DOFFSET_PATH="{offset_path}"')
-        patch.setenv("LD_PRELOAD", library)
-        cluster.up()
+    restart_gateway_with_clock_offset(cluster, offset_path, monkeypatch)
     HlsClient(cluster, url).fetch_body("0/0/0.m4s")
     os.truncate(offset_path, 29 * 60)
     time.sleep(2.5)  # Two of the gateway's checks.

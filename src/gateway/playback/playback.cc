@@ -16,6 +16,8 @@ constexpr Duration kPositionTimeout = 2s;
 constexpr Duration kFenceCheckInterval = 3s;
 // A load balancer takes a much longer wait for a failure of the gateway.
 constexpr Duration kWaiterTimeout = 25s;
+// Longer than the longest segment.
+constexpr Duration kMinInferredPause = 15s;
 constexpr size_t kMaxWaiterCount = 64;
 
 template <typename T>
@@ -78,7 +80,8 @@ void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<Presenta
 }
 
 void Playback::TakeOverStream(TakeoverOptions options) {
-  auto reservation = reserve_gateway_(claims_);
+  // A `stopped` report transfers no media.
+  auto reservation = options.is_stopping ? GatewayReservation() : reserve_gateway_(claims_);
   if (!reservation) return Disconnect(reservation.error());
   reservation_ = std::move(*reservation);
   is_stopping_ = options.is_stopping;
@@ -127,10 +130,10 @@ void Playback::OnSessionOpened() {
 }
 
 void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done) {
-  has_requested_segment_ = true;
-  use_time_ = loop_.Now();
+  segment_time_ = use_time_ = loop_.Now();
   OpenFiles([this, request, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
+    InferPause();
     const bool is_video = request.location.track == kVideoTrack;
     const Timeline& timeline = (*files)->presentation().renditions[request.location.rendition]->timeline;
     const Duration end_time = timeline.GetStartTime(request.segment.last_unit + 1);
@@ -266,7 +269,7 @@ Duration Playback::GetIdleTimeout() const {
   if (HasState(PlayerState::kPaused)) return kPausedPlayerTimeout;
   if (latest_report_) return kReportingPlayerTimeout;
   // A player without reports looks the same whether it has paused, is playing from a long buffer, or has left.
-  return has_requested_segment_ ? kPausedPlayerTimeout : kUnusedTimeout;
+  return segment_time_ ? kPausedPlayerTimeout : kUnusedTimeout;
 }
 
 std::optional<TimePoint> Playback::GetAbandonmentTime() const {
@@ -281,12 +284,19 @@ void Playback::CheckTimeouts(TimePoint now) {
     connection_->pool.CloseIdleSessions(now);
     if (!connection_->position_waiters.empty() && now >= connection_->position_deadline) OnRenewalNeeded();
     DisconnectIfFenced();
+    InferPause();
   }
   FailOverdueWaiters(now);
   if (!experience_) return;
   if (reservation_) return experience_->ExportMetrics();
   experience_->LogRecord(/*is_closed=*/HasState(PlayerState::kStopped));
   experience_.reset();
+}
+
+void Playback::InferPause() {
+  if (latest_report_ || !segment_time_ || !connection_->fetcher) return;
+  if (connection_->fetcher->HasRequests()) segment_time_ = loop_.Now();
+  connection_->pool.StorePause(loop_.Now() - *segment_time_ >= kMinInferredPause);
 }
 
 void Playback::FailOverdueWaiters(TimePoint now) {

@@ -65,6 +65,8 @@ class Playback final : private SessionPool::Observer {
   // While a renewal is needed and the player is idle: disconnects if the stream has a later ticket or no reservation.
   // Unlike a renewal, this reserves nothing.
   void DisconnectIfFenced();
+  // A player without reports counts as paused from some time after a segment until its next.
+  void InferPause();
   void FailOverdueWaiters(TimePoint now);
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
@@ -107,7 +109,7 @@ class Playback final : private SessionPool::Observer {
   std::optional<PlayerReport> latest_report_;
   // The latest report's sequence, if `open_waiters_` has only numbered reports.
   std::optional<uint64_t> waiting_report_sequence_;
-  bool has_requested_segment_ = false;
+  std::optional<TimePoint> segment_time_;  // When a request for a segment last waited.
   bool was_paused_at_takeover_ = false;
   bool is_unused_ = false;
   // The ticket does not count toward max_streams, so other requests wait in `waiters_after_stop_` for the next one.

@@ -107,10 +107,8 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
                                .grant_age = context_.runtime.loop.Now() - admission_time_};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
   if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
-  // The session's first report must not end a pause from before the takeover.
-  if (is_player_paused_ && position_writer_ == nullptr && session.group == admission_.group.group()) {
-    session.stream->SetPlayerPaused(true);
-  }
+  // The schedule of one download says nothing about the player. Only the group with the position stores a pause.
+  session.stream->SetPlayerPaused(is_player_paused_ && session.group == admission_.group.group());
   return &session;
 }
 
@@ -139,6 +137,10 @@ void SessionPool::StorePosition(Duration presentation_time, std::optional<Positi
   is_player_paused_ = is_paused;
   is_position_durable_ = is_durable;
   WritePosition();
+}
+
+void SessionPool::StorePause(bool is_paused) {
+  if (is_paused != is_player_paused_) StorePosition({}, PositionVersion{}, is_paused, /*is_durable=*/true);
 }
 
 // The latest session writes, so that older ones can be closed.

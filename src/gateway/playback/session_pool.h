@@ -67,6 +67,8 @@ class SessionPool {
   // calls must set it too. Requires a presentation.
   void StorePosition(Duration presentation_time, std::optional<PositionVersion> version, bool is_paused,
                      bool is_durable);
+  // Stores the state of a player without reports, and keeps the stored position. Requires a presentation.
+  void StorePause(bool is_paused);
   // `admission` has the same resume epoch and renditions as the present one.
   void CompleteRenewal(const Result<Admission>& admission);
   // Ends the reservations.
