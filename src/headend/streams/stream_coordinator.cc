@@ -309,10 +309,13 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   const bool needs_capacity = ticket.is_stopping() && !request.is_stopping();
   const bool needs_higher_rate =
       is_new_resume && request.needs_any_two_renditions() && !ticket.needs_any_two_renditions();
+  // A RESERVE has followed the read, whose archived record has no replica.
+  if (const Reservation* later = admission_.FindReservation(id); later != nullptr && ticket.replica_id() == 0)
+    record.set_released_epoch(std::max(record.released_epoch(), later->resume_epoch));
   // The polls may not have reported a close yet.
   if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_higher_rate || needs_other_rendition ||
       needs_capacity) {
-    admission_.ReleaseStream(id, ticket.resume_epoch());
+    admission_.ReleaseStream(id, std::max(ticket.resume_epoch(), record.released_epoch()));
   }
   const Reservation* reservation = admission_.FindReservation(id);
   const bool is_current = reservation != nullptr && reservation->resume_epoch == ticket.resume_epoch();
@@ -335,7 +338,10 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   if (is_new_resume) *ticket.mutable_resume_request() = request.resume_request();
   if (is_other_admission) ticket.set_admission_id(request.admission_id());
   if (is_new_admission && reservation == nullptr) ticket.set_rendition(request.rendition());
+  // A reservation that continues keeps its rate, whatever the new viewer needs.
+  const bool has_higher_rate = reservation != nullptr && ticket.needs_any_two_renditions();
   if (is_new_resume || is_new_admission) AdoptViewer(request, is_new_admission || operation.has_max_streams(), ticket);
+  if (has_higher_rate) ticket.set_needs_any_two_renditions(true);
   ticket.set_is_stopping(request.is_stopping());
   // A pause outlasts a takeover, which any request for a playlist can cause.
   if (is_new_resume || is_new_admission || reservation == nullptr || !PausesWithoutConnection(ticket))

@@ -54,11 +54,9 @@ Result<StreamRecordMap> DecodeRecords(const std::vector<EncodedRecord>& records,
   StreamRecordMap decoded;
   for (const EncodedRecord& encoded : records) {
     if (encoded.update_time < oldest_time || !filter(encoded)) continue;
-    proto::StreamRecord record;
-    if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
-      return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
-    }
-    decoded[encoded.id].Swap(&record);
+    auto record = DecodeRecord(encoded);
+    if (!record) return ForwardError(record);
+    decoded[encoded.id].Swap(&*record);
   }
   return decoded;
 }
@@ -185,9 +183,7 @@ void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_reco
   has_changed |= std::erase_if(records, should_remove) > 0;
   if (!has_changed && !has_expired_records) return FinishOperation(std::move(records));
 
-  std::vector<const proto::StreamRecord*> frame_records;
-  for (const auto& [id, record] : records) frame_records.push_back(&record);
-  const Buffer file = Buffer::CopyFrom(AsBytes(EncodePositionFrame({}, frame_records)));
+  const Buffer file = Buffer::CopyFrom(AsBytes(EncodeArchiveFrame(records)));
   ReplaceFile(disk_, GetFilePath(operation.file_index), file,
               lifetime_.Bind([this, file, has_changed, records = std::move(records)](const Result<>& replaced) mutable {
                 if (!replaced && has_changed) return FinishOperation(ForwardError(replaced));

@@ -13,7 +13,8 @@ namespace stripecast {
 namespace {
 
 constexpr uint32_t kMinFormatVersion = 1;
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kLogFormatVersion = 3;
+constexpr uint32_t kArchiveFormatVersion = 4;
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kHeaderLength = kChecksumLength + 4;
 
@@ -66,11 +67,11 @@ Result<std::string_view> VerifyFrame(ByteSpan bytes) {
   return std::string_view(reinterpret_cast<const char*>(bytes.data()) + kHeaderLength, length - kHeaderLength);
 }
 
-Result<> CheckFormatVersion(uint64_t version) {
-  if (version >= kMinFormatVersion && version <= kFormatVersion) return {};
+Result<> CheckFormatVersion(uint64_t version, uint32_t max_version) {
+  if (version >= kMinFormatVersion && version <= max_version) return {};
   return MakeError(ErrorCode::kFailedPrecondition,
                    "position files have format version {}, but this build reads {} to {}", version, kMinFormatVersion,
-                   kFormatVersion);
+                   max_version);
 }
 
 // Calls `visit(field_number, integer, bytes)` for each field of `message`. Returns false if it is malformed.
@@ -113,11 +114,39 @@ bool DecodeSearchFields(EncodedRecord& record) {
   return VisitFields(record.bytes, copy_record_field) && VisitFields(ticket, copy_ticket_field);
 }
 
-}  // namespace
+// An involution that shortens the varint of a `time` near `base`, and keeps 0, which stands for an absent field.
+template <typename Time>
+Time ToggleRelativeTime(Time time, uint64_t base) {
+  const uint64_t mask = base ^ 1;
+  const auto value = static_cast<uint64_t>(time);
+  return value == 0 || value == mask ? time : static_cast<Time>(value ^ mask);
+}
 
-std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records,
-                                const std::vector<const proto::StreamRecord*>& updated_records) {
-  frame.set_format_version(kFormatVersion);
+// Converts between absolute and relative times, in either direction.
+void ToggleRelativeTimes(proto::StreamRecord& record) {
+  const uint64_t epoch = record.ticket().resume_epoch();
+  if (epoch == 0) return;
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_admission_unix_us(ToggleRelativeTime(ticket.admission_unix_us(), epoch));
+  ticket.set_start_epoch(ToggleRelativeTime(ticket.start_epoch(), epoch));
+  ticket.set_issue_unix_ms(ToggleRelativeTime(ticket.issue_unix_ms(), epoch / 1000));
+  record.set_released_epoch(ToggleRelativeTime(record.released_epoch(), epoch));
+  record.set_forwarded_epoch(ToggleRelativeTime(record.forwarded_epoch(), epoch));
+  if (!record.has_position_version()) return;
+  record.mutable_position_version()->set_epoch(ToggleRelativeTime(record.position_version().epoch(), epoch));
+}
+
+// No ticket is issued from the replica of a pointer or of an ended reservation. With several renditions, another group
+// may still have a reservation. A copy that has the replica wins every merge with this one.
+void ClearUnusedReplica(proto::StreamRecord& record) {
+  const bool is_unused = record.is_pointer() || record.released_epoch() >= record.ticket().resume_epoch();
+  if (!is_unused || !record.ticket().lower_renditions().empty()) return;
+  record.mutable_ticket()->clear_replica_id();
+  record.mutable_ticket()->clear_seed();
+}
+
+std::string EncodeFrame(const proto::PositionFrame& frame, const std::vector<const proto::StreamRecord*>& records,
+                        const std::vector<const proto::StreamRecord*>& updated_records) {
   std::string bytes(kHeaderLength, '\0');
   frame.AppendToString(&bytes);
   AppendRecords(records, updated_records, bytes);
@@ -125,6 +154,34 @@ std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<co
   boost::endian::store_little_u32(header + kChecksumLength, bytes.size() - kHeaderLength);
   boost::endian::store_little_u64(header, ComputeChecksum(AsBytes(bytes).subspan(kChecksumLength)));
   return bytes;
+}
+
+}  // namespace
+
+std::string EncodePositionFrame(proto::PositionFrame frame, const std::vector<const proto::StreamRecord*>& records,
+                                const std::vector<const proto::StreamRecord*>& updated_records) {
+  frame.set_format_version(kLogFormatVersion);
+  return EncodeFrame(frame, records, updated_records);
+}
+
+std::string EncodeArchiveFrame(const StreamRecordMap& records) {
+  proto::PositionFrame frame;
+  frame.set_format_version(kArchiveFormatVersion);
+  for (const auto& [id, record] : records) {
+    proto::StreamRecord& archived = *frame.add_records() = record;
+    ClearUnusedReplica(archived);
+    ToggleRelativeTimes(archived);
+  }
+  return EncodeFrame(frame, {}, {});
+}
+
+Result<proto::StreamRecord> DecodeRecord(const EncodedRecord& encoded) {
+  proto::StreamRecord record;
+  if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
+    return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
+  }
+  if (encoded.has_relative_times) ToggleRelativeTimes(record);
+  return record;
 }
 
 void ApplyPositionUpdate(const proto::PositionUpdate& update, proto::StreamRecord& record) {
@@ -140,7 +197,8 @@ Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
   proto::PositionFrame frame;
   if (!message || !frame.ParseFromArray(message->data(), static_cast<int>(message->size())))
     return MakeCorruptionError();
-  if (const auto checked = CheckFormatVersion(frame.format_version()); !checked) return ForwardError(checked);
+  if (const auto checked = CheckFormatVersion(frame.format_version(), kLogFormatVersion); !checked)
+    return ForwardError(checked);
   bytes = bytes.subspan(kHeaderLength + message->size());
   return frame;
 }
@@ -154,7 +212,8 @@ Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes) {
   };
   const auto message = VerifyFrame(bytes);
   if (!message || !VisitFields(*message, add_field)) return MakeCorruptionError();
-  if (const auto checked = CheckFormatVersion(version); !checked) return ForwardError(checked);
+  if (const auto checked = CheckFormatVersion(version, kArchiveFormatVersion); !checked) return ForwardError(checked);
+  for (EncodedRecord& record : records) record.has_relative_times = version == kArchiveFormatVersion;
   if (!std::ranges::all_of(records, DecodeSearchFields)) return MakeCorruptionError();
   return records;
 }
