@@ -18,7 +18,7 @@ its holder. The three problems of the earlier design:
 
 **Regressions**, found by an independent model-run test of this fix and repaired:
 
-- A claim of a draining group made its paused owner start over, frozen, until etcd returned. Such groups are not claimed.
+- A claim of a draining group made its paused owner start over, frozen, until etcd returned. See below.
 - After a claim, other head-ends relayed through a random node for the rest of the term, so one cut-off node failed some
   operations. They now call the holder directly.
 - An owner that reached a few nodes took those back each second. It now asks first whether a read quorum answers.
@@ -27,9 +27,14 @@ its holder. The three problems of the earlier design:
 
 `group_claims_test.cc` shows the first three, and `takeover/claimant_without_reports_ignores_dead_node.py` the last.
 
+**Draining groups** were not claimed at first, since only etcd knew whether the owner had removed one. The owner now stores a mark on a write quorum
+before it lets a removal go to etcd. A holder that reads no mark under its own fence serves the group.
+`known/owner_failure_without_etcd_blocks_draining_group.py` failed before and passes, and `group_claims_test.cc` has both outcomes. It costs one write for each removal.
+
 **Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
-the last change before it. A draining group stays frozen, since only etcd knows whether it was removed.
-The README's known issues name a script for each.
+the last change before it (`known/headend_restart_without_etcd_blocks_group.py`). It would have to restore the groups and the catalog from the nodes' markers
+into memory, and keep that copy from ever being written over etcd's. That was not attempted: it is a second source for the catalog, whose mistakes give wrong answers, while
+the present answer is `unavailable`.
 
 **Cost.** One more call a second for each owned group, and for each group during an outage of etcd. Replicas of a group
 whose nodes do not answer polls are not reclaimed until they do. A field in the position log.

@@ -11,8 +11,10 @@ that names it is a pointer, and the stream gets 404 like the group's others.
 
 The removed groups whose positions it had taken are marked too.
 
-**Left.** Nothing stored tells which groups 0.2.0 itself abandoned. A pointer to one of those is byte for byte a record
-that a removed group has handed over, which must resume, so no test can require an error for it.
+**Abandonments by 0.2.0.** Nothing stored tells which groups those were, and their pointers were at first thought to equal the records that a removed group hands over.
+They differ: 0.2.0 removed a group only after every reservation had ended, so a handed-over record is released, and a pointer is not. An unreleased record of 0.2.0 whose
+group left without a command number now gets 404. A handed-over record whose release reached no node that was copied would get it too.
+`StreamServiceTest.OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAPosition` shows both kinds.
 
 **Cost.** A field in the catalog stamp.
 

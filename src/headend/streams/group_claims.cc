@@ -49,9 +49,7 @@ void GroupClaims::StartUpdates() {
   // Jitter separates head-ends whose claims have split the nodes.
   timer_->StartAfter(kUpdateInterval - Duration(context_.loop.GenerateRandom() % (kUpdateInterval / 5).count()));
   for (const auto& [group, view] : context_.cluster.GetGroups()) {
-    // Each new holder of a draining group needs etcd to learn that it was not removed, its owner included.
-    const bool may_claim = !context_.cluster.IsMetadataAvailable() && !view.config.is_draining();
-    if (!view.is_owned && !IsHeld(group) && !may_claim) continue;
+    if (!view.is_owned && !IsHeld(group) && context_.cluster.IsMetadataAvailable()) continue;
     std::optional<Task<>>& update = states_[group].update;
     if (!update || update->IsDone()) update = UpdateClaim(group);
   }

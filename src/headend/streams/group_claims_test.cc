@@ -93,6 +93,29 @@ TEST_F(GroupClaimsTest, APauseOfTheOwnerDoesNotFreezeADrainingGroup) {
   EXPECT_TRUE(ResumeStream(admission));
 }
 
+TEST_F(GroupClaimsTest, AClaimantServesADrainingGroup) {
+  configs[0].set_is_draining(true);
+  SetOwner(0, 0);
+  const Admission admission = AdmitStream().value();
+  catalog.is_etcd_reachable = false;
+  PauseOwner();
+  EXPECT_EQ(ResumeStream(admission).value().start_time, admission.start_time);
+}
+
+TEST_F(GroupClaimsTest, AClaimantDoesNotServeAGroupThatItsOwnerMayHaveRemoved) {
+  configs[0].set_is_draining(true);
+  SetOwner(0, 0);
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  ASSERT_TRUE(PrepareRemoval());
+  catalog.is_etcd_reachable = false;
+  PauseOwner();
+  const Result<Admission> early_resume = ResumeStream(admission);
+  EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+  catalog.is_etcd_reachable = true;
+  EXPECT_TRUE(ResumeStream(admission));
+}
+
 TEST_F(GroupClaimsTest, OperationsGoToTheHolderDirectly) {
   PauseOwner();
   const Admission admission = AdmitStream().value();

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_id.h"
 
 namespace stripecast {
@@ -16,15 +15,18 @@ constexpr Duration kConfirmationRetryDelay = 500ms;
 
 }  // namespace
 
-PositionExporter::PositionExporter(StreamContext context, GroupIndex group, std::function<bool()> is_idle)
+PositionExporter::PositionExporter(StreamContext context, PositionQuorum& quorum, std::function<bool()> is_idle)
     : context_(context),
-      group_(group),
+      quorum_(quorum),
+      group_(quorum.fence().group()),
       is_idle_(std::move(is_idle)),
-      freeze_timer_(context.loop.CreateTimer([this] { ConfirmGroupRemains(); })) {
+      freeze_timer_(context.loop.CreateTimer([this] { ConfirmGroupRemains(); })),
+      mark_timer_(context.loop.CreateTimer([this] { CheckRemovalMark(); })) {
   // The previous owner may have removed the group, and the catalog may lag behind the change of owner.
-  if (!context.cluster.FindGroup(group)->config.is_draining()) return;
+  if (!context.cluster.FindGroup(group_)->config.is_draining()) return;
   is_frozen_ = may_be_removed_ = true;
   freeze_timer_->StartAfter({});
+  mark_timer_->StartAfter({});
 }
 
 Result<> PositionExporter::PrepareRemoval() {
@@ -53,10 +55,12 @@ Result<> PositionExporter::PrepareRemoval() {
   } else {
     is_frozen_ = true;
     confirmation_lifetime_.Reset();
+    mark_lifetime_.Reset();
+    mark_timer_->Cancel();
     freeze_timer_->StartAfter(kFreezeTimeout);
     may_be_removed_ |= has_final_copy_;
     if (has_final_copy_) return {};
-    StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { has_final_copy_ = true; });
+    StartPass(successor->config, now - *full_pass_start_time_ + kClockSkewMargin, [this] { StoreRemovalMark(); });
   }
   // A pass retries its sources until kPassTimeout, so it would hide their outage.
   for (const GroupView* view : {context_.cluster.FindGroup(group_), successor}) {
@@ -85,6 +89,37 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
                     if (!copied) last_failure_.emplace(context_.loop.Now(), copied.error());
                     if (copied) on_copied();
                   }));
+}
+
+// It has the form of a revocation, which stays in the nodes' memory and which no list shows.
+proto::StreamRecord PositionExporter::MakeRemovalMark() const {
+  const uint64_t group_id = context_.cluster.FindGroup(group_)->config.group_id();
+  proto::StreamRecord mark;
+  mark.mutable_ticket()->set_stream_id(
+      std::to_underlying(DeriveStreamId(/*home_group=*/0, fmt::format("removal {}", group_id))));
+  mark.set_link_revocation_unix_ms(context_.loop.GetWallTime().time_since_epoch() / 1ms);
+  return mark;
+}
+
+void PositionExporter::StoreRemovalMark() {
+  is_copying_ = true;
+  quorum_.WriteRecord(MakeRemovalMark(), pass_lifetime_.Bind([this](const Result<proto::StreamRecord>& written) {
+    is_copying_ = false;
+    has_final_copy_ = written.has_value();
+    if (!written) last_failure_.emplace(context_.loop.Now(), written.error());
+  }));
+}
+
+// After this read, no earlier holder can complete the write of a mark.
+void PositionExporter::CheckRemovalMark() {
+  quorum_.ReadRecord(GetStreamId(MakeRemovalMark()),
+                     mark_lifetime_.Bind([this](const Result<proto::StreamRecord>& mark) {
+                       if (!mark || mark->may_be_stale()) return mark_timer_->StartAfter(kConfirmationRetryDelay);
+                       if (IsLinkRevocation(*mark)) return;
+                       confirmation_lifetime_.Reset();
+                       freeze_timer_->Cancel();
+                       is_frozen_ = may_be_removed_ = false;
+                     }));
 }
 
 void PositionExporter::AbandonPass() {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "headend/streams/stream_context.h"
+#include "headend/streams/position_quorum.h"
 
 namespace stripecast {
 
@@ -13,11 +13,13 @@ constexpr const char* kPositionCopyPhrase = "are being copied to group";
 // Copies the stream records of an owned, draining group to its successor before the group is removed.
 //
 // A first pass copies everything while the group still serves. The records are then frozen, and a second pass copies
-// what has changed. They are unfrozen only when etcd has confirmed that the group was not removed. Not thread-safe.
+// what has changed. A mark on the group's nodes then precedes the removal. A later holder starts frozen, until it finds
+// no mark or etcd confirms that the group was not removed. Not thread-safe.
 class PositionExporter {
  public:
-  // `is_idle` returns true if the group has no reservation and no operation in progress.
-  PositionExporter(StreamContext context, GroupIndex group, std::function<bool()> is_idle);
+  // `is_idle` returns true if the group has no reservation and no operation in progress. `quorum` must outlive the
+  // exporter.
+  PositionExporter(StreamContext context, PositionQuorum& quorum, std::function<bool()> is_idle);
 
   // While true, no operation on the group's records may start.
   [[nodiscard]] bool IsFrozen() const { return is_frozen_; }
@@ -27,10 +29,15 @@ class PositionExporter {
 
  private:
   void StartPass(const proto::GroupConfig& successor, Duration max_age, Callback<> on_copied);
+  [[nodiscard]] proto::StreamRecord MakeRemovalMark() const;
+  void StoreRemovalMark();
+  // Unfreezes the group if no earlier holder has stored the mark.
+  void CheckRemovalMark();
   void AbandonPass();
   void ConfirmGroupRemains();
 
   StreamContext context_;
+  PositionQuorum& quorum_;
   GroupIndex group_;
   std::function<bool()> is_idle_;
 
@@ -42,8 +49,10 @@ class PositionExporter {
   bool is_frozen_ = false;
   bool may_be_removed_ = false;  // A removal that lacks later changes may have been sent to etcd.
   std::unique_ptr<Timer> freeze_timer_;
+  std::unique_ptr<Timer> mark_timer_;
   Lifetime pass_lifetime_;
   Lifetime confirmation_lifetime_;
+  Lifetime mark_lifetime_;  // Of CheckRemovalMark.
 };
 
 }  // namespace stripecast

@@ -2,6 +2,7 @@
 
 #include "base/sha256.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/stream_record.h"
 
 namespace stripecast {
 namespace {
@@ -43,7 +44,10 @@ bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& recor
   if (!cluster.IsGroupRemoved(record.ticket().group())) return false;
   // The pointers of 0.2.0 lack is_pointer.
   const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
-  return record.is_pointer() || (entry != nullptr && entry->is_abandoned());
+  if (record.is_pointer() || (entry != nullptr && entry->is_abandoned())) return true;
+  // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation.
+  return record.ticket().start_epoch() == 0 && (entry == nullptr || entry->removal_command() == 0) &&
+         HasReservation(record, record.ticket().group());
 }
 
 void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record) {

@@ -35,7 +35,7 @@ struct OwnedGroup {
         revocations(context, quorum),
         coordinator(context, router, quorum, admission, revocations),
         experience(context, group),
-        exporter(context, group, [this] { return IsIdle(); }) {
+        exporter(context, quorum, [this] { return IsIdle(); }) {
     if (UsesPositionHints(context.cluster.FindGroup(group)->config.slots_size())) hints.emplace(context, store, group);
   }
 

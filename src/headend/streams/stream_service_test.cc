@@ -2,6 +2,7 @@
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/quorum.h"
 #include "protocol/rpc.pb.h"
+#include "protocol/stream_operation.pb.h"
 
 namespace stripecast {
 namespace {
@@ -731,6 +732,53 @@ TEST_F(StreamServiceTest, AnUnmarkedPointerToAnAbandonedGroupIsNoPosition) {
   const auto resumed = world.Await<Admission>([&](auto done) { api.ResumeStream(GetStreamId(pointer), done); });
   ASSERT_FALSE(resumed);
   EXPECT_EQ(resumed.error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(StreamServiceTest, OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAPosition) {
+  proto::WriteStreams request;  // As 0.2.0 left a pointer to an abandoned group, and a record of a removed one.
+  request.mutable_fence()->set_term(configs[0].owner().term());
+  const proto::Ticket ticket = ReadTicket(AdmitStream().value());
+  for (const bool is_released : {false, true}) {
+    proto::StreamRecord& record = *request.add_records();
+    *record.mutable_ticket() = ticket;
+    record.mutable_ticket()->set_stream_id((is_released ? 2 : 1) << 20);
+    record.mutable_ticket()->set_group(1);
+    record.mutable_ticket()->clear_start_epoch();
+    record.set_viewer_epoch(1);
+    record.set_position_us(10'000'000);
+    if (is_released) record.set_released_epoch(ticket.resume_epoch());
+    SetUpdateTime(client_process.loop().GetWallTime(), record);
+  }
+  ASSERT_TRUE(
+      world.Await<void>([&](auto done) { CallWriteQuorum(*headends[0]->rpc_client, configs[0], request, 1s, done); }));
+  RemoveGroup(1);
+  const auto resume_stream = [&](int index) {
+    return world.Await<Admission>([&](auto done) { api.ResumeStream(GetStreamId(request.records(index)), done); });
+  };
+  const Result<Admission> moved = resume_stream(0);
+  EXPECT_TRUE(!moved && moved.error().code == ErrorCode::kNotFound);
+  EXPECT_EQ(resume_stream(1).value().start_time, 10s);
+}
+
+TEST_F(StreamServiceTest, AResumeOfAnArchivedStreamGetsAReplicaIfAReservationArrivesDuringItsRead) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 10s, .is_closed = true});
+  world.RunFor(3min);
+  proto::StreamOperation operation;
+  operation.set_kind(proto::StreamOperation::RESERVE);
+  proto::Ticket& ticket = *operation.mutable_record()->mutable_ticket() = ReadTicket(admission);
+  ticket.set_resume_epoch(ticket.resume_epoch() + 1);
+  std::optional<AdmissionResult> result;
+  for (const SlotIndex slot : {0, 1, 2}) nodes[0][slot]->process.SetPaused(true);
+  api.ResumeStream(admission.stream_id, [&](AdmissionResult granted) { result = std::move(granted); });
+  world.RunFor(200ms);
+  headends[1]->rpc_client->Call<proto::StreamRecord>("headend-0:1", operation, 5s, [](const auto&) {});
+  ASSERT_TRUE(world.RunUntil([&] { return CountReservations() == 1; }));
+  for (const SlotIndex slot : {0, 1, 2}) nodes[0][slot]->process.SetPaused(false);
+  ASSERT_TRUE(world.RunUntil([&] { return result.has_value(); }));
+  const Admission resumed = result->value();
+  EXPECT_EQ(ReadTicket(resumed).replica_id(), ticket.replica_id());
+  EXPECT_EQ(resumed.start_time, 10s);
 }
 
 TEST_F(StreamServiceTest, AnArchivedRevocationFencesATicketBeforeAnyMediaIsSent) {
