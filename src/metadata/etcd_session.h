@@ -31,6 +31,7 @@ class EtcdSession {
     size_t failure_count = 0;
   };
 
+  void UpdateDefaultPasswords();
   void StartAttempt(PendingCall call);
   void FailAttempt(PendingCall call, const Error& error, bool may_retry);
   void Authenticate(bool may_enable_authentication) { AuthenticateWith(0, may_enable_authentication); }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "headend/streams/stream_id.h"
+#include "headend/streams/stream_search.h"
 
 namespace stripecast {
 namespace {
@@ -70,6 +71,9 @@ Result<> PositionExporter::PrepareRemoval() {
                        group_, faulty_count, view->config.group());
     }
   }
+  if (context_.cluster.FindGroup(group_)->GetFaultySlots() != 0 && source_check_.running_count() == 0) {
+    source_check_.AddTask(CheckSourceIsCurrent());
+  }
   if (last_failure_ && now - last_failure_->first < kFailureReportDuration) {
     return MakeError(ErrorCode::kUnavailable, "cannot copy the positions of group {} to group {}: {}", group_,
                      successor->config.group(), last_failure_->second.message);
@@ -120,6 +124,16 @@ void PositionExporter::CheckRemovalMark() {
                        freeze_timer_->Cancel();
                        is_frozen_ = may_be_removed_ = false;
                      }));
+}
+
+Task<> PositionExporter::CheckSourceIsCurrent() {
+  proto::FindStreams request;
+  request.add_stream_ids(std::to_underlying(GetStreamId(MakeRemovalMark())));
+  const proto::GroupConfig config = context_.cluster.FindGroup(group_)->config;
+  const auto read = co_await SearchGroup(context_, config, request);
+  const Result<> current = read ? CheckGroupRead(context_.cluster, group_, *read) : ForwardError(read);
+  if (!current) last_failure_.emplace(context_.loop.Now(), current.error());
+  co_return {};
 }
 
 void PositionExporter::AbandonPass() {

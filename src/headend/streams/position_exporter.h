@@ -33,6 +33,8 @@ class PositionExporter {
   void StoreRemovalMark();
   // Unfreezes the group if no earlier holder has stored the mark.
   void CheckRemovalMark();
+  // Records a failure if the group's nodes cannot catch up, since a pass would wait for them.
+  Task<> CheckSourceIsCurrent();
   void AbandonPass();
   void ConfirmGroupRemains();
 
@@ -53,6 +55,7 @@ class PositionExporter {
   Lifetime pass_lifetime_;
   Lifetime confirmation_lifetime_;
   Lifetime mark_lifetime_;  // Of CheckRemovalMark.
+  TaskGroup source_check_;
 };
 
 }  // namespace stripecast
