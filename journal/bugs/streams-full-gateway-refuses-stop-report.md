@@ -10,7 +10,8 @@
 
 **Cost.** None.
 
-**Test.** `test_full_gateway_stores_a_stopped_report`.
+**Test.** `test_full_gateway_stores_a_stopped_report`. `test_resume_ends_the_earlier_playback_on_every_gateway` expected that 503 for a superseded playback; it now expects it for a
+`paused` report, and 403 for `stopped`.
 
 **A related lead is no bug.** A paused playback keeps its reservation after the key of its URL is removed. The customer can still resume that stream through a new URL, and
 that must not be refused during the pause.

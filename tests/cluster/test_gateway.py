@@ -144,11 +144,12 @@ def test_resume_ends_the_earlier_playback_on_every_gateway(start_cluster: StartC
     new_client, position_s = resume_playback(cluster, url, stream_id)
     assert position_s == pytest.approx(2, abs=0.03)
     new_client.report_position(11)
-    for base_url, expected_status in (
-        (old_client.base_url, 503),
-        (old_client.base_url.replace(first_url, second_url), 403),
+    for base_url, state, expected_status in (
+        (old_client.base_url, "paused", 503),
+        (old_client.base_url, "stopped", 403),  # It needs none of the full gateway's capacity.
+        (old_client.base_url.replace(first_url, second_url), "stopped", 403),
     ):
-        report = {"position_s": 3, "state": "stopped"}
+        report = {"position_s": 3, "state": state}
         assert old_client.send_request(base_url + "position", report).status == expected_status
     assert new_client.report_position(11, "stopped") == stream_id
     assert old_client.send_request("position", report).status == 403

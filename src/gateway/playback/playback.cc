@@ -18,6 +18,8 @@ constexpr Duration kFenceCheckInterval = 3s;
 constexpr Duration kWaiterTimeout = 25s;
 // Longer than the longest segment.
 constexpr Duration kMinInferredPause = 15s;
+// Longer than a node takes to sync a position that is not durable.
+constexpr Duration kSyncDelay = 600ms;
 constexpr size_t kMaxWaiterCount = 64;
 
 template <typename T>
@@ -143,6 +145,7 @@ void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<Bu
       if (segment && is_video) experience_->RecordVideoResponse(end_time);
       done(std::move(segment));
     });
+    RestoreNeededRenditions();
     RenewIfNeeded();
   });
 }
@@ -189,8 +192,12 @@ void Playback::StoreLatestReport(Callback<Retryable<>> done) {
 void Playback::StorePosition(Callback<Retryable<>> done) {
   Connection& connection = *connection_;
   const PlayerReport& report = *latest_report_;
-  const bool has_played_on =
-      connection.progress.AddReport(report) && connection.position_waiters.empty() && !connection.needs_renewal;
+  // The disks would be two units behind if a unit ended before its first report is synced.
+  const UnitIndex unit = connection.pool.FindUnit(report.presentation_time);
+  const bool is_late = std::exchange(connection.reported_unit, unit) < unit &&
+                       connection.pool.FindUnit(report.presentation_time + kSyncDelay) > unit;
+  const bool has_played_on = connection.progress.AddReport(report) && !is_late && connection.position_waiters.empty() &&
+                             !connection.needs_renewal;
   const auto version = report.sequence.transform(std::bind_front(GetReportVersion, claims_.resume_epoch()));
   connection.pool.StorePosition(report.presentation_time, version, HasState(PlayerState::kPaused),
                                 /*is_durable=*/!has_played_on);
@@ -249,11 +256,20 @@ void Playback::HandleRenewal(const AdmissionResult& admission) {
         code == ErrorCode::kPermissionDenied || code == ErrorCode::kNotFound || code == ErrorCode::kResourceExhausted;
     if (is_final) return Disconnect(admission.error());
   } else if (GetResumeEpoch(*admission) != GetResumeEpoch(pool.admission()) ||
-             (GetCoveredRenditions(pool.admission()) & ~GetCoveredRenditions(*admission)) != 0) {
+             (!connection_->fetcher && (claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0)) {
     // Another gateway may hold the new ticket too.
     return Disconnect({{ErrorCode::kFailedPrecondition, "the stream has another ticket"}});
   }
   pool.CompleteRenewal(admission);
+  if (!connection_->fetcher) return;
+  connection_->fetcher->DispatchRequests();
+  RestoreNeededRenditions();
+}
+
+void Playback::RestoreNeededRenditions() {
+  if (!connection_->fetcher->NeedsUncoveredRendition()) return;
+  loop_.Post(lifetime_.Bind(
+      [this] { Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}}); }));
 }
 
 // Posted, because a session must not be destroyed inside its events.

@@ -68,6 +68,8 @@ class Playback final : private SessionPool::Observer {
   // A player without reports counts as paused from some time after a segment until its next.
   void InferPause();
   void FailOverdueWaiters(TimePoint now);
+  // Takes the stream over again if a request needs a rendition that a renewal has dropped.
+  void RestoreNeededRenditions();
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
   void StorePosition(Callback<Retryable<>> done);
@@ -91,6 +93,7 @@ class Playback final : private SessionPool::Observer {
     std::shared_ptr<PresentationFiles> files;  // Set with `fetcher` when the renditions are loaded.
     std::unique_ptr<SegmentFetcher> fetcher;
     ProgressDetector progress;
+    UnitIndex reported_unit = 0;
     std::vector<Callback<Retryable<>>> position_waiters;
     TimePoint position_deadline;
     TimePoint fence_check_time;  // The earliest time of the next lookup.

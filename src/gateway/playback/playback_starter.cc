@@ -5,12 +5,15 @@
 #include "client/api/catalog_api.h"
 #include "protocol/credentials.h"
 #include "protocol/rendition_info.h"
+#include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
 
 // A playback's URL is valid for at least the title's duration and this time for pauses and rewinds.
 constexpr Duration kPlaybackGracePeriod = 12h;
+// Stands for the duration of a deleted title.
+constexpr Duration kMaxTitleDuration = 56h;
 
 }  // namespace
 
@@ -23,8 +26,10 @@ void PlaybackStarter::StartPlayback(proto::LinkClaims link, StreamId resumed_str
   start->options = std::move(options);
   start->done = std::move(done);
   const auto handle_title = [this, start](const Result<proto::TitleLocation>& location) {
-    if (!location) return FinishLookup(start, ForwardError(location));
-    SetTitle(*start, location->title());
+    if (!location && (location.error().code != ErrorCode::kNotFound || start->claims.stream_id() == 0))
+      return FinishLookup(start, ForwardError(location));
+    if (!location) start->title_error = location.error();
+    SetTitle(*start, location ? location->title() : proto::TitleInfo());
     FinishLookup(start, {});
   };
   CatalogApi(table_.headend()).LocateCachedTitle(start->claims.link().title(), handle_title);
@@ -59,6 +64,12 @@ void PlaybackStarter::LookUpStream(const std::shared_ptr<Start>& start) {
   const StreamId id{start->claims.stream_id()};
   StreamApi(table_.headend()).LookUpStream(id, [this, start, id](const Result<proto::StreamInfo>& stream) {
     if (!stream) return start->done(MakeRetryable(ForwardError(stream)));
+    if (start->title_error) {
+      const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
+      if (!has_reservation || NormalizeTitleName(stream->title()) != NormalizeTitleName(start->claims.link().title()))
+        return start->done(MakeRetryable(std::unexpected(*start->title_error)));
+      start->title.set_title_id(stream->title_id());
+    }
     const bool is_revoked = stream->state() == "revoked";
     const bool is_of_deleted_film = stream->title_version() < start->title.first_version();
     if (stream->account() != start->claims.link().account() || stream->title_id() != start->title.title_id() ||
@@ -101,7 +112,9 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
   for (const proto::RenditionInfo& rendition : start->title.renditions()) {
     ladder.emplace(GetMeanBitrate(rendition), ladder.size());
   }
-  const Retryable<RenditionIndex> rendition = ReserveLadder(*start, std::move(ladder), is_new_playback);
+  // OpenPlayback reserves the renditions of a deleted title.
+  const Retryable<RenditionIndex> rendition =
+      start->title_error ? 0 : ReserveLadder(*start, std::move(ladder), is_new_playback);
   if (!rendition) return start->done(std::unexpected(rendition.error()));
 
   const proto::PlaybackClaims& claims = start->claims;
@@ -154,8 +167,8 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   claims.set_resume_epoch(ticket->resume_epoch());
   claims.set_title_id(ticket->title_id());
   claims.set_title_version(ticket->title_version());
-  const WallTime end_time =
-      loop_.GetWallTime() + Duration(start->title.renditions(0).duration_us()) + kPlaybackGracePeriod;
+  const Duration duration = start->title_error ? kMaxTitleDuration : Duration(start->title.renditions(0).duration_us());
+  const WallTime end_time = loop_.GetWallTime() + duration + kPlaybackGracePeriod;
   claims.set_expiry_unix_s(std::max<int64_t>(claims.link().expiry_unix_s(), end_time.time_since_epoch() / 1s));
 
   Playback& playback = table_.GetPlayback(claims);

@@ -41,6 +41,7 @@ class PlaybackStarter {
   struct Start {
     proto::PlaybackClaims claims;
     proto::TitleInfo title;
+    std::optional<Error> title_error;  // `title` is empty, since it was deleted. A reserved stream still resumes.
     Adaptivity adaptivity;
     GatewayReservation reservation;
     StartOptions options;

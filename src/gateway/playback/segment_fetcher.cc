@@ -62,6 +62,11 @@ void SegmentFetcher::FailRequests(const ApiError& error) {
   for (PendingRequest& request : std::exchange(requests_, {})) request.done(std::unexpected(error));
 }
 
+bool SegmentFetcher::NeedsUncoveredRendition() {
+  return std::ranges::any_of(
+      requests_, [this](const PendingRequest& request) { return !pool_.CoversRendition(ChooseSource(request)); });
+}
+
 void SegmentFetcher::DispatchRequests() {
   requests_.remove_if([this](PendingRequest& request) { return TryComplete(request); });
   requests_.sort([](const auto& first, const auto& second) { return first.next_unit < second.next_unit; });
@@ -121,8 +126,9 @@ RenditionIndex SegmentFetcher::ChooseSource(const PendingRequest& request) {
   const RenditionIndex video_rendition = latest_video_request_->location.rendition;
   const UnitIndex video_unit = latest_video_request_->segment.first_unit;
   const bool is_near = request.next_unit >= video_unit && request.next_unit < video_unit + kMaxAudioLead;
-  return is_near && files_.HasSameAudio(request.location, video_rendition) ? video_rendition
-                                                                           : request.location.rendition;
+  const bool prefers_video = is_near || !pool_.CoversRendition(request.location.rendition);
+  return prefers_video && files_.HasSameAudio(request.location, video_rendition) ? video_rendition
+                                                                                 : request.location.rendition;
 }
 
 SegmentFetcher::RecentUnit* SegmentFetcher::FindUnit(TrackLocation location, UnitIndex index) {

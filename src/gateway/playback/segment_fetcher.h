@@ -33,6 +33,8 @@ class SegmentFetcher {
   void FailRequests(const ApiError& error);
 
   [[nodiscard]] bool HasRequests() const { return !requests_.empty(); }
+  // Returns true if a request waits for a rendition that the pool no longer covers.
+  bool NeedsUncoveredRendition();
 
  private:
   struct PendingRequest : SegmentRequest {

@@ -67,7 +67,12 @@ StreamGrant SessionPool::MakeGrant(RenditionIndex rendition) const {
   return grant;
 }
 
+bool SessionPool::CoversRendition(RenditionIndex rendition) const {
+  return std::ranges::count(admission_.renditions, rendition, &proto::RenditionGrant::rendition) > 0;
+}
+
 SessionPool::Session* SessionPool::AcquireSession(RenditionIndex rendition, const Session* excluded) {
+  if (!CoversRendition(rendition)) return nullptr;
   Session* oldest = nullptr;
   for (Session& session : sessions_) {
     if (session.rendition != rendition || session.awaited_end_unit != 0 || &session == excluded) continue;
@@ -139,6 +144,11 @@ void SessionPool::StorePosition(Duration presentation_time, std::optional<Positi
   WritePosition();
 }
 
+UnitIndex SessionPool::FindUnit(Duration presentation_time) const {
+  const Rendition& rendition = *presentation_.renditions[presentation_.ListRenditions()[0]];
+  return rendition.timeline.FindUnit(rendition.ConvertToMediaTime(presentation_time) + 1ms);
+}
+
 void SessionPool::StorePause(bool is_paused) {
   if (is_paused != is_player_paused_) StorePosition({}, PositionVersion{}, is_paused, /*is_durable=*/true);
 }
@@ -161,6 +171,8 @@ void SessionPool::WritePosition() {
 
 void SessionPool::CompleteRenewal(const Result<Admission>& admission) {
   if (admission) admission_ = *admission;
+  std::erase_if(renewals_, [this](const auto& renewal) { return !CoversRendition(renewal.first); });
+  sessions_.remove_if([this](const Session& session) { return !CoversRendition(session.rendition); });
   for (auto& [rendition, done] : std::exchange(renewals_, {})) {
     done(admission ? Result<StreamGrant>(MakeGrant(rendition)) : ForwardError(admission));
   }

@@ -57,6 +57,8 @@ class SessionPool {
   [[nodiscard]] const Presentation* GetPresentation() const { return unloaded_ == 0 ? &presentation_ : nullptr; }
   [[nodiscard]] std::list<Session>& sessions() { return sessions_; }
   [[nodiscard]] const Admission& admission() const { return admission_; }
+  // Returns false if a renewal has dropped `rendition`, which then gets no session.
+  [[nodiscard]] bool CoversRendition(RenditionIndex rendition) const;
   [[nodiscard]] bool is_takeover() const { return is_takeover_; }
 
   // Returns a session of `rendition` that no request needs, other than `excluded`. It may be new and not yet open.
@@ -67,9 +69,11 @@ class SessionPool {
   // calls must set it too. Requires a presentation.
   void StorePosition(Duration presentation_time, std::optional<PositionVersion> version, bool is_paused,
                      bool is_durable);
+  // Returns the index of the unit that would be stored for `presentation_time`. Requires a presentation.
+  [[nodiscard]] UnitIndex FindUnit(Duration presentation_time) const;
   // Stores the state of a player without reports, and keeps the stored position. Requires a presentation.
   void StorePause(bool is_paused);
-  // `admission` has the same resume epoch and renditions as the present one.
+  // `admission` has the same resume epoch as the present one. Closes the sessions of the renditions that it lacks.
   void CompleteRenewal(const Result<Admission>& admission);
   // Ends the reservations.
   void CloseStream();
