@@ -625,7 +625,11 @@ components:
           description: Replaced nodes whose disks are kept until the slot is rebuilt.
           items:
             type: object
-            properties: {node_id: {type: string}, is_evicted: {type: boolean}, is_damaged: {type: boolean}}
+            properties:
+              node_id: {type: string}
+              is_evicted: {type: boolean}
+              is_displaced: {type: boolean}
+              was_rebuilding: {type: boolean}
     GroupConfig:
       type: object
       properties:
@@ -650,6 +654,7 @@ components:
         replica: {$ref: "#/components/schemas/Replica"}
         group: {$ref: "#/components/schemas/GroupConfig"}
         is_damaged: {type: boolean}
+        is_retiring: {type: boolean, description: It serves only the streams that are already admitted.}
     Preparation:
       type: object
       properties:

@@ -45,7 +45,22 @@ Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
   co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
 }
 
-Task<VerifyResult> VerifyReplicas(const TitleContext& context, const proto::TitleLocation& title) {
+// A repair leaves the damaged replica until its streams have ended and its group has stored that.
+proto::TitleLocation OmitRepairedReplicas(const proto::TitleLocation& title) {
+  proto::TitleLocation remaining;
+  *remaining.mutable_title() = title.title();
+  for (const proto::ReplicaLocation& location : title.replicas()) {
+    const auto is_successor = [&location](const proto::ReplicaLocation& other) {
+      return !other.is_retiring() && other.replica().rendition() == location.replica().rendition();
+    };
+    if (!location.is_retiring() || !location.is_damaged() || std::ranges::none_of(title.replicas(), is_successor)) {
+      *remaining.add_replicas() = location;
+    }
+  }
+  return remaining;
+}
+
+Task<VerifyResult> VerifyReplicas(const TitleContext& context, proto::TitleLocation title) {
   VerifyResult total;
   TaskGroup scrubs;
   for (const proto::ReplicaLocation& location : title.replicas()) {
@@ -82,7 +97,7 @@ bool HasAllReplicas(const proto::TitleLocation& current, const proto::TitleLocat
 Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
   auto title = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
   while (title) {
-    auto result = co_await VerifyReplicas(context, *title);
+    auto result = co_await VerifyReplicas(context, OmitRepairedReplicas(*title));
     if (result->problems.empty()) co_return result;
     // A deletion, a replacement or a move erases replicas, which is no fault.
     auto current = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);

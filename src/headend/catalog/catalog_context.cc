@@ -76,6 +76,7 @@ proto::TitleLocation CatalogContext::LocateVersion(const proto::TitleRecord& tit
     *location.mutable_replica() = replica.info();
     *location.mutable_group() = group->config;
     location.set_is_damaged(!IsIntact(replica));
+    location.set_is_retiring(is_retiring);
     const std::tuple rank(location.is_damaged(), is_retiring, std::popcount(group->GetFaultySlots()),
                           group->admission.utilization());
     ranked_replicas.emplace(rank, std::move(location));

@@ -95,6 +95,22 @@ TEST(AbandonedGroupTest, IsGoneWhenTheRequestIsAcknowledged) {
   EXPECT_EQ(run.CallApi("GET", "/v1/status").value().at("groups").size(), 1);
 }
 
+TEST(RepairedTitleTest, PassesVerificationWhileItsDamagedReplicaRetires) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  for (const SlotIndex slot : {0, 1}) run.cluster.ListSlotHolders(1)[slot]->Kill();
+  run.world.RunFor(5s);
+  const auto verify_film = [&run] {
+    return run.world.Await<VerifyResult>([&](auto done) { run.titles->VerifyTitle("film", done); }).value().problems;
+  };
+  ASSERT_THAT(verify_film(), testing::Not(testing::IsEmpty()));
+  IngestRequest repair = CatalogCluster::MakeReplacement(run.first_content);
+  repair.replace = false;
+  ASSERT_TRUE(run.world.Await<IngestResult>([&](auto done) { run.titles->IngestTitle(repair, done); }));
+  ASSERT_EQ(run.LocateFilm().value().replicas_size(), 2);
+  EXPECT_THAT(verify_film(), testing::IsEmpty());
+}
+
 TEST(StoredRecordTest, APreparedTitleThatVersion020LeftWithoutReplicasIsAbsent) {
   CatalogCluster run;
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
