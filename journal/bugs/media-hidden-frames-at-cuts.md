@@ -18,6 +18,11 @@ the append window. By its source code, Chromium drops a frame that follows anoth
 first shown one. With 50 hidden frames, the window is 1.7 ms at 90 kHz and 5 ms at 12.8 kHz, so a display of 60 Hz can
 show one of them at 10% to 30% of the cuts.
 
+**Measured.** In a film whose hidden frames were red, Chromium presented none of 1,444 at 40 cuts in closed GOPs
+(`requestVideoFrameCallback`, hls.js): its renderer picks the frame that covers most of a refresh interval. Two did appear in a
+run with open GOPs, before a decoding error. If the film ends with a cut, the hidden frame that the last B-frames need is its last picture,
+and the warning now counts it. Encoding the cut GOP again would remove all of them, but changes shown pictures instead.
+
 **Cost.** Such sources are remuxed to other bytes than before.
 
 **Tests.** `test_frames_that_cuts_hide_last_under_2_ms_together` fails before the fix.

@@ -19,5 +19,9 @@ keyframe as an IDR picture would change every later slice header.
 **Cost.** An H.264 cut in open GOPs has one or two more hidden GOPs than one in closed GOPs. A DASH period that starts with
 an open GOP has no earlier frames to add.
 
+**Limit of a player.** Chromium's strict decoder stops at any start on a recovery point of H.264 with B-frame pyramids, because the next
+frame releases a reference that it lacks. It does so at the cut in the source file, and after a seek in the uncut title. Without
+pyramids, it played all cuts and seeks.
+
 **Tests.** `test_cuts_in_open_gops_keep_every_shown_picture` and `segments/open_gop_cut_corrupts_pictures.py` fail before
 their fixes.

@@ -6,7 +6,8 @@
 
 **Cause.** Only added tracks were detected.
 
-**Fix.** `PartReader` refuses a part that lacks a track or changes its sample rate or channels, as documented. It
+**Fix.** `PartReader` refuses a part that lacks a track or changes its sample rate or channels, as documented;
+[AAC](media-aac-channel-change.md) is converted instead. It
 ignores data streams, such as ID3 tags, that a part adds.
 
 **Cost.** None.

@@ -48,7 +48,12 @@ class TsIndexer {
     for (const auto& [pid, table] : tables_) index.init_segment += table.packets;
     if (const std::string headers = video_.GetInitPayload(); !headers.empty()) {
       index.init_segment +=
-          WriteVideoPes(description_.tracks(0).pid_ranges(0).pid(), AsBytes(headers), description_.ts_stride());
+          WritePes(description_.tracks(0).pid_ranges(0).pid(), /*is_video=*/true, AsBytes(headers), description_.ts_stride());
+    }
+    for (int track = 1; track < description_.tracks_size(); ++track) {
+      if (!tracks_[track].needs_pce_frame) continue;
+      index.init_segment += WritePes(description_.tracks(track).pid_ranges(0).pid(), /*is_video=*/false,
+                                     AsBytes(tracks_[track].pce_frame), description_.ts_stride());
     }
     return index;
   }
@@ -68,6 +73,8 @@ class TsIndexer {
     std::deque<TsAudioRun> runs;
     AacFormatTracker aac_tracker;
     AacFormatCounter aac_counter;
+    std::string pce_frame;         // The first that defines a channel layout.
+    bool needs_pce_frame = false;  // A later frame does not repeat that.
     AacPlan aac_plan;  // Valid with a transcoder.
     std::optional<AacTranscoder> transcoder;
     std::deque<TsAacEdit> aac_edits;
@@ -121,6 +128,10 @@ class TsIndexer {
     if (description_.tracks(index).codec_name() != "aac") return AddToRuns(track, offset_, timestamp);
     const AacFormat& format = track.aac_tracker.AddFrame(frame);
     track.aac_counter.AddFrame(format);
+    if (format.GetChannelConfiguration() == 0) {
+      if (track.pce_frame.empty() && StartsWithPce(frame)) track.pce_frame = AsText(frame);
+      track.needs_pce_frame |= !track.pce_frame.empty() && !StartsWithPce(frame);
+    }
     if (!track.transcoder) return AddToRuns(track, offset_, timestamp);
     const bool is_kept = track.aac_plan.IsLossless(format);
     track.aac_edits.emplace_back(offset_).edit.set_is_removed(!is_kept);

@@ -30,9 +30,7 @@ AacFormat FindEncodableFormat(const AacFormat& format) {
 
 // Returns the format that the ADTS `frame` defines, if it starts with a PCE.
 std::optional<AacFormat> ReadPceFormat(ByteSpan frame) {
-  constexpr int kPceElementId = 5;
-  if (const ByteSpan payload = RemoveAdtsHeader(frame); payload.empty() || payload[0] >> 5 != kPceElementId)
-    return std::nullopt;
+  if (!StartsWithPce(frame)) return std::nullopt;
   AVBSFContext* filter = nullptr;
   CheckAllocation(av_bsf_alloc(av_bsf_get_by_name("aac_adtstoasc"), &filter));
   const std::unique_ptr<AVBSFContext*, decltype(&av_bsf_free)> owner(&filter, av_bsf_free);
@@ -67,6 +65,12 @@ size_t FindPceComment(ByteSpan configuration) {
 }
 
 }  // namespace
+
+bool StartsWithPce(ByteSpan frame) {
+  constexpr int kPceElementId = 5;
+  const ByteSpan payload = RemoveAdtsHeader(frame);
+  return !payload.empty() && payload[0] >> 5 == kPceElementId;
+}
 
 AacFormat::AacFormat(ByteSpan configuration) : configuration_(AsText(configuration)) {
   // This extension only states that the stream has no spectral band replication.

@@ -35,6 +35,8 @@ class AacFormat {
   std::string configuration_;
 };
 
+bool StartsWithPce(ByteSpan frame);
+
 // Follows the format of one stream.
 class AacFormatTracker {
  public:

@@ -70,9 +70,11 @@ PesReader::Output PesReader::AddPacket(const TsPacket& packet) {
   return {header, packet.payload.subspan(header ? header->header_size - previous_size : 0)};
 }
 
-std::string WriteVideoPes(uint32_t pid, ByteSpan payload, uint32_t stride) {
+std::string WritePes(uint32_t pid, bool is_video, ByteSpan payload, uint32_t stride) {
   constexpr size_t kMaxPayloadSize = kTsPacketSize - 4;
-  const std::string pes = std::string("\0\0\1\xe0\0\0\x80\0\0", 9) + std::string(AsText(payload));
+  const size_t length = is_video ? 0 : 3 + payload.size();  // Only video may leave it unstated.
+  std::string pes = {0, 0, 1, is_video ? '\xe0' : '\xc0', static_cast<char>(length >> 8), static_cast<char>(length), '\x80', 0, 0};
+  pes += AsText(payload);
   std::string packets;
   for (size_t offset = 0; offset < pes.size(); offset += kMaxPayloadSize) {
     const std::string chunk = pes.substr(offset, kMaxPayloadSize);

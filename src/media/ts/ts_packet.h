@@ -77,8 +77,8 @@ class PesReader {
   std::string header_bytes_;  // Of a header that spans packets.
 };
 
-// Returns the packets of a video PES packet without a timestamp.
-std::string WriteVideoPes(uint32_t pid, ByteSpan payload, uint32_t stride);
+// Returns the packets of a PES packet without a timestamp.
+std::string WritePes(uint32_t pid, bool is_video, ByteSpan payload, uint32_t stride);
 
 // Returns `minuend - subtrahend` for 33-bit timestamps that may have wrapped.
 constexpr int64_t SubtractTimestamps(int64_t minuend, int64_t subtrahend) { return (minuend - subtrahend) << 31 >> 31; }
