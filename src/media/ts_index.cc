@@ -47,8 +47,8 @@ class TsIndexer {
     if (const Result<> checked = CheckTracks(); !checked) return ForwardError(checked);
     for (const auto& [pid, table] : tables_) index.init_segment += table.packets;
     if (const std::string headers = video_.GetInitPayload(); !headers.empty()) {
-      index.init_segment +=
-          WritePes(description_.tracks(0).pid_ranges(0).pid(), /*is_video=*/true, AsBytes(headers), description_.ts_stride());
+      index.init_segment += WritePes(description_.tracks(0).pid_ranges(0).pid(), /*is_video=*/true, AsBytes(headers),
+                                     description_.ts_stride());
     }
     for (int track = 1; track < description_.tracks_size(); ++track) {
       if (!tracks_[track].needs_pce_frame) continue;
@@ -75,7 +75,7 @@ class TsIndexer {
     AacFormatCounter aac_counter;
     std::string pce_frame;         // The first that defines a channel layout.
     bool needs_pce_frame = false;  // A later frame does not repeat that.
-    AacPlan aac_plan;  // Valid with a transcoder.
+    AacPlan aac_plan;              // Valid with a transcoder.
     std::optional<AacTranscoder> transcoder;
     std::deque<TsAacEdit> aac_edits;
   };

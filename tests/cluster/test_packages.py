@@ -197,9 +197,13 @@ def test_changed_manifest_is_noticed_for_a_title_of_version_0_2(cluster: LocalCl
 def test_packages_from_which_version_0_2_took_other_segments_are_skipped(cluster: LocalCluster, tmp_path: Path) -> None:
     shutil.unpack_archive(Path(__file__).with_name("misread-packages-0.2.0.tar.xz"), tmp_path)
     cluster.run("ingest", tmp_path / "backups")
-    library, count = tmp_path / "library", 4
+    library, count = tmp_path / "library", 5
     result = cluster.run("ingest", library)
-    assert (result.stdout.count("Already saved"), result.stderr.count("title with --replace")) == (count, count)
+    assert (result.stdout.count("Already saved"), result.stderr.count("with --replace")) == (count, count)
+    assert_refused(cluster, Path(shutil.copytree(library / "empty-segment", tmp_path / "unsaved")), "is empty")
+    assert "is empty" in cluster.run("ingest", library / "empty-segment", "--replace", check=False).stderr
+    shutil.rmtree(library / "empty-segment")
+    count -= 1
     assert cluster.run("ingest", library, "--replace").stdout.count("Saved") == count
     result = cluster.run("ingest", library)
     assert result.stdout.count("Already saved") == count and "--replace" not in result.stderr

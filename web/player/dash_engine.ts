@@ -83,6 +83,8 @@ export const attachDash: Engine = ({
     streaming: {
       buffer: {
         bufferToKeep: backBufferSeconds,
+        // With B-frames, a frame after a still picture has that picture's duration, and can seem to outlast the film.
+        useAppendWindow: false,
         bufferTimeDefault: BUFFER_TARGET_SECONDS,
         bufferTimeAtTopQuality: BUFFER_TARGET_SECONDS,
         bufferTimeAtTopQualityLongForm: BUFFER_TARGET_SECONDS,

@@ -2,7 +2,7 @@ import { checkPlayback, hasStatus, type Playback, type PlayerState, reportPositi
 import { attachDash } from "./dash_engine.js";
 import { getElement } from "./dom.js";
 import type { MenuSource } from "./engine.js";
-import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
+import { describeFailure, isTransient, UnsupportedMediaError, waitBeforeRetry } from "./failures.js";
 import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
@@ -14,6 +14,8 @@ const REPORT_INTERVAL_SECONDS = 1;
 const MAX_PENDING_PERIODIC_REPORTS = 2;
 const MAX_SEGMENT_SECONDS = 12;
 const MIN_BACK_BUFFER_SECONDS = 30;
+/** At one position. A single failure can be the loss of a hardware decoder. */
+const MAX_DECODE_FAILURE_COUNT = 3;
 const END_MARGIN_SECONDS = 0.5;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
@@ -51,6 +53,7 @@ export class PlaybackSession {
   private underrunSeconds = 0;
   private underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
   private isRecovering = false;
+  private decodeFailures = { count: 0, positionSeconds: 0 };
 
   /** `onFailure` gets an error that no retry can fix. */
   constructor(
@@ -81,7 +84,10 @@ export class PlaybackSession {
     });
     addListener(this.video, ["canplay", "timeupdate", "resize"], () => this.renderMenus());
     addListener(this.video.textTracks, ["change"], () => this.renderMenus());
-    addListener(this.video, ["error"], () => void this.recoverFrom(this.video.error));
+    addListener(this.video, ["error"], () => {
+      this.countDecodeFailure();
+      void this.recoverFrom(this.video.error);
+    });
     this.video.addEventListener("keydown", (event) => this.deferSeek(event), { signal, capture: true });
     // A double tap before the first frame would seek relative to time 0.
     const cancelEarlyTap = (event: Event): void => {
@@ -191,11 +197,21 @@ export class PlaybackSession {
     void this.recoverFrom(new Error(`no media for ${String(this.underrunSeconds)} s`));
   }
 
+  /** With Media Source Extensions, the element does not download, so its errors are not those of the network. */
+  private countDecodeFailure(): void {
+    if (!this.video.currentSrc.startsWith("blob:")) return;
+    this.readVideoState();
+    const { count, positionSeconds } = this.decodeFailures;
+    const isRepeated = Math.abs(this.positionSeconds - positionSeconds) <= MAX_SEGMENT_SECONDS;
+    this.decodeFailures = { count: isRepeated ? count + 1 : 1, positionSeconds: this.positionSeconds };
+  }
+
   /** The video keeps its buffer and its last frame until the gateway serves the playback again. */
   private async recoverFrom(error: unknown): Promise<void> {
     if (this.isRecovering) return;
     this.isRecovering = true;
     const { signal } = this.lifetime;
+    if (this.decodeFailures.count >= MAX_DECODE_FAILURE_COUNT) error = new UnsupportedMediaError();
     while (isTransient(error) && !signal.aborted) {
       this.messageBox.showMessage(`“${this.title}” is interrupted. ${describeFailure(error)}`);
       await waitBeforeRetry(error);

@@ -150,8 +150,7 @@ class IngestCommand {
       return HasSubtitlesOf(uploaded.media_description, saved.media_description);
     };
     client.IngestTitle(std::move(request), [this, &loop, &client, &title, store_result](Result<IngestResult> result) {
-      if (!result && result.error().code == ErrorCode::kAlreadyExists && !is_replacing_)
-        return FindFormerTitle(loop, client, title, result.error(), store_result);
+      if (!result && !is_replacing_) return FindFormerTitle(loop, client, title, result.error(), store_result);
       if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
           (!title.has_unhashed_sources && !title.first_backup)) {
         return store_result(std::move(result));

@@ -41,6 +41,36 @@ uint64_t EstimateUncountedSize(const proto::MediaDescription& description, const
   return std::clamp<int64_t>(header_size, 0, int64_t{kMaxTrackFragmentOverhead} * (track.sample_counts(unit) - 1));
 }
 
+// A decoder returns a frame only after it has had a few more, and a player that has buffered a long frame requests
+// nothing. So inside a GOP, a video segment does not end with a still picture, unless many follow each other.
+std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const proto::MediaTrack& video,
+                                             uint32_t timescale, std::vector<bool> starts) {
+  constexpr Duration kMaxDenseUnitDuration = 3100ms;
+  constexpr int kMaxPostponementCount = 4;
+  constexpr int64_t kMaxDecoderDelay = 24;  // In frames: H.264's reordering, and a decoder's threads.
+  std::optional<int64_t> previous_ticks;    // Of the last unit with video.
+  int64_t frame_count = kMaxDecoderDelay;   // Since the last still picture.
+  int postponement_count = 0;
+  for (int unit = 0; unit + 1 < std::ssize(starts); ++unit) {
+    const bool has_frames = video.sample_counts(unit) > 0;
+    if (has_frames) {
+      const int64_t ticks = video.decode_times(unit);
+      const int64_t step = ticks - std::exchange(previous_ticks, ticks).value_or(ticks);
+      if (ConvertTicksToDuration(step, timescale) > kMaxDenseUnitDuration) frame_count = 0;
+    }
+    const bool follows_still_picture = frame_count < kMaxDecoderDelay && !timeline.StartsOnKeyframe(unit);
+    frame_count += video.sample_counts(unit);
+    if (!starts[unit]) continue;
+    if (!has_frames || (follows_still_picture && ++postponement_count <= kMaxPostponementCount)) {
+      starts[unit] = false;
+      starts[unit + 1] = true;
+    } else {
+      postponement_count = 0;
+    }
+  }
+  return starts;
+}
+
 std::vector<Segment> ListSegments(const proto::MediaDescription& description, const proto::MediaTrack& track,
                                   const std::vector<bool>& starts) {
   std::vector<Segment> segments;
@@ -130,9 +160,12 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
   Rendition rendition{std::move(timeline), std::move(*media)};
   const std::vector<bool> starts = FindSegmentStarts(rendition.timeline);
   for (TrackIndex track = 0; track < rendition.media->track_count(); ++track) {
+    const proto::MediaTrack& media_track = rendition.media->GetTrack(track);
+    const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
+    const std::vector<bool> track_starts =
+        track == kVideoTrack ? PostponeAfterStillPictures(rendition.timeline, media_track, timescale, starts) : starts;
     rendition.tracks.push_back(
-        SummarizeSegments(ListSegments(rendition.media->description(), rendition.media->GetTrack(track), starts),
-                          rendition.media->GetMovieTrack(track).timescale));
+        SummarizeSegments(ListSegments(rendition.media->description(), media_track, track_starts), timescale));
     rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
   }
   std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),

@@ -73,7 +73,8 @@ PesReader::Output PesReader::AddPacket(const TsPacket& packet) {
 std::string WritePes(uint32_t pid, bool is_video, ByteSpan payload, uint32_t stride) {
   constexpr size_t kMaxPayloadSize = kTsPacketSize - 4;
   const size_t length = is_video ? 0 : 3 + payload.size();  // Only video may leave it unstated.
-  std::string pes = {0, 0, 1, is_video ? '\xe0' : '\xc0', static_cast<char>(length >> 8), static_cast<char>(length), '\x80', 0, 0};
+  std::string pes = {
+      0, 0, 1, is_video ? '\xe0' : '\xc0', static_cast<char>(length >> 8), static_cast<char>(length), '\x80', 0, 0};
   pes += AsText(payload);
   std::string packets;
   for (size_t offset = 0; offset < pes.size(); offset += kMaxPayloadSize) {

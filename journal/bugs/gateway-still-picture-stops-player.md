@@ -1,0 +1,19 @@
+# The page stops inside a still picture of a film with B-frames
+
+**Found by.** An independent model-run test of the clients and connectors.
+
+**How it showed.** A screen recording without a frame for 20 s stopped 3 s into that picture, in HLS and DASH. 0.2.0 has it too.
+
+**Causes.** A GOP of over 12 s was divided just after the gap. The decoder held the last frames back for reordering, and the player, with
+20 s buffered, requested no more. Also, MP4 gives a gap in the decode times to the frame before it in decode order, which is shown after
+the gap. That frame seemed to outlast the film, so dash.js's append window dropped it and the rest of its GOP.
+
+**Fix.** Inside a GOP, a video segment ends at least 24 frames after a still picture, or four units later. The page turns dash.js's append window off.
+
+**Failed attempts and rejected options.** One more unit was too few, since it can have one frame. Moving the gap in the decode times
+would need the previous unit when a keyframe follows the still picture. Other pages with dash.js keep the second cause, for a
+still picture that is longer than the rest of its film; it is in the source's own sample durations.
+
+**Cost.** Such titles have other segment boundaries than before, without a new ingest.
+
+**Tests.** `connectors/still_picture_stops_player_page.py` fails before the fix, also with `--dash`.
