@@ -46,6 +46,7 @@ Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender
     if (result) result = context.CheckComplete();
     const bool is_repetition = draft.title.prepared_viewer_count() == viewer_count;
     if (result) result = CheckCommandOrder(command, draft.title.preparation_command(), is_repetition);
+    if (command != draft.title.preparation_command()) draft.title.clear_refused_additions();
     draft.title.set_prepared_viewer_count(viewer_count);
     draft.title.set_preparation_command(command);
     return result;

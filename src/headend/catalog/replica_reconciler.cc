@@ -31,6 +31,19 @@ bool HasLostSuccessor(const CatalogContext& context, const proto::TitleRecord& t
          ListServingReplicas(title, replica.info().rendition()).empty() && context.CheckComplete();
 }
 
+// The planner sees only a group's free space, but one slot's share of a replica can exceed the mean.
+void RecordRefusal(const Error& error, GroupIndex group, uint32_t mirror_level, proto::TitleRecord& title) {
+  if (error.code != ErrorCode::kResourceExhausted || title.prepared_viewer_count() == 0) return;
+  auto& refusals = *title.mutable_refused_additions();
+  const auto is_as_low = [&](const proto::RefusedAddition& other) {
+    return other.group() == group && other.mirror_level() <= mirror_level;
+  };
+  if (std::ranges::any_of(refusals, is_as_low)) return;
+  proto::RefusedAddition& refusal = *refusals.Add();
+  refusal.set_group(group);
+  refusal.set_mirror_level(mirror_level);
+}
+
 }  // namespace
 
 void ReplicaReconciler::StartSteps() {
@@ -190,7 +203,10 @@ void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const
   if (!result) spdlog::warn("cannot copy replica {}: {}", FormatId(id), result.error().message);
   const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
     if (!IsCopying(copy)) return;
-    if (!result) return copy.set_state(proto::REPLICA_STATE_DELETED);
+    if (!result) {
+      RecordRefusal(result.error(), copy.info().group(), /*mirror_level=*/0, draft.title);
+      return copy.set_state(proto::REPLICA_STATE_DELETED);
+    }
     if (!RequireAssignments(context_.cluster.FindGroup(copy.info().group()), assignment_hash, draft)) return;
     copy.set_state(proto::REPLICA_STATE_SERVING);
     auto* replaced = FindMutableReplica(draft.title, ReplicaId{copy.write().replaced_replica_id()});
@@ -210,7 +226,10 @@ void ReplicaReconciler::BuildMirror(const proto::TitleRecord& title, const proto
     if (!result) spdlog::warn("cannot mirror replica {}: {}", FormatId(id), result.error().message);
     const auto finish = [this, level, assignment_hash, result](Draft& draft, proto::ReplicaRecord& current) {
       if (current.target_mirror_level() != level) return;
-      if (!result) return current.clear_target_mirror_level();
+      if (!result) {
+        RecordRefusal(result.error(), current.info().group(), level, draft.title);
+        return current.clear_target_mirror_level();
+      }
       if (RequireAssignments(context_.cluster.FindGroup(current.info().group()), assignment_hash, draft)) {
         current.mutable_info()->set_mirror_level(level);
       }

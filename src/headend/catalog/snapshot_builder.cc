@@ -70,6 +70,9 @@ void SnapshotBuilder::AddPreparation(const proto::TitleRecord& title) {
     const double mean_bitrate = 8 * static_cast<double>(info.data_bytes()) / ToSeconds(Duration(info.duration_us()));
     preparation.bitrate = std::max(preparation.bitrate, mean_bitrate + info.stripe_bits_per_second_deviation());
   }
+  for (const proto::RefusedAddition& refusal : title.refused_additions()) {
+    preparation.refused_levels.emplace_back(refusal.group(), refusal.mirror_level());
+  }
   snapshot_.preparations.push_back(std::move(preparation));
 }
 

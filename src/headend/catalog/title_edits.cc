@@ -256,6 +256,7 @@ Result<proto::TitleInfo> PublishIngest(proto::TitleRecord& title, uint64_t inges
   }
 
   if (current == nullptr) title.clear_prepared_viewer_count();
+  title.clear_refused_additions();
   // The new version continues one that was replaced or lost, but not one that was deleted.
   const bool is_new_film = GetNamedVersion(title) == 0;
   const proto::TitleInfo* previous = FindVersion(title, GetNamedVersion(title));

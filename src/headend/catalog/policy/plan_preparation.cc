@@ -96,8 +96,11 @@ class PreparationPlanner {
       if (level == max_level) continue;
       uint32_t next_level = 0;
       if (level) next_level = plan_.settings.has_full_mirrors_only ? max_level : *level + 1;
+      const auto is_refused = [&](const auto& refusal) {
+        return refusal.first == group && refusal.second <= next_level;
+      };
       const auto byte_count = CountMissingBytes(group, next_level);
-      if (!byte_count) continue;
+      if (!byte_count || std::ranges::any_of(preparation_.refused_levels, is_refused)) continue;
       const double value = (CountGroupViewers(group, next_level) - CountGroupViewers(group, level)) /
                            static_cast<double>(*byte_count - CountMissingBytes(group, level).value_or(0));
       if (value <= best_value) continue;

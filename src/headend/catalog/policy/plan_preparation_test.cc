@@ -48,6 +48,12 @@ TEST_F(PreparationTest, CountsNeitherAFullDiskNorTheCapacityThatOtherTitlesUse) 
   EXPECT_THAT(Prepare(1000), FieldsAre(85 + 50, ElementsAre(0, 2), 2));
 }
 
+TEST_F(PreparationTest, RepeatsNothingThatAFullDiskHasRefused) {
+  snapshot.preparations = {{kTitleId, 1000, 10, {0}, {{0, 2}, {1, 0}, {2, 1}}}};
+  EXPECT_THAT(PlanForDemand({}, snapshot),
+              ElementsAre(FieldsAre(Kind::kAddLayers, kTitleId, 0, 0, 1), FieldsAre(Kind::kCopy, kTitleId, 0, 2, 0)));
+}
+
 TEST_F(PreparationTest, PutsEveryRenditionInTheSameGroups) {
   rendition.rendition = 1;
   rendition.replicas.push_back({.group = 2});

@@ -66,6 +66,8 @@ struct Preparation {
   double bitrate = 0;
   // Of all its renditions, in DemandSnapshot::renditions.
   std::vector<size_t> rendition_indexes;
+  // The groups and mirror levels that a disk was too full for. Level 0 stands for a copy.
+  std::vector<std::pair<GroupIndex, uint32_t>> refused_levels;
 };
 
 struct DemandSnapshot {
