@@ -238,7 +238,7 @@ Task<> AccountDirectory::CheckLink(proto::LinkClaims link) {
   ticket.set_issue_unix_ms(link.signed_unix_ms());
   const auto revocations = co_await ReadRevocationSet(ListRevocationIds(ticket));
   if (!revocations) co_return ForwardError(revocations);
-  if (revocations->CoversTicket(ticket)) co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
+  if (revocations->CoversLink(ticket)) co_return MakeError(ErrorCode::kPermissionDenied, "the URL was revoked");
   co_return {};
 }
 

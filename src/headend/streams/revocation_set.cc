@@ -70,9 +70,13 @@ bool RevocationSet::CoversTicket(const proto::Ticket& ticket) const {
     if (link_id != 0 && times_unix_ms_.contains(GetRevocationId(link_id, ""))) return true;
   }
   const int64_t revocation_unix_ms =
-      std::max(ticket.account().empty() ? 0 : FindTime(GetRevocationId(/*link_id=*/0, ticket.account())),
-               ticket.link_id() == 0 ? 0 : FindTime(GetAllLinksRevocationId()));
+      ticket.account().empty() ? 0 : FindTime(GetRevocationId(/*link_id=*/0, ticket.account()));
   return revocation_unix_ms != 0 && GetTicketIssueTime(ticket) <= revocation_unix_ms;
+}
+
+bool RevocationSet::CoversLink(const proto::Ticket& ticket) const {
+  const int64_t revocation_unix_ms = FindTime(GetAllLinksRevocationId());
+  return CoversTicket(ticket) || (revocation_unix_ms != 0 && ticket.issue_unix_ms() <= revocation_unix_ms);
 }
 
 void RevocationSet::ApplyToRecord(proto::StreamRecord& record) const {

@@ -38,6 +38,9 @@ class RevocationSet {
   // Returns the time of the last revocation of `account` or of all links, or 0 if there is none.
   [[nodiscard]] int64_t GetRevocationTime(std::string_view account) const;
   [[nodiscard]] bool CoversTicket(const proto::Ticket& ticket) const;
+  // For a `ticket` with only a link's fields. The revocation of all links ends no stream: the group of a stream that
+  // still exists has every revocation that covers it.
+  [[nodiscard]] bool CoversLink(const proto::Ticket& ticket) const;
   // Sets is_revoked if `record` is that of a covered stream.
   void ApplyToRecord(proto::StreamRecord& record) const;
 
