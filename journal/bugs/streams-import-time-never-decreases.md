@@ -8,9 +8,10 @@ that mark as they restarted. The second then copied none of the imported positio
 **Cause.** A node kept only the last import, and wall clocks decided which was the last and whether a catch-up reached back to it.
 
 **Fix.** A node keeps the set of its imports, and a catch-up copies all records from a peer that has one more. No clock takes part. A node clears the set
-when it joins another group.
+when it joins another group. The two passes of a removal count separately, so a node that stopped during or after the first
+copies everything; a model-run review pointed that out.
 
-**Cost.** 8 bytes in each frame of the position log for each group whose positions this one has taken. A node that missed an import while it was running
+**Cost.** 16 bytes in each frame of the position log for each group whose positions this one has taken. A node that missed an import while it was running
 now copies all positions at its next start, however much later.
 
-**Test.** `StreamServiceTest.AClockThatWasAheadDuringAnImportDoesNotHideALaterOne` fails without the fix.
+**Test.** Both cases of `MissedImportTest` fail without the fix.

@@ -282,44 +282,67 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   EXPECT_EQ(Duration(page->records(0).position_us()), 50s);
 }
 
-TEST_F(StreamServiceTest, AClockThatWasAheadDuringAnImportDoesNotHideALaterOne) {
-  const auto restart_node = [this](SlotIndex slot) {
+// The nodes of group 1 import the records of group 0, and slot 7 misses the import that has a stream.
+class MissedImportTest : public StreamServiceTest {
+ protected:
+  void RestartNode(SlotIndex slot) {
     nodes[1][slot].reset();
     nodes[1][slot].emplace(world, keys, configs[1], slot);
     world.RunFor(10s);
-  };
-  const auto import_group = [this] {
+  }
+
+  void ImportGroup(Duration max_age = kPositionRetention) {
     proto::ImportStreams request;
     *request.mutable_source() = configs[0];
-    request.set_max_age_ms(kPositionRetention / 1ms);
+    request.set_max_age_ms(max_age / 1ms);
     for (const proto::SlotAssignment& slot : configs[1].slots()) {
       headends[1]->rpc_client->Call<proto::Empty>(slot.internal_address(), request, 10s, [](const auto&) {});
     }
     world.RunFor(10s);
-  };
+  }
+
+  StreamId StoreOldStream() {
+    const Admission admission = AdmitStream().value();
+    ReportPosition(admission, {.media_time = 50s, .is_closed = true});
+    world.RunFor(2h);
+    return admission.stream_id;
+  }
+
+  bool HasRecordInLastSlot(StreamId id) {
+    const auto page = world.Await<proto::StreamPage>([&](auto done) {
+      proto::FindStreams request;
+      request.set_group_id(configs[1].group_id());
+      request.add_stream_ids(std::to_underlying(id));
+      request.set_includes_archive(true);
+      headends[1]->rpc_client->Call<proto::StreamPage>("node-1-7:1", request, 1s, done);
+    });
+    return page.value().records_size() == 1;
+  }
+};
+
+TEST_F(MissedImportTest, AClockThatWasAheadDuringAnImportDoesNotHideALaterOne) {
   for (const Duration clock_error : {20h, 0h}) {
     world.GetHost("node-1-0").wall_clock_error = clock_error;
-    restart_node(0);
-    if (clock_error > 0h) import_group();
+    RestartNode(0);
+    if (clock_error > 0h) ImportGroup();
   }
   configs[0].set_group_id(3);
   RestartNodes(kAllSlots);
   SetOwner(0, 0);
-  const Admission admission = AdmitStream().value();
-  ReportPosition(admission, {.media_time = 50s, .is_closed = true});
-  world.RunFor(2h);
+  const StreamId id = StoreOldStream();
   for (const SlotIndex slot : {0, 7}) nodes[1][slot].reset();
-  import_group();
-  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) restart_node(slot);
+  ImportGroup();
+  for (SlotIndex slot = 0; slot < kGroupSize; ++slot) RestartNode(slot);
+  EXPECT_TRUE(HasRecordInLastSlot(id));
+}
 
-  const auto page = world.Await<proto::StreamPage>([&](auto done) {
-    proto::FindStreams request;
-    request.set_group_id(configs[1].group_id());
-    request.add_stream_ids(std::to_underlying(admission.stream_id));
-    request.set_includes_archive(true);
-    headends[1]->rpc_client->Call<proto::StreamPage>("node-1-7:1", request, 1s, done);
-  });
-  EXPECT_EQ(page.value().records_size(), 1);
+TEST_F(MissedImportTest, ANodeThatTookPartOnlyInTheFirstPassCopiesTheSecond) {
+  ImportGroup();
+  const StreamId id = StoreOldStream();
+  nodes[1][7].reset();
+  ImportGroup(3h);
+  RestartNode(7);
+  EXPECT_TRUE(HasRecordInLastSlot(id));
 }
 
 TEST_F(GroupOfThreeTest, ResumesWhileARestartedNodeCannotReachOnePeer) {

@@ -66,8 +66,10 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
   if (plan_.is_from_other_group) {
-    // A drain that was cancelled and started again is another import.
-    store_.log().AddImport(MixHash(plan_.get_source_config().group_id(), plan_.get_source_config().drain_command()));
+    // A drain that was cancelled and started again is another import, and so is the final pass of a removal.
+    const proto::GroupConfig& source = plan_.get_source_config();
+    const uint64_t pass_index = plan_.max_age < kPositionRetention ? 1 : 0;
+    store_.log().AddImport(MixHash(MixHash(source.group_id(), source.drain_command()), pass_index));
   } else if (page.next_cursor() == 0) {
     for (const uint64_t import_id : page.import_ids()) store_.log().AddImport(import_id);
   }
