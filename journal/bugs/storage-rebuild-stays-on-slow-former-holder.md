@@ -12,6 +12,10 @@ since the fix of storage 2, and it was often replaced for being slow. What made 
 the old code: on a fast link the whole title was requested at once, and the former holder's timeout of 30 s ended the
 attempt.
 
-**Cost.** A rebuild from a fallback source makes one failed attempt for each batch whose chain still fails.
+**Cost.** A rebuild from a fallback source keeps making failed attempts while the chain fails.
 
 **Tests.** `SlotRecoveryTest.ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer` failed before the fix.
+
+**Regression.** Reading found that each batch then waited for its own failed attempt, which can take a timeout of 60 s beside a peer that is hung but not suspected. With one link between
+two nodes down, a simulated rebuild took 24.6 s. Until the chain succeeds, only one batch at a time now tries it, and that rebuild takes 12.6 s. The end of a replica can still wait for one attempt.
+`SlotRecoveryTest.ARebuildFromAFormerHolderDoesNotWaitForAFailingChainInEachBatch` shows it.

@@ -51,9 +51,10 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   for (const proto::ReplicaLocation& location : *alternates) {
     sources.push_back(CreateRemoteSource(context_.node, replica, location, kPriority));
   }
-  const bool may_use_chain = peer_status || peer_status.error().code != ErrorCode::kDataLoss;
+  ChainRetry retry{.is_allowed = peer_status || peer_status.error().code != ErrorCode::kDataLoss};
   for (const PieceSource& source : sources) {
-    const PieceSource fetch = std::bind_front(&ReplicaRestorer::FetchFromSource, this, source, replica, may_use_chain);
+    const PieceSource fetch =
+        std::bind_front(&ReplicaRestorer::FetchFromSource, this, source, replica, std::ref(retry));
     auto copied = co_await builder_.BuildLayer(replica, 0, fetch);
     if (copied || IsWriteError(copied.error())) co_return copied;
     if (!damaged_source && copied.error().code == ErrorCode::kDataLoss) damaged_source = source;
@@ -67,12 +68,17 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   co_return built;
 }
 
-// A former holder was often replaced for being slow, so each batch returns to the chain if that works again.
-Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaHandle replica, bool may_use_chain,
+// A former holder was often replaced for being slow, so the batches return to the chain if that works again. A failure
+// can take a timeout, so only one batch at a time tries it until then.
+Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaHandle replica, ChainRetry& retry,
                                               const std::vector<PieceId>& pieces) {
-  if (may_use_chain && (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) == 0) {
+  if (retry.is_allowed && (retry.has_succeeded || retry.running_count == 0) &&
+      (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) == 0) {
     const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+    ++retry.running_count;
     auto reconstructed = co_await chain(pieces);
+    --retry.running_count;
+    retry.has_succeeded = reconstructed.has_value();
     if (reconstructed) co_return reconstructed;
   }
   auto bytes = co_await source(pieces);

@@ -21,10 +21,17 @@ class ReplicaRestorer {
   Task<> RestoreReplica(ReplicaKey key);
 
  private:
+  // The chain's state while a layer is copied from another source.
+  struct ChainRetry {
+    bool is_allowed = false;
+    bool has_succeeded = false;  // At its last attempt.
+    int running_count = 0;
+  };
+
   // Fails with kDataLoss if another slot lacks the replica, and with kUnavailable if one does not answer.
   Task<> ProbePeers(ReplicaKey key);
   Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
-  Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaHandle replica, bool may_use_chain,
+  Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaHandle replica, ChainRetry& retry,
                                const std::vector<PieceId>& pieces);
 
   const StorageContext& context_;

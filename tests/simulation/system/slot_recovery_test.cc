@@ -27,6 +27,16 @@ class SlotRecoveryTest : public testing::Test {
     world.RunFor(2s);
   }
 
+  void SaveLongTitle() {
+    SyntheticTitle title = SyntheticTitle::Generate("long", world.random());
+    title.units.assign(300, {Buffer::AllocateZeroed(200'000), 2s, /*starts_on_keyframe=*/true});
+    SimulatedProcess process(world, "ingest");
+    const auto headends = cluster->servers.CreateClient(process);
+    const auto titles = TitleClient::Create(process.runtime(), *headends, cluster->servers.token());
+    ASSERT_TRUE(world.Await<IngestResult>(
+        [&](auto done) { titles->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+  }
+
   // Corrupts the first piece of each replica that is not in `intact_files`.
   void CorruptFirstStripes(SlotIndex slot, const DiskCluster::Files& intact_files = {}) {
     for (const auto& [path, content] : cluster->ReadFiles(slot, ".layer0")) {
@@ -232,14 +242,7 @@ TEST_F(SlotRecoveryTest, MuchDamageInSomeReplicasMakesTheNodeVerifyItsDiskAcross
 
 TEST_F(SlotRecoveryTest, ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer) {
   StartCluster({.spare_count = 1, .node = {.link_mbit = 20}});
-  SyntheticTitle title = SyntheticTitle::Generate("long", world.random());
-  SourceUnit unit{Buffer::AllocateZeroed(200'000), 2s, /*starts_on_keyframe=*/true};
-  title.units.assign(300, unit);
-  SimulatedProcess process(world, "ingest");
-  const auto headends = cluster->servers.CreateClient(process);
-  const auto titles = TitleClient::Create(process.runtime(), *headends, cluster->servers.token());
-  ASSERT_TRUE(world.Await<IngestResult>(
-      [&](auto done) { titles->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+  SaveLongTitle();
 
   SimulatedServer& former_holder = cluster->GetHolder(0);
   cluster->GetHolder(0).host().link_mbit = 1;  // Its share of the title would take 160 s.
@@ -249,6 +252,17 @@ TEST_F(SlotRecoveryTest, ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer) {
   world.RunFor(8s);
   cluster->GetHolder(0).host().blocked_destinations.clear();
   EXPECT_TRUE(cluster->WaitForFullRedundancy(1min));
+}
+
+TEST_F(SlotRecoveryTest, ARebuildFromAFormerHolderDoesNotWaitForAFailingChainInEachBatch) {
+  StartCluster({.spare_count = 1, .node = {.link_mbit = 20}});
+  SaveLongTitle();
+
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  // One link that is down makes no slot suspected.
+  cluster->GetHolder(0).host().blocked_destinations.insert(cluster->GetHolder(1).host().name);
+  // The slot's share takes the link 9 s.
+  EXPECT_TRUE(cluster->WaitForFullRedundancy(18s));
 }
 
 TEST_F(SlotRecoveryTest, ATitleWithoutAnIntactManifestIsDamagedUntilOneReturns) {
