@@ -19,8 +19,7 @@ more densely then waited 10 s. Only the starts that compete for the same phases 
 **Cost.** A round trip for each seek, resume and unpause of a popular title, and a wait for the later members of a crowd. Four additive fields in the viewer
 protocol, `OnUnpaused` and `RequestUnpause`. The scenario checker's clock restarts when playback continues, and `max_unpause_wait_s` bounds the wait.
 
-**Not covered.** Viewers of 0.2.0, players of `StreamSession` that do not call `RequestUnpause`, gateways, and a first start with a grant from a repeated
-idempotency key do not wait. Apart from gateways, they count for the others.
+**Not covered.** See [gateways](delivery-gateway-crowd-stalls.md) and [viewers that ask for no delay](delivery-unspaced-starts-stall.md).
 
 **Tests.** `simultaneous_unpause_stalls_viewers.py`, `simultaneous_resume_stalls_viewers.py` and `CrowdSpreadTest`. With the pacer disabled, 12 of the 13 cases of
 `aligned_crowd_test.cc` failed; the other checks that a single viewer does not wait.

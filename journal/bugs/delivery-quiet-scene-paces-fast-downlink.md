@@ -15,3 +15,7 @@ the limit ends changed nothing, and never limiting units below 200 kB helped lit
 
 **Later measurement.** At 95 ms nothing is paced, so the script now uses 120 ms. One run there stalled none of 90 viewers, and
 its median slack was about 2.4 s, against 2.7 s without any pacing. The least was 0.87 s, against 1.24 s.
+
+**Further attempts; the cost remains.** Requiring an overflow first, as on shorter paths, restored the least slack from 1.1 to 2.0 s, but tight downlinks of 200 to 400 ms then stalled
+in 8 of 20 simulated seeds. A limit of twice the measured rate until an overflow left it at 0.9 s. The simulator shows the needless limit but hardly any lost slack, so
+`PathPacingTest.ExpectedFailure*` counts limited units.

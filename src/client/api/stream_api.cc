@@ -46,6 +46,13 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
+// A repeated idempotency key returns a stream whose phase admission has checked at another time.
+bool IsNewStream(const proto::AdmitRequest& request, const StreamGrant& grant) {
+  if (request.idempotency_key().empty()) return true;
+  const auto ticket = ReadUnverifiedTicket(grant.ticket);
+  return ticket && ticket->admission_id() == request.admission_id() && ticket->resume_epoch() == kInitialViewerEpoch;
+}
+
 Json DescribeAdaptivity(Adaptivity adaptivity) {
   return {{"is_adaptive", adaptivity.is_adaptive},
           {"has_separate_audio", adaptivity.has_separate_audio},
@@ -92,8 +99,8 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message),
-               [&client = client_, done = std::move(done)](AdmissionResult result) mutable {
-                 if (result) result->admission_time = client.GetMonotonicTime();
+               [&client = client_, message, done = std::move(done)](AdmissionResult result) mutable {
+                 if (result && IsNewStream(message, *result)) result->admission_time = client.GetMonotonicTime();
                  done(std::move(result));
                });
 }

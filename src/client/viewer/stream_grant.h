@@ -19,7 +19,8 @@ struct StreamGrant {
   SlotMask unavailable_slots = 0;  // A hint: suspected or still rebuilding.
   Duration start_time{};           // Playback starts with the unit that contains this media time.
   SlotMask deferrable_slots = 0;   // A hint: not needed for the first frame.
-  // On this process's monotonic clock; absent for a resume. A stream that starts soon afterwards needs no start delay.
+  // On this process's monotonic clock; absent for a resume or a repeated idempotency key. A stream that starts soon
+  // afterwards needs no start delay.
   std::optional<TimePoint> admission_time;
 };
 

@@ -41,6 +41,9 @@ class StreamObserver {
   virtual void OnSlotReturned(SlotIndex /*slot*/) {}
   // `byte_count` bytes of `unit` arrived twice or too early, or were corrupt.
   virtual void OnBytesDiscarded(UnitIndex /*unit*/, size_t /*byte_count*/, bool /*is_corrupt*/) {}
+  // For an adaptive ticket, every few seconds while many sessions need the same units. One node cannot send a unit to
+  // all of them between its release and its deadline, so the caller should prefetch about a stripe.
+  virtual void OnCrowded() {}
   // The stream has ended for good: revoked, resumed elsewhere or deleted. Missing data is no error; it is retried.
   virtual void OnError(const Error& error) = 0;
 };
@@ -56,6 +59,8 @@ struct SessionOptions {
   bool suspends_when_fenced = true;
   // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
   Duration grant_age{};
+  // False for a caller that does not wait for OnReadyToPlay. In a crowd, nodes then delay its first unit instead.
+  bool requests_start_delays = true;
 };
 
 enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };

@@ -91,6 +91,7 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
   request.set_ticket(renewal_.ticket());
   if (options_.rendition) request.set_rendition(*options_.rendition);
   request.set_session_index(options_.session_index);
+  request.set_requests_start_delays(options_.requests_start_delays);
   request.set_needs_timeline(GetTimeline().unit_count() == 0 &&
                              (is_reconnection || ++timeline_request_count_ <= kTimelineRequestCount));
   request.set_needs_media_description(request.needs_timeline() && options_.needs_media_description);
@@ -122,8 +123,13 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
     requester_.HandleFailure(slot, message.unit_failure());
   } else if (message.notice().deferral_ms() > 0) {
     requester_.Defer(message.notice().deferral_ms() * 1ms);
-  } else if (message.needs_start_request()) {
+  } else if (message.needs_start_request() && options_.requests_start_delays) {
     startup_.start_delay().EnableRequests();
+  } else if (message.is_downlink_overflowing()) {
+    state_.RecordDownlinkOverflow();
+    reporter_.QueueForAll();
+  } else if (message.is_crowded()) {
+    observer_.OnCrowded();
   } else if (message.has_start_delay()) {
     startup_.start_delay().HandleAnswer(message.start_delay());
   } else if (message.has_durable_position_generation()) {

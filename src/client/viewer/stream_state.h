@@ -48,6 +48,7 @@ class StreamState {
   void SetDownlinkRate(double bytes_per_second) {
     schedule_.set_downlink_bytes_per_second(static_cast<uint64_t>(bytes_per_second));
   }
+  void RecordDownlinkOverflow() { schedule_.set_is_downlink_overflowing(true); }
   void ExcludeSlot(SlotIndex slot);
   // The excluded slot sends those of its units that are not yet released.
   void EndExclusion(TimePoint now);

@@ -82,6 +82,9 @@ class Playback final : private SessionPool::Observer {
   void OnSessionOpened() override;
   void OnUnitReceived(SessionPool::Session& session, const ReceivedUnit& unit) override;
   void OnPositionDurable() override;
+  void OnCrowded(SessionPool::Session& session) override {
+    if (connection_->fetcher) connection_->fetcher->RecordCrowd(session);
+  }
   void OnRenewalNeeded() override;
   void OnError(const Error& error) override;
 

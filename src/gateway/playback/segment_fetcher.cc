@@ -58,6 +58,12 @@ Result<> SegmentFetcher::AddUnit(SessionPool::Session& session, const ReceivedUn
   return {};
 }
 
+void SegmentFetcher::RecordCrowd(SessionPool::Session& session) {
+  if (!session.feed) return;
+  session.feed->RecordCrowd(loop_.Now());
+  timer_->StartAfter(0s);
+}
+
 void SegmentFetcher::FailRequests(const ApiError& error) {
   for (PendingRequest& request : std::exchange(requests_, {})) request.done(std::unexpected(error));
 }

@@ -28,6 +28,8 @@ class SegmentFetcher {
   // `done` may run inside this call, and must not call or destroy the fetcher.
   void FetchSegment(SegmentRequest request, Callback<Retryable<BufferList>> done);
   Result<> AddUnit(SessionPool::Session& session, const ReceivedUnit& unit);
+  // See StreamObserver::OnCrowded.
+  void RecordCrowd(SessionPool::Session& session);
   // Call when a session has opened. It may close sessions, so it must not run inside an event of one.
   void DispatchRequests();
   void FailRequests(const ApiError& error);

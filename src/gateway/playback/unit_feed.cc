@@ -10,6 +10,10 @@ constexpr UnitIndex kMaxPrefetchWindow = 8;
 // An audio packet starts in the previous unit, unless that is very short or the audio has a gap.
 constexpr UnitIndex kMaxLookBackCount = 4;
 constexpr double kMaxClockReportsPerSecond = 10;
+// Nodes repeat their notice within this time.
+constexpr Duration kCrowdTimeout = 12s;
+// Covers the jumps of the clock.
+constexpr double kCrowdRate = 1.05;
 
 // A player that starts at the end of a segment needs that one and the next at once.
 Duration GetMaxLead(const Rendition& rendition) {
@@ -32,7 +36,8 @@ UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options o
       next_unit_(options.first_unit),
       served_end_unit_(options.first_unit),
       paid_end_unit_(rendition.timeline.FindUnit(rendition.timeline.GetStartTime(options.first_unit) + kViewerBuffer) +
-                     1) {
+                     1),
+      crowd_seconds_(kCrowdRate, ToSeconds(kViewerBuffer), now) {
   session_.Seek(options.first_unit, /*needs_pre_roll=*/false);
 }
 
@@ -52,6 +57,28 @@ Result<std::vector<BufferList>> UnitFeed::AddUnit(const ReceivedUnit& unit) {
   return fragments;
 }
 
+void UnitFeed::RecordCrowd(TimePoint now) { crowd_expiry_time_ = now + kCrowdTimeout; }
+
+TimePoint UnitFeed::PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now) {
+  const Timeline& timeline = rendition_.timeline;
+  const UnitIndex buffer_end_unit = timeline.FindUnit(clock_.playhead() + kViewerBuffer) + 1;
+  const UnitIndex end_unit = std::min(buffer_end_unit + kMaxPrefetchWindow, timeline.unit_count());
+  const UnitIndex begin_unit = std::max({buffer_end_unit, prefetch_end_unit_, crowd_end_unit_});
+  if (begin_unit < end_unit) {
+    const Duration duration = timeline.GetStartTime(end_unit) - timeline.GetStartTime(begin_unit);
+    // While the prefetch leads the clock, it replaces the transfers that the gateway has reserved.
+    if (crowd_end_unit_ >= buffer_end_unit && crowd_seconds_.GetBalance(now) >= ToSeconds(duration)) {
+      crowd_seconds_.Consume(ToSeconds(duration), now);
+    } else if (!limiter.TryAcquireTransfer(EstimateByteCount(rendition_, duration), now)) {
+      return limiter.next_time();
+    }
+    crowd_end_unit_ = end_unit;
+    session_.Prefetch(end_unit);
+  }
+  if (clock_.state() != PlaybackState::kPlaying || end_unit == timeline.unit_count()) return TimePoint::max();
+  return now + std::max<Duration>(timeline.GetStartTime(buffer_end_unit) - kViewerBuffer - clock_.playhead(), 1ms);
+}
+
 TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved, ExcessLimiter& limiter,
                                    TimePoint now) {
   if (awaited_end_unit > 0) awaited_end_unit = std::max(awaited_end_unit, options_.startup_end_unit);
@@ -62,7 +89,7 @@ TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved,
   is_clock_running_ = true;
 
   const Timeline& timeline = rendition_.timeline;
-  paid_end_unit_ = std::max(paid_end_unit_, prefetch_end_unit_);
+  paid_end_unit_ = std::max({paid_end_unit_, prefetch_end_unit_, crowd_end_unit_});
   if (!is_reserved && next_unit_ > paid_end_unit_) {
     const Duration duration = timeline.GetStartTime(next_unit_) - timeline.GetStartTime(paid_end_unit_);
     limiter.ChargeTransfer(EstimateByteCount(rendition_, duration), now);
@@ -70,12 +97,15 @@ TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved,
   paid_end_unit_ = std::max(paid_end_unit_, next_unit_);
   const bool is_held = !is_reserved && now < limiter.next_time();
   const Duration target = awaited_end_unit > next_unit_ ? timeline.GetReleaseTime(awaited_end_unit - 1) : 0s;
+  // The clock does not skip to the units that only a crowd has prefetched.
+  const UnitIndex needed_end_unit =
+      std::clamp(std::max(prefetch_end_unit_, requested_end_unit), options_.first_unit + 1, next_unit_);
   // A jump past the last received unit would give the next an earlier deadline than other viewers' units have.
   has_unreported_clock_ |=
       clock_.Update({.requested_end = timeline.GetStartTime(requested_end_unit),
                      .received_end = timeline.GetStartTime(next_unit_),
                      .target = std::min(is_reserved ? target : 0s, timeline.GetStartTime(next_unit_ - 1)),
-                     .last_release = timeline.GetReleaseTime(next_unit_ - 1),
+                     .last_release = timeline.GetReleaseTime(needed_end_unit - 1),
                      .is_held = is_held},
                     now);
   TimePoint update_time = is_held ? limiter.next_time() : clock_.GetNextUpdateTime();
@@ -91,13 +121,14 @@ TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved,
       prefetch_window_ = window;
       // Both changes travel in one message.
       session_.SetPlayback(clock_.playhead(), clock_.state());
-      session_.Prefetch(end_unit);
+      session_.Prefetch(std::max(end_unit, crowd_end_unit_));
       has_unreported_clock_ = false;
     } else {
       update_time = std::min(update_time, limiter.next_time());
     }
   }
 
+  if (is_reserved && now < crowd_expiry_time_) update_time = std::min(update_time, PrefetchForCrowd(limiter, now));
   if (!has_unreported_clock_) return update_time;
   if (const Duration delay = clock_reports_.GetDelay(1, now); delay > 0s) return std::min(update_time, now + delay);
   clock_reports_.Consume(1, now);

@@ -9,7 +9,8 @@ namespace stripecast {
 // Makes one session deliver consecutive units, from one seek to the next.
 //
 // Its PlaybackClock draws the reserved rate and keeps the feed up to kViewerBuffer ahead of the player. A unit that the
-// player awaits before the clock releases it is prefetched on spare capacity. Not thread-safe.
+// player awaits before the clock releases it is prefetched on spare capacity. In a crowd, so is a stripe beyond the
+// buffer, which lets all nodes work for that crowd at once. Not thread-safe.
 class UnitFeed {
  public:
   struct Options {
@@ -29,6 +30,8 @@ class UnitFeed {
   Result<std::vector<BufferList>> AddUnit(const ReceivedUnit& unit);
   // Notes that the player has taken a fragment of `unit`.
   void RecordServedUnit(UnitIndex unit) { served_end_unit_ = std::max(served_end_unit_, unit + 1); }
+  // See StreamObserver::OnCrowded.
+  void RecordCrowd(TimePoint now);
   // Tells the nodes what the player needs: it waits for the units before `awaited_end_unit`, or for none if that is 0.
   // Unless `is_reserved`, its clock draws spare capacity too. Returns the time for the next call unless the demand
   // changes earlier.
@@ -39,6 +42,9 @@ class UnitFeed {
   [[nodiscard]] bool IsStarting() const { return next_unit_ < options_.startup_end_unit; }
 
  private:
+  // Returns the time for the next call.
+  TimePoint PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now);
+
   StreamSession& session_;
   const Rendition& rendition_;
   Options options_;
@@ -53,6 +59,9 @@ class UnitFeed {
   UnitIndex paid_end_unit_;  // The reservation, the seek or a prefetch has covered the units before it.
   UnitIndex prefetch_end_unit_ = 0;
   UnitIndex prefetch_window_ = 0;  // The units that the last prefetch added to the awaited ones.
+  TimePoint crowd_expiry_time_;
+  UnitIndex crowd_end_unit_ = 0;  // The end of the last PrefetchForCrowd.
+  TokenBucket crowd_seconds_;     // The media that it may request at the expense of the reservation.
 };
 
 // Returns the bytes of `duration` of `rendition` at its mean bitrate.

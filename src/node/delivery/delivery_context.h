@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/delivery/crowd_detector.h"
 #include "node/delivery/delivery_statistics.h"
 #include "node/delivery/experience_inbox.h"
 #include "node/delivery/health_monitor.h"
@@ -28,6 +29,7 @@ struct DeliveryContext {
   SessionBudgets& session_budgets;
   ReconstructionCache& reconstructions;
   StartPacer& start_pacer;
+  CrowdDetector& crowd_detector;
 };
 
 }  // namespace stripecast

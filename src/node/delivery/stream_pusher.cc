@@ -15,23 +15,31 @@ constexpr Duration kExcessCheckInterval = 250ms;
 }  // namespace
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-                           SlotIndex own_slot, Channel& channel, SessionBudget& budget)
+                           SlotIndex own_slot, Channel& channel, SessionBudget& budget, bool requests_start_delays)
     : loop_(context.node.runtime.loop),
       budget_(budget),
       schedule_(ticket, *replica, own_slot),
       cache_reader_(context.reconstructions, replica->id,
                     [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
-      crowd_member_(context.start_pacer, ticket, *replica, own_slot,
-                    [this](const proto::NodeMessage& message) {
-                      stream_.channel.Send(message);
-                      stream_.context.data_path.egress().RecordControlPacket(loop_.Now());
-                    }),
+      crowd_member_(context.start_pacer, ticket, *replica, own_slot, requests_start_delays,
+                    std::bind_front(&StreamPusher::SendMessage, this)),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       path_pacer_(channel),
       stream_{context, ticket, replica, schedule_, channel, flow_, path_pacer_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {
   flow_.SetCongestedRate(replica->bytes_per_second);
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });
+  if (!ticket.is_adaptive()) return;
+  detector_member_.emplace(context.crowd_detector, *replica, [this] {
+    proto::NodeMessage message;
+    message.set_is_crowded(true);
+    SendMessage(message);
+  });
+}
+
+void StreamPusher::SendMessage(const proto::NodeMessage& message) {
+  stream_.channel.Send(message);
+  stream_.context.data_path.egress().RecordControlPacket(loop_.Now());
 }
 
 Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
@@ -44,9 +52,17 @@ Result<> StreamPusher::ApplyMessage(const proto::ViewerMessage& message) {
   if (auto updated = schedule_.Update(message.schedule(), stream_.channel.last_receive_time()); !updated)
     return updated;
   crowd_member_.ApplySchedule(message.schedule(), stream_.channel.last_receive_time());
+  if (detector_member_) detector_member_->ApplySchedule(message.schedule(), stream_.channel.last_receive_time());
   stall_time_ =
       message.schedule().state() == proto::Schedule::STALLED ? std::min(stall_time_, loop_.Now()) : TimePoint::max();
-  std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
+  const size_t ended_count =
+      std::erase_if(deliveries_, [this](const auto& entry) { return !schedule_.IsExpected(entry.second.push()); });
+  if (message.schedule().is_downlink_overflowing()) path_pacer_.RecordOverflow();
+  if (ended_count > 0 && path_pacer_.DetectOverflow()) {
+    proto::NodeMessage notice;
+    notice.set_is_downlink_overflowing(true);
+    SendMessage(notice);
+  }
   flow_.SetExpectedRate(static_cast<double>(message.schedule().downlink_bytes_per_second()));
   UpdateDeliveries();
   return {};
@@ -66,6 +82,8 @@ void StreamPusher::UpdateDeliveries() {
   for (auto push = schedule_.FindPush(0, now); push; push = schedule_.FindPush(push->unit + 1, now)) {
     auto entry = deliveries_.find(push->unit);
     if (entry == deliveries_.end()) {
+      if (push->unit == schedule().first_unit())
+        push->release_time = std::max(push->release_time, crowd_member_.first_unit_time());
       if (push->release_time > now) {
         update_time = std::min(update_time, push->release_time);
         break;

@@ -148,7 +148,8 @@ void Subscription::SendNotice() {
   proto::NodeMessage message;
   const bool is_group_late = context_.load_monitor.group_load().is_late;
   message.mutable_notice()->set_is_group_late(is_group_late);
-  if (is_group_late && pusher_ && pusher_->IsDeferred()) message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
+  if (pusher_ && ((is_group_late && pusher_->IsDeferred()) || pusher_->IsStartDelayed()))
+    message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }
@@ -171,7 +172,8 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
 
-  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_);
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_,
+                                           request_.requests_start_delays());
   ApplyMessage(std::exchange(deferred_message_, {}));
 }
 

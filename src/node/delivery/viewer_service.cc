@@ -27,9 +27,10 @@ ViewerService::ViewerService(const NodeContext& context, Membership& membership,
       upload_limiter_(data_path.egress().max_bytes_per_second(), context.runtime.loop.Now()),
       reconstructions_(context.runtime, size_t{context.options.cache_mib} << 20),
       start_pacer_(data_path.egress().max_bytes_per_second()),
-      context_{context,          membership,        store,           positions,   data_path,
-               load_monitor_,    experience_inbox_, health_monitor_, statistics_, reservations_,
-               session_budgets_, reconstructions_,  start_pacer_},
+      crowd_detector_(data_path.egress().max_bytes_per_second()),
+      context_{context,          membership,        store,           positions,      data_path,
+               load_monitor_,    experience_inbox_, health_monitor_, statistics_,    reservations_,
+               session_budgets_, reconstructions_,  start_pacer_,    crowd_detector_},
       slot_(membership.GetSlot()),
       subscription_count_(GetGauge(context.runtime.metrics, "subscriptions", "Viewers connected to this node.")) {
   membership.AddObserver(lifetime_.Bind([this] { OnMembershipChanged(); }));
@@ -65,6 +66,7 @@ void ViewerService::HandleLoad(const proto::NodeLoad& load) {
   const TimePoint now = context_.node.runtime.loop.Now();
   context_.node.rpc_server.SetPayloadRate(
       upload_limiter_.UpdateLimit(context_.data_path.egress().reserved_byte_count(), now));
+  crowd_detector_.NotifyCrowds(now);
   if (now < excess_update_time_) return;
   excess_update_time_ = now + kMinExcessInterval + (kExcessIntervalPerViewer * std::ssize(subscriptions_));
   excess_bytes_per_second_ = ForecastExcessRate();

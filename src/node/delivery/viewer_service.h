@@ -46,6 +46,7 @@ class ViewerService final : private Subscription::Owner {
   SessionBudgets session_budgets_;
   ReconstructionCache reconstructions_;
   StartPacer start_pacer_;
+  CrowdDetector crowd_detector_;
   DeliveryContext context_;
   std::map<uint64_t, Subscription> subscriptions_;
   std::map<std::pair<StreamId, uint32_t>, Subscription*> attached_subscriptions_;  // By session index.

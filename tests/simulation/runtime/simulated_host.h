@@ -52,6 +52,7 @@ struct SimulatedHost {
   SimulatedFileSystem file_system;
 
   // State of the network model.
+  int send_limit_count = 0;  // The calls of SetMaxSendRate that have set a limit.
   SimulatedLink egress{link_mbit, queue};
   SimulatedLink ingress{link_mbit, queue};
   std::map<uint32_t, Callback<std::shared_ptr<SimulatedSocket>>> listeners;  // By port.

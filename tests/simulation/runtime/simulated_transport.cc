@@ -31,7 +31,10 @@ class SimulatedConnection final : public Connection {
     socket_->WaitWritable(StoreWaiter(on_writable_, std::move(on_ready)));
   }
   [[nodiscard]] SendStatistics GetSendStatistics() const override { return socket_->GetSendStatistics(); }
-  void SetMaxSendRate(double bytes_per_second) override { socket_->set_max_bytes_per_second(bytes_per_second); }
+  void SetMaxSendRate(double bytes_per_second) override {
+    if (bytes_per_second > 0) ++loop_.host().send_limit_count;
+    socket_->set_max_bytes_per_second(bytes_per_second);
+  }
   // A real network may deliver the remaining bytes even so, which is the harder case.
   void EnableResetOnClose() override {}
 

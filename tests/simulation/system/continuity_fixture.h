@@ -48,10 +48,10 @@ class ContinuityFixture : public testing::Test {
     host.queue.burst = FromSeconds(burst_length / bytes_per_second);
     player.headends = cluster_.CreateClient(player.process);
     StreamApi api(*player.headends);
-    api.AdmitStream({.title = title, .start_time = start_time}, [&player](const AdmissionResult& grant) {
+    api.AdmitStream({.title = title, .start_time = start_time}, [this, &player](const AdmissionResult& grant) {
       ASSERT_TRUE(grant) << grant.error().message;
       player.viewer = Viewer::Start(player.process.runtime(), *grant, StreamApi(*player.headends).CreateGrantRenewer(),
-                                    {}, player.events);
+                                    viewer_options_, player.events);
     });
     return player;
   }
@@ -69,6 +69,7 @@ class ContinuityFixture : public testing::Test {
   SimulatedWorld world_;
   SimulatedCluster cluster_;
   SimulatedProcess ingest_process_{world_, "ingest"};
+  ViewerOptions viewer_options_;  // For StartPlayer.
   std::deque<Player> players_;
 };
 
