@@ -12,6 +12,8 @@ constexpr UnitIndex kMaxLookBackCount = 4;
 constexpr double kMaxClockReportsPerSecond = 10;
 // Nodes repeat their notice within this time.
 constexpr Duration kCrowdTimeout = 12s;
+// The units from the playhead on that are fetched in a crowd. Those of two feeds fit in SegmentFetcher's recent units.
+constexpr UnitIndex kCrowdLead = 12;
 // Covers the jumps of the clock.
 constexpr double kCrowdRate = 1.05;
 
@@ -62,7 +64,8 @@ void UnitFeed::RecordCrowd(TimePoint now) { crowd_expiry_time_ = now + kCrowdTim
 TimePoint UnitFeed::PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now) {
   const Timeline& timeline = rendition_.timeline;
   const UnitIndex buffer_end_unit = timeline.FindUnit(clock_.playhead() + kViewerBuffer) + 1;
-  const UnitIndex end_unit = std::min(buffer_end_unit + kMaxPrefetchWindow, timeline.unit_count());
+  const UnitIndex playing_unit = timeline.FindUnit(clock_.playhead());
+  const UnitIndex end_unit = std::min(playing_unit + kCrowdLead, timeline.unit_count());
   const UnitIndex begin_unit = std::max({buffer_end_unit, prefetch_end_unit_, crowd_end_unit_});
   if (begin_unit < end_unit) {
     const Duration duration = timeline.GetStartTime(end_unit) - timeline.GetStartTime(begin_unit);
@@ -76,7 +79,7 @@ TimePoint UnitFeed::PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now) {
     session_.Prefetch(end_unit);
   }
   if (clock_.state() != PlaybackState::kPlaying || end_unit == timeline.unit_count()) return TimePoint::max();
-  return now + std::max<Duration>(timeline.GetStartTime(buffer_end_unit) - kViewerBuffer - clock_.playhead(), 1ms);
+  return now + std::max<Duration>(timeline.GetEndTime(playing_unit) - clock_.playhead(), 1ms);
 }
 
 TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved, ExcessLimiter& limiter,
