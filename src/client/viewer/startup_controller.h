@@ -26,6 +26,7 @@ class StartupController {
   bool RequestNextUnit();
   [[nodiscard]] Duration ComputeFailoverBudget() const;
 
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   [[nodiscard]] StartDelayController& start_delay() { return start_delay_; }
 
  private:

@@ -55,7 +55,8 @@ struct SessionOptions {
   // For adaptive tickets; see proto::Subscribe.
   std::optional<uint32_t> rendition;
   uint32_t session_index = 0;
-  // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues.
+  // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues, seeks or
+  // stores a durable position.
   bool suspends_when_fenced = true;
   // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
   Duration grant_age{};

@@ -39,6 +39,7 @@ StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, 
 }
 
 void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
+  if (links_.is_suspended()) links_.SetSuspended(false);
   requester_.AbortSlowTransfers();
   state_.Seek(unit, needs_pre_roll, loop_.Now());
   assembler_.Restart(state_.schedule().first_unit());
@@ -70,8 +71,9 @@ void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
   state_.SetPosition(unit, is_durable);
   // Only the granted position is on a quorum already.
   if (is_durable || unit != start_unit_) links_.OpenDeferredLinks();
-  if (is_durable) return reporter_.QueueForAll();
-  reporter_.QueueForQuorum();
+  if (!is_durable) return reporter_.QueueForQuorum();
+  if (links_.is_suspended()) links_.SetSuspended(false);
+  reporter_.QueueForAll();
 }
 
 void StreamSessionImpl::Close() {
@@ -192,9 +194,11 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   const bool is_fenced = error.code == ErrorCode::kPermissionDenied;
   const bool is_urgent = std::popcount(links_.GetFaultySlots()) > 1;
   if (is_fenced || (error.code == ErrorCode::kInvalidArgument && is_urgent)) return Fail(error);
-  // A stream whose reservation has lapsed during a long pause takes a new one only when it continues.
+  // A stream whose reservation has lapsed during a long pause takes a new one only when its caller waits for the nodes.
+  const bool is_awaited =
+      startup_.is_waiting() || startup_.start_delay().is_reconnecting() || state_.needs_acknowledgement();
   if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED &&
-      options_.suspends_when_fenced && !startup_.start_delay().is_reconnecting()) {
+      options_.suspends_when_fenced && !is_awaited) {
     startup_.start_delay().HandleLapse();
     return links_.SetSuspended(true);
   }

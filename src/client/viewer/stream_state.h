@@ -73,6 +73,8 @@ class StreamState {
   // Returns when the viewer needs `unit`. For a start or a stall, that is when the wait becomes unacceptable.
   [[nodiscard]] TimePoint GetDeadline(UnitIndex unit) const;
 
+  // A durable position is not yet on a quorum.
+  [[nodiscard]] bool needs_acknowledgement() const { return position_.needs_acknowledgement(); }
   [[nodiscard]] UnitIndex seek_target() const { return seek_target_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
