@@ -4,8 +4,10 @@
 
 **Causes.** A library of 0.2.0 never asks for a delay. The present one took the grant of a repeated idempotency key for a new admission, whose phase admission has checked.
 
-**Fix.** A grant counts as new only if its ticket is the stream's first and has the request's `admission_id`. For a viewer that does not announce its requests, every node computes
+**Fix.** A grant counts as new only if its ticket has the request's `admission_id` and no earlier holder. For a viewer that does not announce its requests, every node computes
 the delay at each seek or resume. The sender of the first unit withholds it, and answers probes with a deferral, which 0.2.0 obeys. None of the 70 stalled then.
+
+**Failed attempt.** Requiring `resume_epoch` 1. A key that was refused before starts at a higher one, so new streams in `flash_crowd.json` asked for delays, and starts and unpauses waited 8 s.
 
 **Open: an unpause of 0.2.0.** Its clock starts at once from a full buffer, and it discards any unit that arrives early. It needs the next unit within 4 s, from the slot that stores
 it or from the parity slot. That is 8 s of one link, less the other streams' share and the time until it hedges, while one unit for a full group of eight takes 8 to 11 s. No

@@ -50,7 +50,7 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, Callback
 bool IsNewStream(const proto::AdmitRequest& request, const StreamGrant& grant) {
   if (request.idempotency_key().empty()) return true;
   const auto ticket = ReadUnverifiedTicket(grant.ticket);
-  return ticket && ticket->admission_id() == request.admission_id() && ticket->resume_epoch() == kInitialViewerEpoch;
+  return ticket && ticket->admission_id() == request.admission_id() && !ticket->has_several_holders();
 }
 
 Json DescribeAdaptivity(Adaptivity adaptivity) {

@@ -30,7 +30,7 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
       replica_(replica),
       own_slot_(own_slot),
       requests_delays_(requests_delays),
-      is_first_ticket_(ticket.resume_epoch() <= 1),
+      is_first_viewer_(!ticket.has_resume_request() && !ticket.has_several_holders()),
       send_(std::move(send)),
       share_(pacer.GetPlayedShare(replica) *
              GetDegradedCost(replica.map.group_size,
@@ -66,7 +66,7 @@ void StartPacer::Member::ApplySchedule(const proto::Schedule& schedule, TimePoin
     start_time_ = std::min(start_time_, now);
   } else if (!requests_delays_) {
     // Admission has checked the phase of a stream's first start.
-    const bool is_exempt = schedule.generation() <= (is_first_ticket_ ? 1 : 0);
+    const bool is_exempt = schedule.generation() <= (is_first_viewer_ ? 1 : 0);
     if (!is_new_epoch || is_exempt || schedule.state() != proto::Schedule::STARTING) return;
     const Duration delay = pacer_.ComputeDelay(*this, playhead, now);
     RecordDelay(delay, playhead, now);

@@ -58,7 +58,7 @@ class StartPacer {
     const ReplicaLayout& replica_;
     SlotIndex own_slot_;
     bool requests_delays_;
-    bool is_first_ticket_;
+    bool is_first_viewer_;
     Sender send_;
     double share_;  // Of each survivor's link after a failure, if the stream needs chains of its own.
     Crowd* crowd_ = nullptr;
