@@ -17,6 +17,20 @@ constexpr Duration kProbeDelay = 1s;
 constexpr double kMaxPauseShare = 0.25;
 constexpr double kRecoveredPauseShare = 0.15;
 constexpr double kMaxPeerPauseRatio = 0.25;
+// Beside a slow peer, a node lags only if it sends less than this share of what most peers send.
+constexpr double kMaxEgressRatio = 1.0 / 3;
+
+// A slow peer cannot carry the reconstructions of this node's slot, so only a much slower node is worth excluding.
+bool WouldExclusionHelp(const proto::NodeLoad& load, std::span<const proto::NodeLoad> peer_loads) {
+  const bool has_slow_peer = std::ranges::any_of(peer_loads, [](const proto::NodeLoad& peer) {
+    return peer.has_slow_link() ||
+           (peer.capacity_share() < kMaxCapacityShare && peer.backlog_s() > kMinBacklogSeconds / 2);
+  });
+  const auto faster_peer_count = std::ranges::count_if(peer_loads, [&](const proto::NodeLoad& peer) {
+    return load.egress_bytes_per_second() < kMaxEgressRatio * peer.egress_bytes_per_second();
+  });
+  return !has_slow_peer || 2 * faster_peer_count > std::ssize(peer_loads);
+}
 
 }  // namespace
 
@@ -41,7 +55,8 @@ void LagDetector::Update(const Conditions& conditions, TimePoint now) {
            peer.backlog_s() < kMaxPeerBacklogRatio * load.backlog_s();
   });
   is_lagging_ = load.backlog_s() > kMinBacklogSeconds && load.capacity_share() < kMaxCapacityShare &&
-                2 * healthy_peer_count > std::ssize(conditions.peer_loads) && !conditions.is_peer_suspected;
+                2 * healthy_peer_count > std::ssize(conditions.peer_loads) && !conditions.is_peer_suspected &&
+                WouldExclusionHelp(load, conditions.peer_loads);
   if (is_lagging_ || conditions.is_suspected) probe_time_ = now + kProbeDelay;
 }
 

@@ -49,6 +49,22 @@ TEST_F(LagDetectorTest, OverloadAndFaultsOfPeersExplainABacklog) {
   }
 }
 
+TEST_F(LagDetectorTest, BesideOneSlowPeerOnlyAMuchSlowerNodeLags) {
+  proto::NodeLoad slow_link_load = MakeLoad(1, 0);
+  slow_link_load.set_has_slow_link(true);
+  for (proto::NodeLoad& load : healthy_loads_) load.set_egress_bytes_per_second(100);
+  for (const proto::NodeLoad& slow_peer : {slow_link_load, MakeLoad(0.5, 1)}) {
+    healthy_loads_[0] = slow_peer;
+    LagDetector detector;
+    slow_load_.set_egress_bytes_per_second(50);
+    detector.Update({slow_load_, healthy_loads_}, kNow);
+    EXPECT_FALSE(detector.is_lagging());
+    slow_load_.set_egress_bytes_per_second(20);
+    detector.Update({slow_load_, healthy_loads_}, kNow);
+    EXPECT_TRUE(detector.is_lagging());
+  }
+}
+
 TEST_F(LagDetectorTest, FrequentPausesLagUnlessThePeersHaveThemToo) {
   proto::NodeLoad load = MakeLoad(1, 0);
   load.set_pause_share(0.3);
