@@ -27,7 +27,9 @@ struct GroupView {
   std::vector<SlotView> slots;
   SlotMask suspected_slots = 0;    // By a majority of the group, or the holder's own report shows that it cannot serve.
   SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
-  SlotMask unrebuilt_slots = 0;    // The holder is rebuilding or catching up.
+  // Unreachable, and no reporting node hears it either. With half of the group down, no majority can suspect it.
+  SlotMask silent_slots = 0;
+  SlotMask unrebuilt_slots = 0;  // The holder is rebuilding or catching up.
   // The holder serves, but its data may not cover the loss of another slot: it has yet to verify or repair files, or
   // its disk has failed.
   SlotMask unverified_slots = 0;

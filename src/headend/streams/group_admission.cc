@@ -22,7 +22,9 @@ constexpr Duration kCpuUpdateInterval = 250ms;
 constexpr Duration kOutageHoldDuration = 3s;
 constexpr double kMinOutageHoldLoad = 0.5;
 
-int CountFaultySlots(const GroupView& group) { return std::popcount(group.suspected_slots | group.unrebuilt_slots); }
+int CountFaultySlots(const GroupView& group) {
+  return std::popcount(group.suspected_slots | group.unrebuilt_slots | (group.awaits_reports ? 0 : group.silent_slots));
+}
 
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
 // the capacity that ending streams release, so new viewers must not take it.
