@@ -13,3 +13,6 @@ servers, which would have failed the throughput probes of a healthy node in a sm
 **Cost.** An ingest into a full group runs at a fifth of the link. A group whose streams take under 3% of its links has no limit.
 
 **Tests.** `RpcTest.PacesPayloadsWithoutTimingOut`, `ingest_delays_reconstruction.py` and `ingest_stalls_viewers_with_one_faulty_node.py`, one run each.
+
+**A failure on an overloaded host.** The first script once stalled 24 viewers. With 0 and 24 busy loops on its four cores from 10 s on, it stalled no one. With 100, there were 87 stalls: the nodes
+logged a shortfall, and twice one lagged at 62 to 73% of its rate. A loss of CPU time after admission therefore suffices for that result, though nothing shows that it caused the first one.
