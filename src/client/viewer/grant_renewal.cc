@@ -45,16 +45,24 @@ void GrantRenewal::RenewIfOutdated() {
 void GrantRenewal::RequestRenewal(bool is_urgent) { StartRenewal(is_urgent ? kUrgentInterval : kNormalInterval); }
 
 void GrantRenewal::StartRenewal(Duration min_interval) {
-  if (!renew_grant_ || is_running_ || loop_.Now() < completion_time_ + min_interval) return;
-  is_running_ = true;
-  renew_grant_(ticket_, lifetime_.Bind([this](Result<StreamGrant> grant) {
-    is_running_ = false;
+  if (!renew_grant_ || completion_ || loop_.Now() < completion_time_ + min_interval) return;
+  completion_ = std::make_shared<Completion<StreamGrant>>([this](Result<StreamGrant> grant) {
+    completion_.reset();
     completion_time_ = loop_.Now();
     if (grant) SetTicket(grant->ticket);
     if (grant || grant.error().code == ErrorCode::kPermissionDenied || grant.error().code == ErrorCode::kNotFound) {
       on_result_(std::move(grant));
     }
-  }));
+  });
+  renew_grant_(ticket_, [owned = std::weak_ptr(completion_)](Result<StreamGrant> grant) {
+    if (const auto completion = owned.lock(); completion && *completion)
+      std::exchange(*completion, nullptr)(std::move(grant));
+  });
+}
+
+std::shared_ptr<void> GrantRenewal::DetachRenewal(Callback<Result<StreamGrant>> on_result) {
+  if (completion_) *completion_ = std::move(on_result);
+  return std::move(completion_);
 }
 
 }  // namespace stripecast

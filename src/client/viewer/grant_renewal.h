@@ -22,6 +22,9 @@ class GrantRenewal {
   void SetActiveKey(std::optional<uint32_t> key_id);
   // Starts a renewal unless one is running or was tried recently. `is_urgent` means that playback depends on it.
   void RequestRenewal(bool is_urgent);
+  // Passes the result of a running renewal to `on_result` instead, also after this object's destruction, for as long as
+  // the returned owner exists. Returns null if none is running.
+  [[nodiscard]] std::shared_ptr<void> DetachRenewal(Callback<Result<StreamGrant>> on_result);
 
   [[nodiscard]] const std::string& ticket() const { return ticket_; }
 
@@ -38,9 +41,8 @@ class GrantRenewal {
   std::optional<uint32_t> active_key_id_;
   TimePoint refresh_time_;  // When half of the ticket's lifetime has passed.
   std::unique_ptr<Timer> timer_;
-  bool is_running_ = false;
+  std::shared_ptr<Completion<StreamGrant>> completion_;  // Of the running renewal.
   TimePoint completion_time_ = TimePoint::min();
-  Lifetime lifetime_;
 };
 
 }  // namespace stripecast

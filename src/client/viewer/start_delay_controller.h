@@ -27,12 +27,13 @@ class StartDelayController {
   // Call after a node has accepted the subscription.
   void HandleSubscription();
 
+  // Returns whether enough nodes have accepted the subscription to store a position.
+  [[nodiscard]] bool HasWriteQuorum() const;
   [[nodiscard]] bool is_reconnecting() const { return state_ == State::kReconnecting; }
 
  private:
   enum class State : uint8_t { kIdle, kReconnecting, kRequesting, kWaiting, kDue };
 
-  [[nodiscard]] bool HasWriteQuorum() const;
   [[nodiscard]] bool NeedsRequest() const;
   // Returns the first healthy slot that has not been asked, in an order that all viewers of the replica share.
   [[nodiscard]] SlotMask SelectSlot() const;

@@ -14,6 +14,16 @@ namespace {
 constexpr int kTimelineRequestCount = 2;
 // A unit that arrives earlier than this before its release is dropped. It covers a pause message in flight.
 constexpr Duration kEarlyArrivalTolerance = 20ms;
+// Longer than a call of HeadendClient.
+constexpr Duration kClosedRenewalTimeout = 20s;
+
+// Ends the reservation of a grant that has arrived after its session was closed.
+void CloseGrant(Runtime runtime, SessionOptions options, const Result<StreamGrant>& grant) {
+  struct NullObserver final : StreamObserver {
+    void OnError(const Error& /*error*/) override {}
+  } observer;
+  if (grant) StreamSession::Open(runtime, *grant, nullptr, options, observer)->Close();
+}
 
 }  // namespace
 
@@ -24,7 +34,8 @@ std::unique_ptr<StreamSession> StreamSession::Open(Runtime runtime, const Stream
 
 StreamSessionImpl::StreamSessionImpl(Runtime runtime, const StreamGrant& grant, GrantRenewer renew_grant,
                                      SessionOptions options, StreamObserver& observer)
-    : loop_(runtime.loop),
+    : runtime_(runtime),
+      loop_(runtime.loop),
       options_(options),
       observer_(observer),
       start_time_(grant.start_time),
@@ -79,11 +90,14 @@ void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
 void StreamSessionImpl::Close() {
   if (links_.is_closed()) return lifetime_.Reset();
   state_.SetPlayback(state_.GetPlayhead(loop_.Now()), proto::Schedule::CLOSED, loop_.Now());
-  const bool is_opening = GetTimeline().unit_count() == 0;
+  // After a renewal, too, the connections may not be established yet.
+  const bool is_opening = GetTimeline().unit_count() == 0 || !startup_.start_delay().HasWriteQuorum();
   if (is_opening) links_.OpenDeferredLinks();
   reporter_.QueueForAll();
   reporter_.Flush();
   links_.Close(/*flushes_output=*/is_opening);
+  if (auto renewal = renewal_.DetachRenewal(std::bind_front(CloseGrant, runtime_, options_)))
+    runtime_.deleter.DeleteAfter(kClosedRenewalTimeout, std::move(renewal));
 }
 
 proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {

@@ -40,6 +40,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void HandleDiscard(const UnitAssembler::DiscardedBytes& discarded);
   void Fail(Error error);
 
+  Runtime runtime_;
   EventLoop& loop_;
   SessionOptions options_;
   StreamObserver& observer_;

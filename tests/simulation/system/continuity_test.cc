@@ -161,6 +161,32 @@ class LapsedReservationTest : public ContinuityFixture {
   LapsedReservationTest() : ContinuityFixture(MakePlanWithShortPauses()) {}
 };
 
+TEST_F(LapsedReservationTest, ACloseAtAnyStageOfTheRenewalEndsTheNewReservation) {
+  SaveTitle(std::vector<size_t>(30, 10'000), 2s);
+  for (Duration delay = 0ms; delay < 2s; delay += 100ms) {
+    Player& player = players_.emplace_back(world_, fmt::format("viewer-{}", players_.size()));
+    player.process.host().network_delay = 60ms;
+    player.headends = cluster_.CreateClient(player.process);
+    StreamApi api(*player.headends);
+    StreamId id{};
+    api.AdmitStream({.title = "film"}, [&](const AdmissionResult& grant) {
+      id = grant.value().stream_id;
+      player.viewer = Viewer::Start(player.process.runtime(), *grant, api.CreateGrantRenewer(), {}, player.events);
+    });
+    world_.RunFor(6s);
+    player.viewer->Pause();
+    world_.RunFor(15s);
+    player.viewer->Unpause();
+    world_.RunFor(delay);
+    player.viewer->Close();
+    player.viewer.reset();
+    world_.RunFor(2s);
+    const auto stream = world_.Await<proto::StreamInfo>([&](auto done) { api.LookUpStream(id, done); });
+    EXPECT_EQ(stream.value().state(), "stopped") << ToSeconds(delay);
+    EXPECT_GE(stream.value().position_s(), 2) << ToSeconds(delay);
+  }
+}
+
 TEST_F(LapsedReservationTest, AnUnpauseWaitsUntilNodesStoreThePositionAgain) {
   SaveTitle(std::vector<size_t>(30, 10'000), 2s);
   Player& player = StartPlayer();
