@@ -1,7 +1,9 @@
 """A source that has lost frames, or whose frames are ciphertext, is refused in every container and package type."""
 
+import json
 import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -51,6 +53,22 @@ def test_valid_runs_of_zeros_are_saved(cluster: LocalCluster, tmp_path: Path) ->
         "filler.mp4": f"{H264} -crf -1 -b:v 4M -maxrate 4M -bufsize 4M -x264-params nal-hrd=cbr {AAC}",
     }.items():
         assert ingest_title(cluster, encode_media(tmp_path / name, arguments, 2))[1] == "", name
+
+
+@pytest.mark.parametrize("arguments", [H264, "-c:v libx265 -x265-params log-level=none"])
+def test_nut_with_nal_lengths_is_refused_only_if_truncated(
+    cluster: LocalCluster, tmp_path: Path, arguments: str
+) -> None:
+    source, path = (
+        encode_media(tmp_path / "source.mp4", f"{arguments} -vf noise=alls=40:allf=t -an", 2),
+        tmp_path / "film.nut",
+    )
+    subprocess.run(["ffmpeg", "-nostdin", "-v", "error", "-i", source, "-c", "copy", path], check=True)
+    assert ingest_title(cluster, path)[1] == ""
+    options = "-v error -show_entries packet=pos,size -of json".split()
+    packet = json.loads(subprocess.check_output(["ffprobe", *options, path]))["packets"][30]
+    os.truncate(path, int(packet["pos"]) + int(packet["size"]) // 2)
+    assert_refused(cluster, path, "truncated")
 
 
 def test_scrambled_streams_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -25,7 +25,7 @@ std::vector<ByteSpan> ListNalUnits(const AVCodecParameters& codec, const AVPacke
 void MarkBrokenLink(const AVCodecParameters& codec, AVPacket& packet) {
   constexpr int kBrokenLinkType = 16;
   constexpr int kCleanRandomAccessType = 21;
-  if (codec.codec_id != AV_CODEC_ID_HEVC || codec.extradata_size == 0 || codec.extradata[0] != 1) return;
+  if (codec.codec_id != AV_CODEC_ID_HEVC || !HasNalLengths(codec)) return;
   CheckAllocation(av_packet_make_writable(&packet));
   for (const ByteSpan unit : ListNalUnits(codec, packet)) {
     if (unit[0] >> 1 == kCleanRandomAccessType)

@@ -4,7 +4,9 @@
 #include <mutex>
 #include <utility>
 
+#include "media/mp4/box.h"
 #include "media/tracks/track_roles.h"
+#include "media/ts/elementary_stream.h"
 
 namespace stripecast {
 namespace {
@@ -208,6 +210,11 @@ proto::TrackLabel GetTrackLabel(const AVStream& stream) {
     if ((stream.disposition & GetDispositions(names.role)) != 0) AddRole(names.role, label);
   }
   return label;
+}
+
+bool HasNalLengths(const AVCodecParameters& codec) {
+  return HasNalUnits(avcodec_get_name(codec.codec_id)) &&
+         ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) > 1;  // Not a start code.
 }
 
 std::string DescribeStream(const AVStream& stream) {

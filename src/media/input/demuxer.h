@@ -63,6 +63,8 @@ class Demuxer {
 Packet CopyToPacket(ByteSpan data);
 // Returns the codec configuration that applies from `packet` on, or no bytes.
 ByteSpan GetNewExtradata(const AVPacket& packet);
+// Returns whether each NAL unit of the H.264 or HEVC stream follows its length instead of a start code.
+bool HasNalLengths(const AVCodecParameters& codec);
 // Returns null if `configuration` is invalid.
 CodecPointer<AVCodecContext> OpenDecoder(AVCodecID codec_id, ByteSpan configuration);
 void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet);

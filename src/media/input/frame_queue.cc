@@ -170,8 +170,7 @@ void FrameQueue::AnchorFirstFrames(const AVPacket& packet) {
 void FrameQueue::ConvertBitstream(AVPacket& packet) const {
   const AVCodecParameters& codec = *stream_.codecpar;
   const ByteSpan data(packet.data, packet.size);
-  if (HasNalUnits(avcodec_get_name(codec.codec_id)) &&
-      ByteReader(ByteSpan(codec.extradata, codec.extradata_size)).ReadInteger(3) <= 1) {  // A start code.
+  if (HasNalUnits(avcodec_get_name(codec.codec_id)) && !HasNalLengths(codec)) {
     std::string converted;
     AppendLengthPrefixedFrame(data, converted);
     ReplacePacketData(packet, converted);

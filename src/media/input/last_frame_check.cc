@@ -115,6 +115,7 @@ bool IsAudioFrameComplete(AVCodecID codec_id, ByteSpan frame) {
 
 // Only MPEG-PS divides audio into packets without regard to its frames.
 bool IsLastFrameComplete(const Demuxer& demuxer, const AVCodecParameters& codec, const StreamTail& tail) {
+  if (HasNalLengths(codec)) return true;  // Its container declares the size of each frame.
   if (codec.codec_type == AVMEDIA_TYPE_VIDEO) return IsLastVideoFrameComplete(codec, tail);
   return !demuxer.HasFormat("mpeg") || !IsSelfFramingAudio(avcodec_get_name(codec.codec_id)) ||
          IsAudioFrameComplete(codec.codec_id, ByteSpan(tail.packets.back()->data, tail.packets.back()->size));
