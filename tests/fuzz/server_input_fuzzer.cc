@@ -100,7 +100,7 @@ void TestHttp(SimulatedProcess& process, ByteSpan input, std::mt19937_64& random
   const auto server = HttpServer::Listen(runtime, "host:1").value();
   server->SetAuthenticator([](const HttpRequest& request) {
     CheckHeaderLength(request.headers);
-    return request.headers.contains("authorization");
+    return request.headers.contains("authorization") ? std::optional<ClientKey>(1) : std::nullopt;
   });
   server->AddRoute("POST", "/titles/{name}", [](HttpRequest request, HttpResponder respond) {
     CheckHeaderLength(request.headers);
