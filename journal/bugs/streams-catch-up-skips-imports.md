@@ -16,6 +16,5 @@ and gets only the recent records.
 **Cost.** A node that missed a removal copies all positions: about six minutes for 0.9 GB at 1 Gbit/s (computed). Imports
 by 0.2.0 left no trace, so the copies that it skipped return only when a disk is replaced.
 
-**Test.** `GroupOfThreeTest.ACatchUpCopiesTheOldPositionsOfARemovedGroup`, which replaces
-`record/slow/catch_up_skips_imported_positions.py` in CI.
+**Test.** `GroupOfThreeTest.ACatchUpCopiesTheOldPositionsOfARemovedGroup`.
 `claims/slow/restart_after_removal_blocks_resumes.py` shows the regression.

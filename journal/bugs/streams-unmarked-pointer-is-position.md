@@ -16,6 +16,11 @@ They differ: 0.2.0 removed a group only after every reservation had ended, so a 
 group left without a command number now gets 404. A handed-over record whose release reached no node that was copied would get it too.
 `StreamServiceTest.OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAPosition` shows both kinds.
 
+**Open.** An independent model-run test found that the copy in a stream's secondary group is released too. After an abandonment by 0.2.0, it counts as the position.
+Telling it by a lack of reports was tried and failed: the copy had sequence 2, because the gateway of 0.2.0 reports in every group that it reads from. It thus has the form of a
+record that a removed group has handed over. Refusing both would lose real positions after ordinary removals.
+`hints/slow/abandonment_by_old_version_resets_position.py` shows it, with the programs of 0.2.0.
+
 **Cost.** A field in the catalog stamp.
 
 **Test.** `StreamServiceTest.AnUnmarkedPointerToAnAbandonedGroupIsNoPosition` and

@@ -3,12 +3,15 @@
 #include "io/loop_tasks.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog.pb.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
 
 // A slot that has been silent for longer may return with an old disk, and then needs the hints again.
 constexpr Duration kSlotTimeout = 1500ms;
+// Exceeds two intervals between a node's exchanges.
+constexpr Duration kMaxSlotLag = 1250ms;
 // In a healthy group every slot sends a record within these times, so that etcd need not store it.
 constexpr Duration kUrgentWriteDelay = 20ms;
 constexpr Duration kWriteDelay = 600ms;
@@ -72,13 +75,26 @@ void HintStore::HandleExchange(const proto::ExchangeHints& request, const RpcRes
 void HintStore::RecordProgress(const proto::ExchangeHints& request, uint64_t last_sequence) {
   const TimePoint now = context_.loop.Now();
   SlotProgress& progress = slots_[request.slot()];
-  if (request.slot_epoch() >= progress.epoch)
-    progress = {request.slot_epoch(), last_sequence, now, request.disk_version()};
+  if (request.slot_epoch() >= progress.epoch) {
+    progress = {request.slot_epoch(), last_sequence, now, request.disk_version(), request.has_caught_up()};
+  }
   uint64_t stored_sequence = std::cmp_less(slots_.size(), GetGroup().config.slots_size()) ? 0 : last_sequence;
   for (const auto& [slot, other] : slots_) {
     stored_sequence = std::min(stored_sequence, now - other.request_time < kSlotTimeout ? other.last_sequence : 0);
   }
   table_.EraseHintsUpTo(stored_sequence);
+}
+
+// A backup of etcd and of another slot's disk would otherwise look like a power loss at that time, and this slot's disk
+// would confirm it, although the others have acknowledged later writes.
+bool HintStore::HasFallenBehind(SlotIndex slot) const {
+  const auto progress = slots_.find(slot);
+  const TimePoint last_time = progress == slots_.end() ? start_time_ : progress->second.request_time;
+  const auto has_run_on = [last_time](const auto& other) {
+    return other.second.has_caught_up && other.second.request_time - last_time > kMaxSlotLag;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(slots_, has_run_on),
+                                GetPositionWriteQuorum(GetGroup().config.slots_size()));
 }
 
 void HintStore::AnswerUrgentRequests() {
@@ -134,9 +150,16 @@ Task<> HintStore::CommitChanges() {
   std::set<StreamId> urgent_ids;
   for (const UrgentRequest& request : urgent_requests_) urgent_ids.insert(request.ids.begin(), request.ids.end());
   const HintTable::Changes changes = table_.SelectChanges(urgent_ids, now - kWriteDelay, kMaxTransactionOperations - 1);
-  if (changes.empty() && !has_failed_ && now - commit_time_ < kIdleInterval) co_return {};
   proto::DiskVersions versions = *disk_versions_;
-  for (const auto& [slot, progress] : slots_) {
+  bool has_cleared_version = false;
+  for (auto& [slot, entry] : *versions.mutable_slots()) {
+    if (entry.version() == 0 || !HasFallenBehind(slot)) continue;
+    entry.clear_version();
+    has_cleared_version = true;
+  }
+  if (changes.empty() && !has_cleared_version && !has_failed_ && now - commit_time_ < kIdleInterval) co_return {};
+  for (auto& [slot, progress] : slots_) {
+    if (HasFallenBehind(slot)) progress.disk_version = 0;
     proto::DiskVersions::Entry& entry = (*versions.mutable_slots())[slot];
     if (std::pair(progress.epoch, progress.disk_version) <= std::pair(entry.slot_epoch(), entry.version())) continue;
     entry.set_slot_epoch(progress.epoch);

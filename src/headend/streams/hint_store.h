@@ -29,6 +29,7 @@ class HintStore {
     uint64_t last_sequence = 0;
     TimePoint request_time;
     uint64_t disk_version = 0;
+    bool has_caught_up = false;
   };
 
   struct UrgentRequest {
@@ -40,6 +41,8 @@ class HintStore {
   [[nodiscard]] const GroupView& GetGroup() const { return *context_.cluster.FindGroup(group_); }
   [[nodiscard]] bool IsDurable() const;
   void RecordProgress(const proto::ExchangeHints& request, uint64_t last_sequence);
+  // Returns whether a write quorum of current nodes has run on without `slot`, whose disk version is then cleared.
+  [[nodiscard]] bool HasFallenBehind(SlotIndex slot) const;
   void AnswerUrgentRequests();
   // Starts a read or a write of etcd within `delay`, or after the one that is in progress.
   void ScheduleUpdate(Duration delay);
@@ -52,6 +55,7 @@ class HintStore {
   GroupIndex group_;
   std::string key_prefix_;
   uint64_t store_id_;
+  TimePoint start_time_ = context_.loop.Now();
   HintTable table_;
   std::map<SlotIndex, SlotProgress> slots_;
   std::list<UrgentRequest> urgent_requests_;

@@ -239,6 +239,21 @@ TEST_P(DurableHintTest, OldDisksGiveAnErrorAfterALossOfEtcd) {
   ExpectErrorUntilDeadNodeReturns();
 }
 
+TEST_P(DurableHintTest, ABackupOfEtcdAndOfOneDiskUndoesNoSeek) {
+  const SlotIndex last_slot = group_size - 1;
+  nodes[0][last_slot].reset();
+  world.RunFor(2s);
+  CopyDisks();
+  old_disks.erase(2);
+  const MemoryDatabase snapshot = database;
+  world.RunFor(8s);
+  ReportPosition(*admission, {.generation = 1, .media_time = 10s}, GetSlotBit(last_slot) - 1);
+  database = snapshot;
+  CyclePower();
+  const Result<Admission> resume = ResumeStream(*admission);
+  EXPECT_TRUE(resume ? resume->start_time == 10s : resume.error().code == ErrorCode::kUnavailable);
+}
+
 // The surviving disks and etcd are those of a power loss at the time of the copy, after which the resume must succeed.
 TEST_P(DurableHintTest, ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndoASeek) {
   CopyDisks();

@@ -4,6 +4,7 @@
 
 #include "headend/streams/stream_id.h"
 #include "headend/streams/stream_search.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -46,6 +47,15 @@ Result<> PositionExporter::PrepareRemoval() {
   if (std::exchange(known_groups_, groups) != groups) {
     AbandonPass();
     full_pass_start_time_.reset();
+  }
+
+  // Imported records get no hints, so every node of such a group must take them. A new holder copies them by itself.
+  if (!has_final_copy_ && UsesPositionHints(successor->config.slots_size()) && successor->GetFaultySlots() != 0) {
+    AbandonPass();
+    return MakeError(ErrorCode::kUnavailable,
+                     "the positions of group {} need every node of group {}, but {} is faulty; start or replace it",
+                     group_, successor->config.group(),
+                     successor->config.slots(std::countr_zero(successor->GetFaultySlots())).node_name());
   }
 
   const TimePoint now = context_.loop.Now();
@@ -92,7 +102,8 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
                     is_copying_ = false;
                     if (!copied) last_failure_.emplace(context_.loop.Now(), copied.error());
                     if (copied) on_copied();
-                  }));
+                  }),
+                  UsesPositionHints(successor.slots_size()));
 }
 
 // It has the form of a revocation, which stays in the nodes' memory and which no list shows.

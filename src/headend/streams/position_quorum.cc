@@ -170,9 +170,9 @@ bool FencesTickets(const proto::StreamRecord& record) {
 }  // namespace
 
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
-                     Duration timeout, Completion<> done) {
-  const auto counter =
-      std::make_shared<QuorumCounter>(config, GetPositionWriteQuorum(config.slots_size()), std::move(done));
+                     Duration timeout, Completion<> done, bool needs_every_node) {
+  const uint32_t quorum = needs_every_node ? config.slots_size() : GetPositionWriteQuorum(config.slots_size());
+  const auto counter = std::make_shared<QuorumCounter>(config, quorum, std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
     client.Call<proto::Empty>(slot.internal_address(), request, timeout,
                               std::bind_front(&QuorumCounter::RecordWriteAnswer, counter));

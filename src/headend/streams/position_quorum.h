@@ -66,8 +66,9 @@ struct QuorumRead {
 // Reads all pages of `request` from the nodes of `config`. It needs no owner.
 Task<QuorumRead> SearchGroup(StreamContext context, const proto::GroupConfig& config, proto::FindStreams request);
 
-// Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded.
+// Sends `request`, whose response is Empty, to every node of `config`. Completes when a write quorum has succeeded, or
+// with `needs_every_node` when all have.
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
-                     Duration timeout, Completion<> done);
+                     Duration timeout, Completion<> done, bool needs_every_node = false);
 
 }  // namespace stripecast

@@ -257,7 +257,7 @@ TEST_F(GroupOfThreeTest, ACatchUpCopiesTheOldPositionsOfARemovedGroup) {
   const SimulatedFileSystem stale_disk = world.GetHost("node-1-1").file_system.CreateSnapshot();
   nodes[1][0].reset();
   SetServingGroup(1);
-  ASSERT_TRUE(PrepareRemoval());
+  EXPECT_FALSE(PrepareRemoval());  // Two nodes import the records, but a group of three needs all.
   RemoveGroup(0);
   const auto restart_node = [this](SlotIndex slot, const std::optional<SimulatedFileSystem>& disk) {
     nodes[1][slot].reset();

@@ -25,6 +25,7 @@ class DiskVersion {
 
   // For proto::ExchangeHints.
   [[nodiscard]] uint64_t synced_version() const { return synced_version_; }
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
   // Returns true if the disk had the version that etcd has when the catch-up began.
   [[nodiscard]] bool IsCurrent() const;
   // Returns true if etcd was read and has no version for the slot.

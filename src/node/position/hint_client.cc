@@ -81,6 +81,7 @@ proto::ExchangeHints HintClient::MakeRequest(const std::set<StreamId>& ids) cons
   request.set_store_id(store_id_);
   request.set_last_sequence(last_sequence_);
   request.set_disk_version(disk_version_.synced_version());
+  request.set_has_caught_up(disk_version_.has_caught_up());
   for (const StreamId id : ids) {
     if (const PositionLog::EntryHandle entry = store_.log().FindEntry(id)) *request.add_records() = entry->record;
   }
