@@ -27,10 +27,15 @@ has not been adopted since a loss of etcd.
 **What remains.** A group that exchanges no packet with any other server or with the client sends them the same zero bytes as
 a destroyed one, so no rule on their side can tell the two apart. `known/totally_isolated_group_is_abandoned.py` shows it.
 
+That argument covers only total isolation. After a loss of etcd, a group that only other nodes can reach is abandoned too, because no server has its addresses
+(`known/isolated_group_is_abandoned_after_wipe.py`). No fix was attempted; the stamp could carry the addresses.
+
+**Not tried.** Returning nodes with files could stay `orphaned` until `nodes retire`, instead of becoming spares. That keeps the data on their disks, but no command could read it yet.
+
 **Rejected, by design only: undoing the abandonment when the group returns.** Its nodes keep their files until they get another slot, but those
 are of use only if the catalog takes the group back. Meanwhile the cluster has answered 404 to deletions of its titles and to revocations of its streams, and has
 acknowledged revocations of accounts without it. A return would bring back those titles and streams, and undo an acknowledged removal.
 A command that exports titles from the former nodes would be safe, but is a new feature.
 
 **Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py`, `known/isolated_group_is_abandoned.py` and `UnreachedGroupTest` fail without the fixes.
-No test forces the pause after the probe, or the group that has not been adopted.
+No test forces the pause after the probe.

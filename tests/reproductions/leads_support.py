@@ -5,6 +5,7 @@ import re
 from local_cluster import run_command, send_request, wait_until
 
 FIRST_HEADEND_GROUP_ID = 4240  # Head-end N runs with this group id plus N, which identifies its sockets in nftables.
+ISOLATED_GROUP_ID = 4300
 
 
 def get_port(cluster, name, key="listen"):
@@ -22,6 +23,15 @@ def restart_headends_with_group_ids(cluster, group_count):
         wait_until(lambda: send_request(address, "GET", "/v1/titles", None, cluster.token)[0] == 200, 30, "head-end")
     cluster.wait_for_redundancy(group_count)
     run_command("nft", "add table ip faults; add chain ip faults output { type filter hook output priority 0; }")
+
+
+def restart_nodes_with_group_id(cluster, node_names):
+    """Makes ISOLATED_GROUP_ID identify the sockets of these nodes in nftables. Needs root."""
+    original_group_id = os.getgid()
+    cluster.kill_processes(*node_names)
+    os.setgid(ISOLATED_GROUP_ID)
+    cluster.start_processes(*node_names)
+    os.setgid(original_group_id)
 
 
 def drop_headend_packets(cluster, headend_index, target_names):

@@ -4,21 +4,16 @@ Trigger: the group's nodes reach only each other, and nothing else reaches them.
 Expected: the request is refused.
 --control: the nodes of the other group reach them.
 """
-import os
 import time
 
-from leads_support import drop_headend_packets, get_port, restart_headends_with_group_ids
+from leads_support import ISOLATED_GROUP_ID, drop_headend_packets, get_port, restart_headends_with_group_ids
+from leads_support import restart_nodes_with_group_id
 from local_cluster import IS_CONTROL, LocalCluster, enter_private_namespaces, exit_with_result, run_command
-
-ISOLATED_GROUP_ID = 4300  # Identifies the sockets of the isolated nodes in nftables.
 
 enter_private_namespaces()
 with LocalCluster("--groups", 2, "--group-size", 3, "--spares", 0, "--gateways", 0) as cluster:
     node_names = cluster.list_group_nodes(1)
-    cluster.kill_processes(*node_names)
-    os.setgid(ISOLATED_GROUP_ID)
-    cluster.start_processes(*node_names)
-    os.setgid(0)
+    restart_nodes_with_group_id(cluster, node_names)
     restart_headends_with_group_ids(cluster, 2)
     drop_headend_packets(cluster, 0, node_names)
     rule = "add rule ip faults output meta skgid {} tcp dport {{ {} }} drop"
