@@ -13,7 +13,7 @@ restored disk. A node that stops after the backup has a later version than the s
 **Rejected.** Deleting the versions in `catalog restore`: that command is optional, and the nodes may have caught up before it runs.
 
 **What remains.** Two disks are a read quorum. If they and etcd come from one backup, they are those of a power loss at that time, and the resume still starts at the old position.
-A first version of the test showed that for a group of four.
+`DurableHintTest.ExpectedFailureABackupOfEtcdAndOfTwoDisksUndoesASeek` shows it.
 
 **Cost.** A node that stops over a second before the others, as in a staggered loss of power, cannot catch up while another is dead. Idle streams then wait for that node or a spare.
 

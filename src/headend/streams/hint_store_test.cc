@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "headend/streams/stream_test_fixture.h"
 
 namespace stripecast {
@@ -237,6 +239,28 @@ TEST_P(DurableHintTest, OldDisksGiveAnErrorAfterALossOfEtcd) {
   database = {};
   CyclePower();
   ExpectErrorUntilDeadNodeReturns();
+}
+
+TEST_P(DurableHintTest, ExpectedFailureABackupOfEtcdAndOfTwoDisksUndoesASeek) {
+  for (const SlotIndex slot : {0, 2}) old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
+  const MemoryDatabase snapshot = database;
+  world.RunFor(8s);
+  SeekWithoutLastSlot();
+  database = snapshot;
+  CyclePower();
+  const Result<Admission> resume = ResumeStream(*admission);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(resume ? resume->start_time == 10s : resume.error().code == ErrorCode::kUnavailable), "resume");
+}
+
+TEST_P(DurableHintTest, ExpectedFailureADeadNodeBlocksResumesIfAnotherHadStoppedEarlier) {
+  nodes[0][group_size - 1].reset();
+  world.RunFor(2s);
+  CyclePower();
+  const Result<Admission> resume = ResumeStream(*admission);
+  EXPECT_TRUE(resume ? resume->start_time == 500s : resume.error().code == ErrorCode::kUnavailable);
+  if (group_size == 4) return;  // Its two current nodes are a read quorum.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resume), "resume");
 }
 
 TEST_P(DurableHintTest, ABackupOfEtcdAndOfOneDiskUndoesNoSeek) {
