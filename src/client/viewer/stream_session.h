@@ -81,6 +81,8 @@ class StreamSession {
   // Everything below except Close requires OnOpened.
   [[nodiscard]] virtual const Timeline& GetTimeline() const = 0;
   [[nodiscard]] virtual const std::string& GetMediaDescription() const = 0;
+  // Gives `config`, which is of the session's group, the addresses that the session has learned, unless it is newer.
+  virtual void CopyAddresses(proto::GroupConfig& config) const = 0;
 
   // Moves the playhead to the start of `unit`, stopped, and fetches that unit, with its pre-roll if `needs_pre_roll`.
   // Nothing is sent before the first call. It does not change the stored position.

@@ -82,7 +82,9 @@ SessionPool::Session* SessionPool::AcquireSession(RenditionIndex rendition, cons
 }
 
 SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const Session* excluded) {
-  const StreamGrant grant = MakeGrant(rendition);
+  StreamGrant grant = MakeGrant(rendition);
+  // Every node may have moved since the admission, and only a head-end could then name the new addresses.
+  if (const Session* latest = FindLatestSession(grant.group.group())) latest->stream->CopyAddresses(grant.group);
   uint32_t used_indexes = 0;
   const Session* oldest = nullptr;
   for (const Session& session : sessions_) {
