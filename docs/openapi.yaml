@@ -773,6 +773,7 @@ components:
         bits_per_second: {type: number}
         rendition_count: {type: integer}
         is_paused: {type: boolean, description: The viewer had paused when it got this grant.}
+        has_player_report: {type: boolean, description: The player of a gateway's stream has reported since its start or resume.}
         renditions:
           type: array
           description: The renditions that an adaptive ticket covers, from the highest bitrate down.

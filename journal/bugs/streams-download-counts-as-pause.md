@@ -12,6 +12,6 @@ stores a pause 15 s after its last segment, and its end at the next, with a vers
 
 **Rejected.** Never storing a pause for such a player, as in 0.2.0: its reservation would end 30 s after a gateway's death.
 
-**Cost.** Two durable writes for each gap of over 15 s between its segments. A reported pause that a takeover has inherited ends for 15 s if the player then fetches a segment.
+**Cost.** Two durable writes for each gap of over 15 s between its segments. The fix had [two regressions](gateway-inferred-pause.md).
 
 **Test.** The three scripts in `tests/reproductions/connectors` failed before and pass; `test_player_without_reports_is_paused_between_its_segments`.

@@ -37,6 +37,12 @@ inline PositionVersion GetReportVersion(uint64_t playback_epoch, uint64_t report
   return {playback_epoch, report_sequence + 1};
 }
 PositionVersion GetPositionVersion(const proto::StreamRecord& record);
+// Returns whether the player of a gateway's stream has reported a position since its start or resume. A report raises
+// the generation of the position's version, which neither a download nor an inferred pause does.
+inline bool HasPlayerReport(const proto::StreamRecord& record) {
+  const PositionVersion version = GetPositionVersion(record);
+  return version.generation > 0 && version.epoch >= record.viewer_epoch();
+}
 // Call it after a change of the record's resume epoch, generation or sequence, from which the default version derives.
 void SetPositionVersion(PositionVersion version, proto::StreamRecord& record);
 

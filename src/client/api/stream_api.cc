@@ -32,7 +32,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    grant.bits_per_second(),
                    grant.rendition_count(),
                    {grant.renditions().begin(), grant.renditions().end()},
-                   grant.is_paused()};
+                   grant.is_paused(),
+                   grant.has_player_report()};
 }
 
 void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done,

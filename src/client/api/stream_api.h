@@ -52,6 +52,7 @@ struct Admission : StreamGrant {
   uint32_t rendition_count = 0;
   std::vector<proto::RenditionGrant> renditions;  // See proto::GrantInfo.
   bool is_paused = false;
+  bool has_player_report = false;
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.

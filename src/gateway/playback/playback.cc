@@ -310,7 +310,8 @@ void Playback::CheckTimeouts(TimePoint now) {
 }
 
 void Playback::InferPause() {
-  if (latest_report_ || !segment_time_ || !connection_->fetcher) return;
+  if (latest_report_ || connection_->pool.admission().has_player_report || !segment_time_ || !connection_->fetcher)
+    return;
   if (connection_->fetcher->HasRequests()) segment_time_ = loop_.Now();
   connection_->pool.StorePause(loop_.Now() - *segment_time_ >= kMinInferredPause);
 }

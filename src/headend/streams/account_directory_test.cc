@@ -250,11 +250,19 @@ TEST_F(AccountTest, ANewFilmUnderADeletedNameInheritsNoPosition) {
 
 TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) {
   const Admission admission = AdmitWithLink(SignLink()).value();
-  ReportPosition(admission, {.is_paused = true});
+  ReportPosition(admission, {.generation = 1, .is_paused = true});  // A gateway's reports have a generation above 0.
   world.RunFor(5min);
   EXPECT_EQ(CountReservations(), 1);
-  ReportPosition(admission, {});
+  ReportPosition(admission, {.generation = 2});
   world.RunFor(35s);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
+TEST_F(AccountTest, APlayerWithoutReportsKeepsItsReservationForOnePauseWithoutConnections) {
+  ReportPosition(AdmitWithLink(SignLink()).value(), {});
+  world.RunFor(29min);
+  EXPECT_EQ(CountReservations(), 1);
+  world.RunFor(3min);
   EXPECT_EQ(CountReservations(), 0);
 }
 

@@ -201,7 +201,12 @@ Task<> ReservationTracker::ReadPauseState(StreamId id) {
   if (!record) co_return {};
   const uint64_t epoch = record->ticket().resume_epoch();
   const GroupIndex holder = record->ticket().group();
-  bool is_paused = record->is_paused() && HasReservation(*record, group_);
+  // A player without reports may have paused at any time since its gateway last saw a request.
+  const auto may_be_paused = [](const proto::StreamRecord& stream) {
+    const bool has_had_session = stream.sequence() > 0 || stream.has_position_version();
+    return stream.is_paused() || (has_had_session && !HasPlayerReport(stream));
+  };
+  bool is_paused = may_be_paused(*record) && HasReservation(*record, group_);
   // A player reports only to the group that keeps its position.
   if (holder != group_ && HasReservation(*record, group_) && !context_.cluster.IsGroupRemoved(holder)) {
     const GroupView* view = context_.cluster.FindGroup(holder);
@@ -211,7 +216,7 @@ Task<> ReservationTracker::ReadPauseState(StreamId id) {
     auto read = co_await SearchGroup(context_, view->config, request);
     if (!read) co_return {};
     const proto::StreamRecord& primary = read->records[id];
-    is_paused = primary.is_paused() && HasReservation(primary, holder) && primary.ticket().resume_epoch() == epoch;
+    is_paused = may_be_paused(primary) && HasReservation(primary, holder) && primary.ticket().resume_epoch() == epoch;
   }
   if (is_paused) {
     table_.RecordConnection(id, /*is_paused=*/true);

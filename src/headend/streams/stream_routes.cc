@@ -277,6 +277,7 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_start_s(ToSeconds(Duration(std::min(record->position_us(), rendition->duration_us()))));
     grant.set_bits_per_second(GetMeanBitrate(*rendition));
     grant.set_is_paused(record->is_paused());
+    grant.set_has_player_report(ticket.link_id() != 0 && HasPlayerReport(*record));
     grant.set_rendition_count(version.renditions_size());
     Json response = ConvertMessageToJson(grant);
     response["group"] = DescribeGroup(view->config);

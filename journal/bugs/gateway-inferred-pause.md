@@ -1,0 +1,15 @@
+# A gateway's restart ends the reservation of a paused player
+
+**Found by.** An independent model-run test of [the inferred pause](streams-download-counts-as-pause.md), which caused both cases.
+
+**How it showed.** If the gateway died within 15 s of the last segment of a player without reports, the unpause could be refused 30 s later. And after a
+takeover, a segment request replaced an acknowledged `paused` report with `playing`.
+
+**Cause.** Neither the owner nor a later gateway knew whether the player reports.
+
+**Fix.** The record already tells that, because only a report raises the generation of the position's version. The owner treats a disconnected stream
+without reports as paused, and a grant says `has_player_report`, with which a gateway infers nothing.
+
+**Cost.** After its gateway's death, such a stream holds its capacity for 30 min, even if it had fetched only playlists, and a lookup shows its last stored state.
+
+**Tests.** `hints/early_gateway_death_ends_silent_pause.py` and `hints/segment_after_takeover_ends_reported_pause.py` fail before the fix.
