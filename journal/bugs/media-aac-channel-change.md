@@ -19,6 +19,13 @@ stores the result. MPEG-TS stays unchanged: its description lists the frames to 
 Chromium stops with a decoding error. FFmpeg 5.1 ignores a second sample description or init segment. One track for each
 format would leave a viewer without sound in the other parts. Encoding in the gateway would take its CPU for each viewer.
 
+**Regressions.** Another independent model-run test found that MP4 with two sample descriptions was not measured, so a whole film took its intro's
+format, and that runs of up to eight frames passed as reception errors, which stopped Chromium. MP4 is now measured too, by one more read of its
+audio, and only a single frame passes. `audio/mp4_film_takes_aac_format_of_intro.py` and `audio/short_first_aac_format_stops_browser.py` show those.
+
+**Still open.** MPEG-TS with over 8 MiB of new frames is not stored unchanged, as 0.2.0 stored it. Storing those frames outside the description is
+untried. `test_transport_stream_with_much_other_audio_is_stored_unchanged` is expected to fail, with constant and with changing PIDs.
+
 **Cost.** Those parts lose one generation of quality, and the channels that the main format lacks. A part's first frame
 fades in, because the encoder's priming frame is dropped. A main format with a PCE is encoded again too, since libavcodec
 cannot write arbitrary layouts. MPEG-TS that needs over 8 MiB of new frames is remuxed, so its export differs from the

@@ -21,7 +21,7 @@ show one of them at 10% to 30% of the cuts.
 **Measured.** In a film whose hidden frames were red, Chromium presented none of 1,444 at 40 cuts in closed GOPs
 (`requestVideoFrameCallback`, hls.js): its renderer picks the frame that covers most of a refresh interval. Two did appear in a
 run with open GOPs, before a decoding error. If the film ends with a cut, the hidden frame that the last B-frames need is its last picture,
-and the warning now counts it. Encoding the cut GOP again would remove all of them, but changes shown pictures instead.
+and the warning now counts it. Encoding the cut GOP again at ingest is untried. It would remove all of them, and change the shown pictures of that GOP.
 
 **Cost.** Such sources are remuxed to other bytes than before.
 

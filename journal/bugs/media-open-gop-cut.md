@@ -20,7 +20,8 @@ keyframe as an IDR picture would change every later slice header.
 an open GOP has no earlier frames to add.
 
 **Limit of a player.** Chromium's strict decoder stops at any start on a recovery point of H.264 with B-frame pyramids, because the next
-frame releases a reference that it lacks. It does so at the cut in the source file, and after a seek in the uncut title. Without
+frame releases a reference that it lacks. It does so at the cut in the source file, and after a seek in the uncut title, also in FFmpeg's HLS package of it on a file
+server (`known/chromium_cannot_seek_in_open_gops.py`, expected to fail, and its `--file-server`). Without
 pyramids, it played all cuts and seeks.
 
 **Tests.** `test_cuts_in_open_gops_keep_every_shown_picture` and `segments/open_gop_cut_corrupts_pictures.py` fail before

@@ -13,7 +13,7 @@ profile, tier and level. An AAC track stands in for a member that another codec'
 equal whenever each track has an AAC counterpart. Still open: a track without one, such as French only in AC-3. Equal
 groups would then have to omit that track, label another language as it, or leave a browser without AC-3 no variant to
 play, and the gateway does not transcode. The last was tried: with one group for English in AAC and French in AC-3, hls.js in
-Chromium played nothing (`manifestIncompatibleCodecsError`), while it plays the two unequal groups.
+Chromium played nothing (`manifestIncompatibleCodecsError`), while it plays the two unequal groups. Encoding an AAC counterpart at ingest is untried.
 
 **Cost.** `BANDWIDTH` of version 1 titles is slightly higher than needed.
 

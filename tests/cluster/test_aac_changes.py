@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_checks import SavedTitle, ingest_title
+from tests.cluster.media_checks import SavedTitle, assert_refused, ingest_title
 from tests.cluster.media_samples import H264
 from tests.cluster.test_joined_clips import read_frame_times, run_ffmpeg
 
@@ -118,12 +118,28 @@ def test_package_gets_its_main_format(cluster: LocalCluster, tmp_path: Path, suf
     assert_tones_accompany_parts(title, len(parts))
 
 
-def test_transport_stream_with_too_much_other_audio_is_remuxed(cluster: LocalCluster, tmp_path: Path) -> None:
-    """The limit is 88 s of 7.1, and silence is quick to encode."""
-    for index, layout in enumerate(("octagonal", "stereo")):
+def join_long_parts(directory: Path, last_arguments: str = "") -> Path:
+    """The description holds 88 s of 7.1, and silence is quick to encode."""
+    for index, (layout, arguments) in enumerate((("octagonal", ""), ("stereo", last_arguments))):
         inputs = f"-f lavfi -i color=d=50:s=32x32:r=2 -f lavfi -i anullsrc=r=48000:cl={layout}:d=50"
-        run_ffmpeg(f"{inputs} {H264} -g 4 -c:a aac {tmp_path}/{index}.ts")
-    title, warnings = ingest_title(cluster, join_files([tmp_path / f"{index}.ts" for index in (0, 0, 1)]))
+        run_ffmpeg(f"{inputs} {H264} -g 4 -c:a aac {arguments} {directory}/{index}.ts")
+    return join_files([directory / f"{index}.ts" for index in (0, 0, 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is remuxed or refused")
+@pytest.mark.parametrize("last_arguments", ["", "-mpegts_start_pid 0x200"])
+def test_transport_stream_with_much_other_audio_is_stored_unchanged(
+    cluster: LocalCluster, tmp_path: Path, last_arguments: str
+) -> None:
+    source = join_long_parts(tmp_path, last_arguments)
+    cluster.run("ingest", source)
+    is_unchanged = cluster.export_title("film") == source.read_bytes()
+    assert is_unchanged
+
+
+def test_transport_stream_with_too_much_other_audio_is_remuxed(cluster: LocalCluster, tmp_path: Path) -> None:
+    assert_refused(cluster, join_long_parts(tmp_path, "-mpegts_start_pid 0x200"), "changes both its PIDs")
+    title, warnings = ingest_title(cluster, join_long_parts(tmp_path))
     assert "the file is remuxed" in warnings and title.list_attribute("AUDIO", "CHANNELS") == ["8"]
     assert title.count_video_frames() == 300
     assert title.count_audio_frames() == pytest.approx([150 * 48000 / 1024], abs=6)

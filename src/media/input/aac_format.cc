@@ -18,6 +18,9 @@ bool CanUpmix(const AacFormat& first, const AacFormat& second) {
          CanUpmixAacFormats(*first.GetAdtsFormat(), *second.GetAdtsFormat());
 }
 
+// A recording can start before the first PCE.
+bool LacksPce(const AacFormat& format) { return format.GetAdtsFormat() && format.GetChannelConfiguration() == 0; }
+
 // Returns AAC-LC with the sample rate of `format`, or else 48 kHz, and with at least its channels.
 AacFormat FindEncodableFormat(const AacFormat& format) {
   constexpr int kDefaultFrequencyIndex = 3;
@@ -143,16 +146,18 @@ const AacFormat& AacFormatTracker::AddPacket(const AVPacket& packet) {
 }
 
 bool AacPlan::IsLossless(const AacFormat& other) const {
-  return other == format || (is_upmixed && CanUpmix(other, format));
+  return other == format || (LacksPce(other) && format.configuration().starts_with(other.configuration())) ||
+         (is_upmixed && CanUpmix(other, format));
 }
 
 void AacFormatCounter::AddFrame(const AacFormat& format) {
-  // A reception error can change the header of a few frames.
-  constexpr size_t kMaxStrayFrameCount = 8;
-  if (run_length_ == 0) first_format_ = format;
-  run_length_ = format == last_format_ ? run_length_ + 1 : 1;
-  if (run_length_ == 1) last_format_ = format;
-  if (run_length_ <= kMaxStrayFrameCount && (run_length_ == 1 || !CanUpmix(format, first_format_))) return;
+  if (LacksPce(format)) return;
+  if (durations_.empty()) first_format_ = last_format_ = format;
+  // A reception error can change the header of one frame, which is then still in the format of its neighbors.
+  if (format != last_format_) {
+    last_format_ = format;
+    return;
+  }
   durations_[format] +=
       ConvertTicksToDuration(kAacFrameSize, format.GetSampleRate() > 0 ? format.GetSampleRate() : 48000);
 }
@@ -161,7 +166,12 @@ std::optional<AacPlan> AacFormatCounter::ChoosePlan() const {
   if (durations_.size() == durations_.count(first_format_)) return std::nullopt;
   const AacFormat& longest =
       std::ranges::max_element(durations_, {}, [](const auto& entry) { return entry.second; })->first;
-  AacPlan plan{longest.IsEncodable() || durations_.size() == 1 ? longest : FindEncodableFormat(longest)};
+  // A few frames, which may be corrupt, are no reason to encode all others again.
+  constexpr Duration kMaxStrayDuration = 200ms;
+  Duration other_duration{};
+  for (const auto& [format, duration] : durations_) other_duration += format == longest ? 0s : duration;
+  if (!longest.IsEncodable() && other_duration <= kMaxStrayDuration) return AacPlan{longest};
+  AacPlan plan{longest.IsEncodable() ? longest : FindEncodableFormat(longest)};
   plan.is_upmixed = std::ranges::any_of(
       durations_, [&](const auto& entry) { return entry.first != plan.format && CanUpmix(entry.first, plan.format); });
   if (plan.is_upmixed) plan.format = AacFormat::FromAdtsFormat(GetUpmixedAacFormat(*plan.format.GetAdtsFormat()));

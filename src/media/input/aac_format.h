@@ -74,7 +74,6 @@ class AacFormatCounter {
   std::map<AacFormat, Duration> durations_;
   AacFormat first_format_;
   AacFormat last_format_;
-  size_t run_length_ = 0;
 };
 
 // Changes the stream and the first packet of `track`, so that a movie header declares `format`.

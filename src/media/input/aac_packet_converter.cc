@@ -19,9 +19,15 @@ Result<std::map<int, AacPlan>> PlanAacStreams(const TrackInput& input, const Dem
   for (const AVStream* stream : demuxer.streams()) {
     if (stream->codecpar->codec_id == AV_CODEC_ID_AAC) streams[stream->index].first = CreateTracker(*stream);
   }
-  if (streams.empty() || (input.parts.size() == 1 && !demuxer.HasFormat("mpegts,mpeg,aac,flv"))) return {};
+  if (streams.empty() || (input.parts.size() == 1 && !demuxer.HasFormat("mpegts,mpeg,aac,flv,mov"))) return {};
   Result<PartReader> reader = PartReader::Open(input);
-  Result<Packet> packet = reader ? reader->ReadPacket() : ForwardError(reader);
+  if (!reader) return ForwardError(reader);
+  if (input.parts.size() == 1 && demuxer.HasFormat("mov")) {  // Its index lets libavformat skip the other tracks.
+    for (AVStream* stream : reader->first_demuxer().streams()) {
+      if (!streams.contains(stream->index)) stream->discard = AVDISCARD_ALL;
+    }
+  }
+  Result<Packet> packet = reader->ReadPacket();
   for (; packet && *packet != nullptr; packet = reader->ReadPacket()) {
     const auto stream = streams.find((*packet)->stream_index);
     if (stream != streams.end()) stream->second.second.AddFrame(stream->second.first.AddPacket(**packet));
