@@ -88,6 +88,9 @@ void Scrubber::RecordDamage(ReplicaId id, std::optional<PieceId> piece) {
   tasks_.AddTask(context_.store.SetFlag(*key, FileKind::kUnverifiedFlag, true));
   QueueVerification(id);
   if (!piece) return;
+  for (const std::weak_ptr<Scrub>& entry : scrubs_) {
+    if (const auto scrub = entry.lock(); scrub && scrub->id == id) scrub->damaged_pieces.insert(*piece);
+  }
   // A rebuild stores zeros for lost pieces, which is no fault of this disk.
   if (!context_.directory.HasFile({*key, FileKind::kDamageFlag})) CountDamage();
   repairer_.RepairPiece(id, *piece, nullptr);
@@ -137,7 +140,10 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
   const ReplicaKey key = (*replica)->key;
-  proto::ScrubResult result;
+  const auto scrub = std::make_shared<Scrub>(id);
+  std::erase_if(scrubs_, std::mem_fn(&std::weak_ptr<Scrub>::expired));
+  scrubs_.push_back(scrub);
+  proto::ScrubResult& result = scrub->result;
   const auto manifest_checked = co_await ScrubManifest(key, result);
   if (!manifest_checked) co_return ForwardError(manifest_checked);
 
@@ -156,7 +162,7 @@ Task<proto::ScrubResult> Scrubber::ScrubReplica(ReplicaId id, BackgroundClass pr
     }
     for (const PieceId piece : pieces) {
       auto permit = co_await read_limit.Acquire();
-      checks.AddTask(ScrubPiece(*replica, piece, priority, std::move(*permit), result));
+      checks.AddTask(ScrubPiece(*replica, piece, priority, std::move(*permit), *scrub));
     }
   }
   const auto checked = co_await checks.WaitForResult();
@@ -193,18 +199,22 @@ Task<> Scrubber::ScrubManifest(ReplicaKey key, proto::ScrubResult& result) {
 }
 
 Task<> Scrubber::ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit,
-                            proto::ScrubResult& result) {
+                            Scrub& scrub) {
+  proto::ScrubResult& result = scrub.result;
   auto bytes = co_await CallAsync<Buffer>(&BackgroundIo::ReadPiece, context_.background_io, replica, piece, priority);
   permit.reset();
+  Result<> repaired;
   if (bytes) {
     result.set_checked_bytes(result.checked_bytes() + bytes->size());
     scrubbed_bytes_.Increment(static_cast<double>(bytes->size()));
-  } else if (context_.store.LocatePiece(*replica, piece)) {
+    if (!scrub.damaged_pieces.contains(piece)) co_return {};
+  } else {
+    if (!context_.store.LocatePiece(*replica, piece)) co_return {};
     if (!IndicatesDamage(bytes.error())) co_return ForwardError(bytes);
-    const auto repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
-    result.set_damaged_piece_count(result.damaged_piece_count() + 1);
-    result.set_repaired_piece_count(result.repaired_piece_count() + (repaired ? 1 : 0));
+    repaired = co_await CallAsync(&Repairer::RepairPiece, repairer_, replica->id, piece);
   }
+  result.set_damaged_piece_count(result.damaged_piece_count() + 1);
+  result.set_repaired_piece_count(result.repaired_piece_count() + (repaired ? 1 : 0));
   co_return {};
 }
 

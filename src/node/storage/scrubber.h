@@ -40,6 +40,13 @@ class Scrubber {
   [[nodiscard]] bool IsVerified(ReplicaId id) const;
 
  private:
+  struct Scrub {
+    ReplicaId id;
+    proto::ScrubResult result;
+    // Found by any read since the scrub began. Their repair may precede the scrub's own read.
+    std::set<PieceId> damaged_pieces;
+  };
+
   void RecordDamage(ReplicaId id, std::optional<PieceId> piece);
   void CountDamage();
   Task<> LoadSuspicion();
@@ -47,8 +54,7 @@ class Scrubber {
   void ClearSuspicionIfVerified();
   Task<> RunVerification(ReplicaId id);
   Task<> ScrubManifest(ReplicaKey key, proto::ScrubResult& result);
-  Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit,
-                    proto::ScrubResult& result);
+  Task<> ScrubPiece(ReplicaHandle replica, PieceId piece, BackgroundClass priority, Permit permit, Scrub& scrub);
 
   const StorageContext& context_;
   prometheus::Counter& scrubbed_bytes_;
@@ -57,6 +63,7 @@ class Scrubber {
   std::map<ReplicaId, uint64_t> unverified_replicas_;
   uint64_t last_sequence_ = 0;
   std::set<ReplicaId> queued_replicas_;  // Each has one RunVerification task.
+  std::vector<std::weak_ptr<Scrub>> scrubs_;
   std::optional<bool> is_disk_suspect_;  // Absent until it is loaded.
   std::deque<TimePoint> damage_times_;
   TimePoint verification_start_time_;

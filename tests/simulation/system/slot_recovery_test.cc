@@ -412,5 +412,23 @@ TEST_F(SlotRecoveryTest, ASnapshotFromARebuildDoesNotReinstateTheReleasedHolder)
   cluster->library.CheckDurability();
 }
 
+TEST_F(SlotRecoveryTest, VerifyCountsDamageThatAnotherScrubRepairsAheadOfIt) {
+  StartCluster({});
+  SaveLongTitle();
+  const auto get_size = [](const auto& file) { return file.second.size(); };
+  const DiskCluster::Files files = cluster->ReadFiles(1, ".layer0");
+  const auto& [path, content] = *std::ranges::max_element(files, {}, get_size);
+  SimulatedProcess process(world, "operator");
+  const auto headends = cluster->servers.CreateClient(process);
+  const auto titles = TitleClient::Create(process.runtime(), *headends, cluster->servers.token());
+  cluster->GetHolder(1).host().file_system.CorruptByte(path, content.size() - 1);
+  titles->VerifyTitle("long", [](const Result<VerifyResult>&) {});
+  world.RunFor(50ms);
+  ASSERT_FALSE(cluster->ReadFiles(1, ".layer0").at(path) == content);
+  const auto verified = world.Await<VerifyResult>([&](auto done) { titles->VerifyTitle("long", done); }).value();
+  EXPECT_EQ(verified.damaged_piece_count, 1);
+  EXPECT_EQ(verified.repaired_piece_count, 1);
+}
+
 }  // namespace
 }  // namespace stripecast
