@@ -40,8 +40,9 @@ quorum; they now write to four and have one more faulty node.
 disk that has caught up under this version, which has every older record that it stored.
 `StreamServiceTest.TwoDisksWithoutSpareCopiesWaitForTheThirdCopyOfAPosition` keeps the former test's case.
 
-**A dead node at the upgrade.** The group then behaved as 0.2.0 did until that node returned. A disk of 0.2.0 now omits one peer if no peer's
-catch-up mark, which 0.2.0 wrote every 5 minutes, is over 10 minutes later. A position is then wrong only if exactly three nodes had it, the
-third is dead, and the other two got copies of their disks from the last 10 minutes before the upgrade. That is a fault of every node, as
-the limit for later records is. `known/upgrade_with_dead_node_blocks_resume.py` failed before and passes, like
-`known/dead_node_blocks_resume_in_group_of_three.py`.
+`known/dead_node_blocks_resume_in_group_of_three.py` failed before the fix for small groups and passes.
+
+**Left at the upgrade.** If a node is dead at the first start of this version, the group behaves as 0.2.0 did until that node returns or is replaced
+(`known/upgrade_with_dead_node_blocks_resume.py`). An attempt let a disk of 0.2.0 omit one peer if no peer's catch-up mark was over 10 minutes later. The script passed,
+but it was undone after a model-run review: two disks from the last 10 minutes and a dead third node turned an error into an older position, in a group of any size.
+Untried: answer only for streams without a reservation at the upgrade, whose records change only through a resume that goes to every node.

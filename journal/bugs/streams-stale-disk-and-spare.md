@@ -13,7 +13,7 @@ within 0.5 s. Nothing waits for the owner. A catch-up includes the hints, so the
 that was only cut off now also gets what it missed, which nothing gave it before. A new owner gets the records that the
 nodes have in memory.
 
-**Rejected.**
+**Rejected at first.** The second fix below uses hints in etcd, and [K10's](streams-power-loss-with-dead-node.md) a counter for each disk.
 
 | Option | Why |
 |---|---|
@@ -34,9 +34,10 @@ Two leads of a model-run review had the same effect and are fixed with it:
 - A failed fetch of the hints counted as a completed catch-up. A node now waits for the owner.
 
 **What remains.** A write while the head-ends or etcd are down has no durable hint, and seeks must succeed then with one node down.
-If one of its two disks dies and the other is replaced by an older copy, nothing that survives shows which stream has changed. The
+If one of its two disks dies and the other is replaced by an older copy, no surviving record shows which stream has changed. The
 group answers `unavailable` until a spare replaces the dead node (for the exception, see [K10](streams-power-loss-with-dead-node.md)), and
-then gives the older position. The alternative is to fail all 30 days of its positions for good.
+then gives the older position. Untried: no resume is possible while all head-ends are down, so only the streams with a reservation can have changed
+then, and only those would have to fail after the spare joins. With only etcd down, any stream can have.
 Hints are also limited to 100,000 streams for a group, about 22 hours of those 750 viewers.
 
 **Cost.** Only in groups of three and four: two calls a second for each node, about 200 bytes for each report to the owner

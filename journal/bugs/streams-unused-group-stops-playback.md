@@ -9,7 +9,7 @@
 **Fix.** It closes only the sessions of the dropped rendition, takes its audio from the video's rendition if that has the same, and takes the stream over again when a request needs it.
 
 **Left.** From such a request or a takeover until the group returns, the whole playback gets 503. Its playlists and audio segments derive from the failed group's manifest, which a
-gateway that opens it cannot read.
+gateway that opens it cannot read. No fix of this remainder was attempted.
 
 **Cost.** After such an outage, the next change to that rendition needs a head-end and can be refused.
 

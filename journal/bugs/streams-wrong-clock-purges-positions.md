@@ -13,7 +13,10 @@ their group's admissions until that copy ends. That is the likelier fault, so th
 **Fix.** A node deletes by a retention clock in its log, which advances with its running time and never exceeds the wall clock. It adopts the wall
 clock's lead only after 30 days of running without a rise of that lead by a day. The same clock keeps revocations of URLs, which a wrong clock had
 deleted too. A time that peers confirm would not have covered a wrong time server. Reads still go by the wall clock, so that no
-record outlasts its revocation; a wrong clock hides positions until it is corrected.
+record outlasts its revocation. A resume of a record that only the retention clock keeps got 404 at first, which a model-run review found; it now gets `unavailable`.
+
+**Left.** Account lists omit such records until the clock is corrected (`WrongClockTest.ExpectedFailure*`). Failing them was rejected: after three days of downtime, which looks the same,
+every account with a position that expired in them could have no list for up to 30 days.
 
 **Cost.** After downtime and on a new disk, expired records can stay on disk for 30 more days. About 20 bytes in each frame of the log.
 

@@ -284,7 +284,9 @@ TEST_P(DurableHintTest, ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndo
   headends[0]->process.SetPaused(true);
   SeekWithoutLastSlot();
   CyclePower();
-  EXPECT_EQ(ResumeStream(*admission).value().start_time, 500s) << "the known issue is gone; expect 10 s or an error";
+  const Result<Admission> resume = ResumeStream(*admission);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(resume ? resume->start_time == 10s : resume.error().code == ErrorCode::kUnavailable), "resume");
 }
 
 // The surviving disks and etcd are those of DisksFromDuringAnOutageOfTheOwnerGiveAnError.
@@ -292,7 +294,9 @@ TEST_P(DurableHintTest, ExpectedFailureADeadNodeBlocksResumesIfTheOwnerHadStoppe
   headends[0]->process.SetPaused(true);
   world.RunFor(3s);
   CyclePower();
-  EXPECT_FALSE(ResumeStream(*admission)) << "the known issue is gone; expect 500 s";
+  const Result<Admission> resume = ResumeStream(*admission);
+  EXPECT_TRUE(resume ? resume->start_time == 500s : resume.error().code == ErrorCode::kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resume), "resume");
 }
 
 TEST_P(DurableHintTest, AnOwnerThatStopsAnsweringDelaysASeekByLessThanHalfASecond) {

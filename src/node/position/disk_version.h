@@ -28,8 +28,6 @@ class DiskVersion {
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
   // Returns true if the disk had the version that etcd has when the catch-up began.
   [[nodiscard]] bool IsCurrent() const;
-  // Returns true if etcd was read and has no version for the slot.
-  [[nodiscard]] bool IsAbsentFromEtcd() const { return stored_version_ == 0; }
 
  private:
   void SetVersion(uint64_t version);

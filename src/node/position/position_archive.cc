@@ -165,7 +165,7 @@ void PositionArchive::FinishReads(const std::vector<EncodedRecord>& records) {
     if (operation->filter && operation->file_index == file_index) reads.splice(reads.end(), operations_, operation);
   }
   if (!operations_.empty()) StartOperation();
-  for (Operation& read : reads) read.done(DecodeRecords(records, read.filter, loop_.GetWallTime()));
+  for (Operation& read : reads) read.done(DecodeRecords(records, read.filter, retention_clock_.ReadTime()));
 }
 
 void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_records) {

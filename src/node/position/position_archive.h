@@ -56,7 +56,7 @@ class PositionArchive {
   // Returns false only if no record of `file` was updated at `time` or later.
   [[nodiscard]] bool MayHaveUpdateSince(FileId file, WallTime time) const;
 
-  // Returns the records of `file` that pass `filter` and have not expired by the wall clock. It decodes no
+  // Returns the records of `file` that pass `filter` and have not expired by `retention_clock`. It decodes no
   // others, and writes nothing.
   void ReadFile(FileId file, RecordFilter filter, FileCompletion done);
   // Durably applies `update`, which may be empty, to `file`. It also drops the records that are older than

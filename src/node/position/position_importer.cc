@@ -62,7 +62,6 @@ void PositionImporter::RequestPage(SlotIndex slot) {
 void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
-  max_initial_mark_unix_ms_ = std::max(max_initial_mark_unix_ms_, page.initial_mark_unix_ms());
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
   if (plan_.is_from_other_group) {

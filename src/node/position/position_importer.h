@@ -27,8 +27,6 @@ class PositionImporter {
 
   [[nodiscard]] uint32_t CountCopiedSources() const;
   [[nodiscard]] bool IsComplete() const;
-  // Returns the latest StreamPage.initial_mark_unix_ms of any source.
-  [[nodiscard]] int64_t max_initial_mark_unix_ms() const { return max_initial_mark_unix_ms_; }
 
  private:
   struct Source {
@@ -49,7 +47,6 @@ class PositionImporter {
   std::map<SlotIndex, Source> sources_;
   SlotMask copied_slots_ = 0;
   SlotMask current_slots_ = 0;  // Those that were current throughout their copy.
-  int64_t max_initial_mark_unix_ms_ = 0;
   Lifetime lifetime_;
 };
 

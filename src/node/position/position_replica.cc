@@ -7,8 +7,6 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kMarkInterval = 5min;
-// The marks of nodes that stopped together differ by at most kMarkInterval, their clocks' skew and the stop's duration.
-constexpr Duration kMaxMarkLag = 2 * kMarkInterval;
 constexpr Duration kRelayTimeout = 5s;
 
 // Replies with the merge of the store's page and `additions`.
@@ -92,7 +90,7 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
     record.mutable_ticket()->set_stream_id(std::to_underlying(id));
     record.set_may_be_stale(true);
   }
-  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(additions)));
+  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(additions)), /*marks_hidden_records=*/true);
 }
 
 // A node that is catching up answers too, since all nodes do so after a power loss.
@@ -105,7 +103,6 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
-  additions.set_initial_mark_unix_ms(initial_mark_unix_ms_);
   const std::set<uint64_t>& import_ids = store_.log().import_ids();
   additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
   Duration max_age = std::chrono::milliseconds(request.max_age_ms());
@@ -174,7 +171,6 @@ void PositionReplica::StartCatchUp() {
   confirmed_ids_.clear();
   hints_.Restart();
   if (!assignment_) return;
-  initial_mark_unix_ms_ = HasCopiedRecords() ? store_.log().catch_up_mark().unix_ms() : 0;
   // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
   // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
@@ -191,12 +187,9 @@ void PositionReplica::StartCatchUp() {
 }
 
 bool PositionReplica::MayOmitOnePeer() const {
-  if (initial_mark_unix_ms_ == 0) return false;
   const bool uses_hints = UsesPositionHints(membership_.GetGroupConfig().slots_size());
-  if (store_.log().catch_up_mark().has_spare_copies()) return !uses_hints || hints_.disk_version().IsCurrent();
-  // 0.2.0 wrote this disk last. If it is old, the peers ran on after its mark.
-  const bool has_recent_mark = (catch_up_->max_initial_mark_unix_ms() - initial_mark_unix_ms_) * 1ms <= kMaxMarkLag;
-  return has_recent_mark && (!uses_hints || hints_.disk_version().IsAbsentFromEtcd());
+  return HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies() &&
+         (!uses_hints || hints_.disk_version().IsCurrent());
 }
 
 void PositionReplica::HandleCatchUpProgress() {

@@ -65,7 +65,8 @@ void PositionStore::Open(Completion<> done) {
   });
 }
 
-void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done) {
+void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done,
+                                bool marks_hidden_records) {
   proto::StreamPage page;
   const auto archived_ids = std::make_shared<std::set<StreamId>>();
   FileSet files;
@@ -83,7 +84,19 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
     if (needs_recent_file || needs_bucket) archived_ids->insert(id);
   }
   const auto is_requested = [archived_ids](const EncodedRecord& record) { return archived_ids->contains(record.id); };
-  ReadFiles(std::move(files), is_requested, std::move(page), std::move(done));
+  if (!marks_hidden_records) return ReadFiles(std::move(files), is_requested, std::move(page), std::move(done));
+  const auto hidden_ids = std::make_shared<std::set<StreamId>>();
+  auto add_marks = [hidden_ids, done = std::move(done)](Result<proto::StreamPage> found) mutable {
+    if (!found) return done(std::move(found));
+    for (const proto::StreamRecord& record : found->records()) hidden_ids->erase(GetStreamId(record));
+    for (const StreamId id : *hidden_ids) {
+      proto::StreamRecord& mark = *found->add_records();
+      mark.mutable_ticket()->set_stream_id(std::to_underlying(id));
+      mark.set_may_be_stale(true);
+    }
+    done(std::move(found));
+  };
+  ReadFiles(std::move(files), is_requested, std::move(page), std::move(add_marks), hidden_ids);
 }
 
 // A cursor is a bucket. The first bucket of a recent file also stands for that file and for its range in memory.
@@ -218,18 +231,25 @@ bool PositionStore::IsIdle(const proto::StreamRecord& record) {
 }
 
 void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                              Completion<proto::StreamPage> done) {
+                              Completion<proto::StreamPage> done,
+                              const std::shared_ptr<std::set<StreamId>>& hidden_ids) {
   if (files.empty()) {
     return PostResult(loop_, Completion<proto::StreamPage>(lifetime_.Bind(std::move(done))),
                       Result<proto::StreamPage>(std::move(page)));
   }
   const PositionArchive::FileId file = files.extract(files.begin()).value();
   archive_.ReadFile(file, filter,
-                    [this, files = std::move(files), filter, page = std::move(page),
+                    [this, files = std::move(files), filter, hidden_ids, page = std::move(page),
                      done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
                       if (!records) return done(ForwardError(records));
-                      for (const auto& [id, record] : *records) *page.add_records() = record;
-                      ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done));
+                      for (const auto& [id, record] : *records) {
+                        if (GetAge(record) <= kPositionRetention) {
+                          *page.add_records() = record;
+                        } else if (hidden_ids) {
+                          hidden_ids->insert(id);
+                        }
+                      }
+                      ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done), hidden_ids);
                     });
 }
 

@@ -28,7 +28,10 @@ class PositionStore {
   [[nodiscard]] const PositionLog& log() const { return log_; }
 
   // Returns the records of those `ids` that have one. An id may have several, which the caller merges.
-  void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done);
+  // An archived record is hidden if it has expired by the wall clock, which may be wrong, but not by the retention
+  // clock. With `marks_hidden_records`, an id that has no other gets a record with may_be_stale.
+  void ReadRecords(const std::vector<StreamId>& ids, Completion<proto::StreamPage> done,
+                   bool marks_hidden_records = false);
   // Returns true if the archive may have later state of `id` than a record in memory.
   [[nodiscard]] bool MayHaveRecentRecord(StreamId id) const { return archive_.MayHaveRecentRecord(id); }
   // Returns the page at `cursor`, which starts at 0. Records that are older than `max_age` may be omitted.
@@ -52,9 +55,10 @@ class PositionStore {
 
   // Adds the matches in memory from request.cursor() on to `page`. Returns the next cursor.
   uint32_t FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const;
-  // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it.
+  // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it. The ids of
+  // hidden records go to `hidden_ids` instead, if that is set.
   void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                 Completion<proto::StreamPage> done);
+                 Completion<proto::StreamPage> done, const std::shared_ptr<std::set<StreamId>>& hidden_ids = nullptr);
   // Calls PositionArchive::UpdateFile, and logs the number of files.
   void UpdateFile(PositionArchive::FileId file, PositionArchive::Update update, PositionArchive::FileCompletion done);
   // Merges each entry into the archive, in order.

@@ -1,0 +1,45 @@
+#include <gtest/gtest-spi.h>
+
+#include "headend/streams/stream_test_fixture.h"
+
+namespace stripecast {
+namespace {
+
+// An account's stream has ended at 10 s and is archived. The clocks of its nodes are then 40 days ahead.
+class WrongClockTest : public GroupOfThreeTest {
+ protected:
+  void SetUp() override {
+    GroupOfThreeTest::SetUp();
+    admission =
+        world.Await<Admission>([&](auto done) { api.AdmitStream({.title = "film", .account = "customer"}, done); })
+            .value();
+    ReportPosition(*admission, {.media_time = 10s, .is_closed = true}, 0b111);
+    world.RunFor(3min);
+    ShiftClocks(std::chrono::days(40));
+  }
+
+  void ShiftClocks(Duration shift) {
+    for (SlotIndex slot = 0; slot < group_size; ++slot) nodes[0][slot]->process.loop().ShiftWallClock(shift);
+  }
+
+  std::optional<Admission> admission;
+};
+
+TEST_F(WrongClockTest, AResumeIsUnavailableUntilTheClocksAreCorrected) {
+  const Result<Admission> early_resume = ResumeStream(*admission);
+  EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+  ShiftClocks(-std::chrono::days(40));
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
+}
+
+TEST_F(WrongClockTest, ExpectedFailureAListHasThePositionOrIsUnavailable) {
+  const ApiRequest request{"GET", "/v1/accounts/customer/positions"};
+  const Result<Json> list = SendRequest(request);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(list ? list->at("streams").size() == 1 : list.error().code == ErrorCode::kUnavailable), "list");
+  ShiftClocks(-std::chrono::days(40));
+  EXPECT_EQ(SendRequest(request).value().at("streams").size(), 1);
+}
+
+}  // namespace
+}  // namespace stripecast
