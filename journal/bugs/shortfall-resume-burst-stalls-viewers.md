@@ -23,6 +23,13 @@ A low priority for handshakes is the obvious remedy, and wrong. First frames com
 **Not fixed.** In `crowd_resumes_in_phase.json` on two cores, the viewers' half of each handshake runs on the nodes' cores too, which no head-end can foresee. About 650 resumes then take
 both cores for 7 of every 10 s, and the load process's own timers are up to 1 s late. `open/resumes_on_two_cores.json` is that case. Viewers of 0.2.0 are not paced.
 
+| Later runs of that file, on a shared host | Viewers without a frame for 10 s, or with a timer 1 s late | Least slack, s | Start wait at p99, s |
+|---|---|---|---|
+| Unchanged; two runs | 0, 2 | 1.22, 0.47 | 7.2, 9.0 |
+| *Not kept:* resumes 1.6 times as far apart | 5, 0 | 2.20, 0.56 | 9.8, 9.8 |
+
+No unit missed its deadline in those four. Slower pacing only moves the last first frames towards the checker's limit of 10 s, and would lengthen every burst on hosts that the viewers do not share.
+
 **Gateways** were exempt at first, because a playback opens further sessions with its ticket, and each would have waited again. The delay now counts from the grant's arrival, so their resumes are paced too.
 A takeover joins the queue but does not wait: its player is playing, so a delay would only move the stall to it.
 
