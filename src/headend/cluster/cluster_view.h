@@ -28,6 +28,7 @@ struct GroupView {
   SlotMask suspected_slots = 0;    // By a majority of the group, or the holder's own report shows that it cannot serve.
   SlotMask unreachable_slots = 0;  // No recent report has reached the owner.
   // Unreachable, and no reporting node hears it either. With half of the group down, no majority can suspect it.
+  // It is 0 without any report, since the head-end itself may be cut off.
   SlotMask silent_slots = 0;
   SlotMask unrebuilt_slots = 0;  // The holder is rebuilding or catching up.
   // The holder serves, but its data may not cover the loss of another slot: it has yet to verify or repair files, or

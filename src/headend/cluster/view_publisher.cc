@@ -88,7 +88,7 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
     const bool cannot_serve = report != nullptr && (report->has_unreadable_disk() || state.RefusesViewers(*report));
     if (cannot_serve || GetSuspicionDuration(config, slot, reports) > 0s) view.suspected_slots |= GetSlotBit(slot);
   }
-  view.silent_slots = view.unreachable_slots;
+  view.silent_slots = reports.empty() ? 0 : view.unreachable_slots;
   for (const proto::NodeReport* report : reports) view.silent_slots &= ~report->connected_slots();
   if (view.GetFaultySlots() == 0) view.unverified_slots |= FindSlotsWithRepairableDamage(view);
   for (int slot = 0; slot < config.slots_size() && !view.has_spare; ++slot) {

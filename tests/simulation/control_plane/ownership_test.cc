@@ -53,6 +53,17 @@ TEST(OwnershipTest, NoNodeAppearsDownWhileTheOwnerChanges) {
   EXPECT_FALSE(plane.WaitUntil(10s, [&] { return plane.GetView("headend-1").FindGroup(0)->GetFaultySlots() != 0; }));
 }
 
+TEST(OwnershipTest, SlotsAreSilentOnlyIfTheReportingNodesDoNotHearThem) {
+  ControlPlane plane({});
+  const auto get_silent_slots = [&] { return plane.GetView("headend-0").FindGroup(0)->silent_slots; };
+  plane.BlockPackets("headend-0", "node");
+  EXPECT_FALSE(plane.WaitUntil(4s, [&] { return get_silent_slots() != 0; }));
+  plane.UnblockPackets("headend-0");
+  EXPECT_FALSE(plane.WaitUntil(10s, [&] { return get_silent_slots() != 0; }));
+  for (int slot = 0; slot < 4; ++slot) plane.KillProcess(plane.GetHolderName(0, slot));
+  EXPECT_TRUE(plane.WaitUntil(3s, [&] { return get_silent_slots() == 0b1111; }));
+}
+
 TEST(OwnershipTest, ARestartedHeadendResumesItsGroupsAtOnce) {
   ControlPlane plane({.headend_count = 3});
   const uint64_t term = GetTerm(plane);
