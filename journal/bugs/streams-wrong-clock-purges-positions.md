@@ -18,6 +18,9 @@ record outlasts its revocation. A resume of a record that only the retention clo
 **Left.** Account lists omit such records until the clock is corrected (`WrongClockTest.ExpectedFailure*`). Failing them was rejected: after three days of downtime, which looks the same,
 every account with a position that expired in them could have no list for up to 30 days.
 
+**Regression,** found by an independent model-run reading. A stream that reused an idempotency key after 32 days was merged with the hidden record, and inherited
+its revocation. A ticket that was issued after a record's expiry now replaces it (`PositionStoreTest.AStreamThatReusesTheIdOfAnExpiredOneInheritsNoRevocation`).
+
 **Cost.** After downtime and on a new disk, expired records can stay on disk for 30 more days. About 20 bytes in each frame of the log.
 
 **Test.** The script failed before and passes. `PositionStoreTest.AClockThatIsAheadDeletesNoPositionOrRevocation` replaces it in CI;

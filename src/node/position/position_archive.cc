@@ -173,6 +173,12 @@ void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_reco
   const WallTime oldest_time = retention_clock_.ReadTime() - kPositionRetention;
   bool has_changed = false;
   for (const auto& [id, record] : operation.update.merged_records) {
+    // An idempotency key can start a new stream under the id of a record that reads hide but that is not yet deleted.
+    const auto stored = records.find(id);
+    if (stored != records.end() &&
+        WallTime(Duration(record.ticket().resume_epoch())) > GetUpdateTime(stored->second) + kPositionRetention) {
+      records.erase(stored);
+    }
     if (records.contains(id) || GetUpdateTime(record) >= oldest_time)
       has_changed |= MergeStreamRecord(record, records[id]);
   }

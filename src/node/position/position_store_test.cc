@@ -232,6 +232,21 @@ TEST_F(PositionStoreTest, AClockThatIsAheadDeletesNoPositionOrRevocation) {
   for (uint64_t index = 0; index < 50; ++index) ASSERT_EQ(ReadPosition(MakeId(index)), 7);
 }
 
+TEST_F(PositionStoreTest, AStreamThatReusesTheIdOfAnExpiredOneInheritsNoRevocation) {
+  for (const bool is_revoked : {true, false}) {
+    proto::StreamPage page;
+    proto::StreamRecord& record = *page.add_records() = MakeRecord(MakeId(0), 7);
+    record.mutable_ticket()->set_resume_epoch(process->loop().GetWallTime().time_since_epoch() / 1us);
+    record.set_released_epoch(record.ticket().resume_epoch());
+    record.set_is_revoked(is_revoked);
+    process->loop().ShiftWallClock(2h);
+    ASSERT_TRUE(ImportPage(page));
+    const auto stored = world.Await<proto::StreamPage>([&](auto done) { store->ReadRecords({MakeId(0)}, done); });
+    EXPECT_EQ(stored.value().records().at(0).is_revoked(), is_revoked);
+    process->loop().ShiftWallClock(std::chrono::days(35));
+  }
+}
+
 TEST_F(PositionStoreTest, DeletesExpiredRecordsFromTheDisk) {
   proto::RetentionClockState state;
   state.set_unix_ms(process->loop().GetWallTime().time_since_epoch() / 1ms);
