@@ -29,6 +29,7 @@ both cores for 7 of every 10 s, and the load process's own timers are up to 1 s 
 | *Not kept:* resumes 1.6 times as far apart | 5, 0 | 2.20, 0.56 | 9.8, 9.8 |
 
 No unit missed its deadline in those four. Slower pacing only moves the last first frames towards the checker's limit of 10 s, and would lengthen every burst on hosts that the viewers do not share.
+Forms of it that take under 50 s on one core stalled viewers in only 2 of 11 runs, so CI has no test of it.
 
 **Gateways** were exempt at first, because a playback opens further sessions with its ticket, and each would have waited again. The delay now counts from the grant's arrival, so their resumes are paced too.
 A takeover joins the queue but does not wait: its player is playing, so a delay would only move the stall to it.

@@ -14,9 +14,17 @@
 A node's heap rises and falls between 2.8 and 3.8 MiB. A leak of 40 bytes for each stream would have added 1 MiB. Resident memory rose in single steps of about 1 MiB, without a change of the
 live heap, because a node keeps what it frees after a peak.
 
-**Open.** One run of `open/soak_memory_growth.json` then met its memory bounds, with 1.0 and -1.2 MiB, and stalled no one; nothing was changed for that. It missed two others. `position_bytes_per_stream` was 153
-against 120, up from 102, probably because a ticket has gained fields. `etcd_descriptor_growth` was 6 against 5. Neither was examined.
+| Runs of `open/soak_memory_growth.json`; neither stalled a viewer | Node, MiB | Head-end, MiB | Bytes for each position | etcd's descriptors |
+|---|---|---|---|---|
+| Bound | 3 | 2 | 120 | 5 |
+| After the first fixes | 1.0 | -1.2 | **153** | **6** |
+| With [smaller records](streams-archived-record-size.md), and idle HTTP connections that each expire | **3.4** | -1.2 | 108 | 0.5 |
+
+**Open.** A node's resident memory thus misses its bound in some runs. Returning freed memory was not tried, because the node [keeps it on purpose](../buffer-allocation.md): the next buffer would take a page fault for every 4 KiB.
+The figure needs 20 minutes of samples, so no test in CI shows it.
 
 **K53,** judged by a reviewer who had not set the bounds. No check of a promise was lost, but the criticism holds: resident memory cannot show a slow leak, and restarts hide growth.
-`scenarios/soak_with_short_sessions.json` is the run above, with the soak's bounds on memory and disks and a tighter one on a head-end's descriptors, all of which that run met. Its largest processes
-are never restarted. The runner still does not sample the live heap of nodes and head-ends, and etcd's resident memory has no bound.
+`scenarios/soak_with_short_sessions.json` is the first run above, with the soak's bounds on memory and disks. Its largest processes are never restarted. It now also bounds the live heap, which the runner samples
+through a preloaded library, and etcd's resident memory. Those bounds were set before their first run, which passed: -0.9 MiB against 1 for nodes, 0.08 against 0.5 for head-ends, and -0.2 against 25 for etcd.
+
+**Cost.** None; only the runner and a scenario changed.

@@ -19,6 +19,9 @@ Seeds 8106 and 8107 ended at 79.1 and 79.6 s. The link's estimate takes 2 s of t
 
 Stalls after a double fault end sooner too. In twelve simulated runs of `dead_and_throttled_node.json`, `dead_and_deeply_throttled_node.json` and `partitioned_and_throttled_node.json`, the last ended 1.4 to 3.8 s earlier.
 
+Real runs of the final rule with TLS passed `stalls_outlast_shortfall.json` (77.9 s), `shortfall_films.json` (78.2 s), `shortfall_with_arrivals.json`, `dead_and_deeply_throttled_node.json` (43.8 s, against 46.3 before)
+and `dead_and_throttled_node.json` (47.4 s, against 48.6).
+
 **A bug that it exposed.** One simulated run stalled a viewer 7 s after the fault. It had paused while a unit was missing, and each of its probes moved that unit's deadline to 2.8 s ahead. A node that holds its
 backlog at 1.5 s of slack, as it also does in a burst of seeks, never reached it. The deadlines of a paused stream now count from the start of the pause.
 
