@@ -212,7 +212,8 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
   summary.set_is_rebalancing(IsRebalancing(context.store.state()));
-  MovePlan plan = PlanMoves(GetGroupSpaces(context.cluster.GetGroups(), index), index, /*is_rebalancing=*/false);
+  MovePlan plan = PlanMoves(GetGroupSpaces(context.cluster.GetGroups(), index), index, /*is_rebalancing=*/false,
+                            context.loop.GetWallTime());
   for (const auto& [group_index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = index.GetGroupContents(group_index);
     proto::GroupStorage& storage = *summary.add_groups();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "headend/catalog/title_edits.h"
+
 namespace stripecast {
 namespace {
 
@@ -11,10 +13,20 @@ constexpr size_t kMaxIncomingCount = 32;
 constexpr uint64_t kMaxIncomingBytes = 1 << 30;
 // Bounds the work of one plan for each source group.
 constexpr size_t kMaxExaminedCount = 256;
+// Outlasts the time for which `groups drain --wait` waits beside an obstacle.
+constexpr Duration kRefusalDuration = 2min;
+
+bool HasRefusedMove(const proto::TitleRecord& title, GroupIndex group, WallTime now) {
+  return std::ranges::any_of(title.refused_moves(), [&](const proto::RefusedMove& refusal) {
+    return refusal.group() == group &&
+           std::chrono::abs(now - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
+  });
+}
 
 class MovePlanner {
  public:
-  MovePlanner(GroupSpaces groups, const CatalogIndex& index) : groups_(std::move(groups)), index_(index) {
+  MovePlanner(GroupSpaces groups, const CatalogIndex& index, WallTime now)
+      : groups_(std::move(groups)), index_(index), now_(now) {
     for (const auto& [id, title] : index.pending_replicas()) {
       const proto::ReplicaRecord& copy = *FindReplica(*title, id);
       const proto::ReplicaRecord* source = FindReplica(*title, ReplicaId{copy.write().replaced_replica_id()});
@@ -95,7 +107,7 @@ class MovePlanner {
     for (const auto& [index, group] : groups_) {
       if (group.refusal_cause.empty() && FindActiveReplica(title, replica.info().rendition(), index) == nullptr &&
           group.group_size == groups_.at(replica.info().group()).group_size && group.free_bytes > byte_count &&
-          (!target || group.GetFill() < groups_.at(*target).GetFill())) {
+          !HasRefusedMove(title, index, now_) && (!target || group.GetFill() < groups_.at(*target).GetFill())) {
         target = index;
       }
     }
@@ -133,6 +145,7 @@ class MovePlanner {
 
   GroupSpaces groups_;
   const CatalogIndex& index_;
+  WallTime now_;
   std::map<GroupIndex, Incoming> incoming_;
   std::set<uint64_t> moving_titles_;
   MovePlan plan_;
@@ -150,15 +163,24 @@ void SetRebalancing(bool is_rebalancing, proto::CatalogState& state) {
   state.clear_is_rebalancing();
 }
 
-MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing) {
-  MovePlan plan = MovePlanner(groups, index).PlanMoves(is_rebalancing);
+void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title) {
+  EraseIf(*title.mutable_refused_moves(),
+          [group](const proto::RefusedMove& earlier) { return earlier.group() == group; });
+  proto::RefusedMove& refusal = *title.add_refused_moves();
+  refusal.set_group(group);
+  refusal.set_time_unix_ms(now.time_since_epoch() / 1ms);
+}
+
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now) {
+  MovePlan plan = MovePlanner(groups, index, now).PlanMoves(is_rebalancing);
   if (!is_rebalancing || !plan.is_complete) return plan;
   for (GroupSpace& group : groups | std::views::values) {
     if (group.is_draining) continue;
     if (!group.is_readable) plan.is_complete = false;  // Its size may be unknown.
     group.refusal_cause.clear();
   }
-  plan.is_complete = plan.is_complete && MovePlanner(std::move(groups), index).PlanMoves(is_rebalancing).is_complete;
+  plan.is_complete =
+      plan.is_complete && MovePlanner(std::move(groups), index, now).PlanMoves(is_rebalancing).is_complete;
   return plan;
 }
 

@@ -27,7 +27,10 @@ bool IsRebalancing(const proto::CatalogState& state);
 // Starts a new rebalance, or ends the present one.
 void SetRebalancing(bool is_rebalancing, proto::CatalogState& state);
 
+// Makes PlanMoves avoid `group` for `title` for two minutes, after which space may have been freed.
+void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title);
+
 // Returns the next moves out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
-MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing);
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now);
 
 }  // namespace stripecast

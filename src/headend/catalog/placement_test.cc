@@ -41,7 +41,7 @@ struct PlacementTest : testing::Test {
   size_t CompleteMoves(bool is_rebalancing) {
     size_t move_count = 0;
     for (MovePlan plan; !plan.is_complete && move_count < 1000; move_count += plan.moves.size()) {
-      plan = PlanMoves(GetGroupSpaces(groups, index), index, is_rebalancing);
+      plan = PlanMoves(GetGroupSpaces(groups, index), index, is_rebalancing, WallTime());
       for (const ReplicaMove& move : plan.moves) {
         proto::TitleRecord title = *index.FindByReplica(move.replica);
         title.mutable_replicas(0)->mutable_info()->set_group(move.target.value_or(0));
@@ -92,7 +92,7 @@ TEST_F(PlacementTest, ABlockedDrainNamesItsObstacle) {
   AddTitles(1);
   groups[0].config.set_is_draining(true);
   const auto get_obstacle = [this] {
-    return PlanMoves(GetGroupSpaces(groups, index), index, false).drain_obstacles[0];
+    return PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime()).drain_obstacles[0];
   };
   EXPECT_THAT(get_obstacle(), HasSubstr("no other group"));
   AddGroup(4);
@@ -105,6 +105,20 @@ TEST_F(PlacementTest, ABlockedDrainNamesItsObstacle) {
   groups[2].unrebuilt_slots = groups[2].unreachable_slots = 0;
   groups[2].slots[0].status.mutable_storage()->clear_free_bytes();
   EXPECT_THAT(get_obstacle(), HasSubstr("group 2 lacks the space"));
+}
+
+TEST_F(PlacementTest, AMoveThatADiskHasRefusedIsAnObstacleUntilItsRetry) {
+  AddGroup();
+  AddTitles(1);
+  AddGroup();
+  groups[0].config.set_is_draining(true);
+  proto::TitleRecord title = index.entries().begin()->second.title;
+  RecordRefusedMove(1, WallTime(1h), title);
+  index.PutTitle(title, 2);
+  MovePlan plan = PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(61min));
+  EXPECT_TRUE(plan.moves.empty());
+  EXPECT_THAT(plan.drain_obstacles[0], HasSubstr("group 1 lacks the space"));
+  EXPECT_EQ(PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(63min)).moves.size(), 1);
 }
 
 TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {

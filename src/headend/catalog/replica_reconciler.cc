@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "headend/catalog/marker_evidence.h"
+#include "headend/catalog/move_planner.h"
 #include "metadata/group_fence.h"
 
 namespace stripecast {
@@ -204,6 +205,9 @@ void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const
   const auto finish = [this, assignment_hash, result](Draft& draft, proto::ReplicaRecord& copy) {
     if (!IsCopying(copy)) return;
     if (!result) {
+      if (IsMove(copy) && result.error().code == ErrorCode::kResourceExhausted) {
+        RecordRefusedMove(copy.info().group(), context_.loop.GetWallTime(), draft.title);
+      }
       RecordRefusal(result.error(), copy.info().group(), /*mirror_level=*/0, draft.title);
       return copy.set_state(proto::REPLICA_STATE_DELETED);
     }

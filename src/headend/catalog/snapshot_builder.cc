@@ -81,7 +81,8 @@ RenditionSnapshot* SnapshotBuilder::AddRendition(const proto::TitleRecord& title
   if (const auto known = rendition_indexes_.find(key); known != rendition_indexes_.end()) {
     return &snapshot_.renditions[known->second];
   }
-  RenditionSnapshot added{key.first, rendition};
+  RenditionSnapshot added{
+      .title_id = key.first, .rendition = rendition, .is_prepared = title.prepared_viewer_count() != 0};
   for (const auto& replica : title.replicas()) {
     if (replica.info().rendition() != rendition || !IsReplicaIntact(groups_, replica)) continue;
     if (IsServing(replica)) {

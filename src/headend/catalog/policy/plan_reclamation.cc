@@ -42,7 +42,9 @@ bool IsRedundant(const Plan& plan, const RenditionSnapshot& rendition, const Rep
 // Appends the removal of `surplus` if it is redundant, and of the top layer of each other replica of `rendition`.
 void AppendRemovals(const Plan& plan, RenditionSnapshot& rendition, const ReplicaSnapshot& surplus, double peak_demand,
                     std::vector<Removal>& removals) {
-  if (!rendition.is_reclaimable || std::ranges::any_of(rendition.replicas, &ReplicaSnapshot::is_busy)) return;
+  if (!rendition.is_reclaimable || rendition.is_prepared ||
+      std::ranges::any_of(rendition.replicas, &ReplicaSnapshot::is_busy))
+    return;
   const double bitrate = peak_demand / static_cast<double>(rendition.replicas.size());
   for (const ReplicaSnapshot& replica : rendition.replicas) {
     PolicyAction action{PolicyAction::Kind::kRetire, rendition.title_id, rendition.rendition, replica.group};

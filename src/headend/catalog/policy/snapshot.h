@@ -56,6 +56,9 @@ struct RenditionSnapshot {
   // The next two are set by DemandHistory.
   double recent_peak_demand = 0;
   bool is_reclaimable = false;
+
+  // It loses nothing, even if its title has no Preparation in the snapshot because another rendition is damaged.
+  bool is_prepared = false;
 };
 
 // An audience that an operator has announced for one title.
