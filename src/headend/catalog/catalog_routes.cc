@@ -196,8 +196,10 @@ Task<> CatalogRoutes::PrepareRead(Requirement requirement) {
     return is_sufficient ? Result<>() : context_.CheckComplete();
   };
   Result<> result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
-  // A head-end that has just started has yet to compare the catalog with the nodes.
-  if (result && !check_groups()) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  // A head-end that has just started or woken has yet to compare the catalog with the nodes.
+  if (result && (!check_groups() || detector_.HasUncheckedGap())) {
+    result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
+  }
   if (result) result = check_groups();
   if (result && requirement == Requirement::kNodeReports) result = co_await AwaitLateReports();
   co_return result;

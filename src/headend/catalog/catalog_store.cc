@@ -14,6 +14,8 @@ constexpr Duration kUpdateTimeout = 5s;
 // Longer than one read from a dead member of etcd, and far shorter than a client's timeout.
 constexpr Duration kStallTimeout = 3s;
 constexpr Duration kStalledCallTimeout = 500ms;
+// Less than the time after which another head-end acknowledges a change that this one has not read.
+constexpr Duration kMaxReadInterval = 800ms;
 constexpr Duration kMaxWriteDelay = 50ms;
 // Each record takes two mutations, and the state takes one.
 constexpr size_t kMaxBatchSize = (kMaxTransactionOperations - 1) / 2;
@@ -146,6 +148,7 @@ void CatalogStore::FailWaitingCalls() {
 
 void CatalogStore::RunNextOperation() {
   is_busy_ = true;
+  operation_start_time_ = loop_.Now();
   stall_timer_->StartAfter(kStallTimeout);
   // A transaction that succeeds also proves that the copy is current.
   active_refreshes_ = std::exchange(queued_refreshes_, {});
@@ -159,11 +162,16 @@ void CatalogStore::RunNextOperation() {
   CommitBatch();
 }
 
+void CatalogStore::RecordCurrentCopy() {
+  if (loop_.Now() - std::exchange(current_time_, operation_start_time_) > kMaxReadInterval) ++read_gap_count_;
+}
+
 Task<> CatalogStore::RunRead() {
   std::set<uint64_t> group_ids = std::exchange(pending_group_ids_, {});
   const Result<> result = co_await UpdateIndex();
   (result ? compared_group_ids_ : pending_group_ids_).merge(group_ids);
   needs_read_ = !result;
+  if (result) RecordCurrentCopy();
   for (Completion<>& done : std::exchange(active_refreshes_, {})) done(result);
   is_busy_ = false;
   ScheduleNextOperation(result ? Duration() : kPollInterval);
@@ -269,6 +277,7 @@ void CatalogStore::FinishCommit(const Result<Revision>& revision, Duration laten
   Batch batch = std::exchange(batch_, {});
   needs_read_ = !revision;
   if (revision) {
+    RecordCurrentCopy();
     uint64_t sequence = state_.sequence();
     SetState(batch.state, batch.state.SerializeAsString());
     for (auto& [name, title] : batch.titles) index_.PutTitle(std::move(title), ++sequence);

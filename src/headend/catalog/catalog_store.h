@@ -89,6 +89,9 @@ class CatalogStore final : public CatalogView {
   void Refresh(Completion<> done) override;
   void SettleUpdates(Completion<> done) override;
 
+  // Rises after a pause of this process or an outage of etcd, in which etcd may have gained and lost a change unseen.
+  [[nodiscard]] uint64_t read_gap_count() const { return read_gap_count_; }
+
  private:
   struct Update {
     std::function<Result<>()> add_to_batch;
@@ -111,6 +114,7 @@ class CatalogStore final : public CatalogView {
   void RunNextOperation();
   // Fails the callers that wait for an operation which etcd does not answer.
   void FailWaitingCalls();
+  void RecordCurrentCopy();
   Task<> RunRead();
   Task<> UpdateIndex();
   // Replaces the catalog that `changes` was read from with an empty one that includes each of `stamps`.
@@ -141,6 +145,9 @@ class CatalogStore final : public CatalogView {
   bool needs_read_ = true;
   // One read or transaction runs at a time.
   bool is_busy_ = false;
+  TimePoint operation_start_time_;
+  TimePoint current_time_;  // The start of the last operation that succeeded.
+  uint64_t read_gap_count_ = 0;
   std::vector<Completion<>> queued_refreshes_;
   std::vector<Completion<>> active_refreshes_;
   std::deque<Update> queued_updates_;

@@ -86,6 +86,7 @@ Task<> RollbackDetector::RunRound() {
   auto confirmations = std::exchange(queued_confirmations_, {});
   const uint64_t catalog_id = context_.store.state().catalog_id();
   const uint64_t sequence = context_.store.state().sequence();
+  const uint64_t gap_count = context_.store.read_gap_count();
   const std::set<GroupIndex> witness_groups = ListWitnessGroups();
   const auto is_quorum = std::bind_front(&RollbackDetector::IsQuorum, this, witness_groups);
 
@@ -98,6 +99,7 @@ Task<> RollbackDetector::RunRound() {
     }
   }
   const auto accepting_slots = co_await ExchangeStamp(groups, is_full_round, is_quorum);
+  if (accepting_slots) checked_gap_count_ = gap_count;
   has_quorum_ = accepting_slots && is_quorum(*accepting_slots);
   has_half_of_witnesses_ = accepting_slots && std::is_gteq(CompareVotes(witness_groups, *accepting_slots));
   if (has_quorum_) {

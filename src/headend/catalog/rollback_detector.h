@@ -32,6 +32,8 @@ class RollbackDetector {
 
   // Returns whether the present catalog's state at `sequence` is confirmed.
   [[nodiscard]] bool IsConfirmed(uint64_t sequence) const;
+  // Returns whether no round has ended that began after the store's last gap between reads.
+  [[nodiscard]] bool HasUncheckedGap() const { return checked_gap_count_ != context_.store.read_gap_count(); }
   // Fails if the last round reached no quorum.
   [[nodiscard]] Result<> CheckQuorum() const;
   // Fails if it reached fewer than half of the witnesses, which is what a title's first version needs.
@@ -66,6 +68,7 @@ class RollbackDetector {
   std::set<std::string> accepting_spares_;
   uint64_t confirmed_catalog_id_ = 0;
   uint64_t confirmed_sequence_ = 0;
+  uint64_t checked_gap_count_ = 0;
   // From then on, a round also includes the owned groups and the spares.
   TimePoint next_full_round_time_;
   std::unique_ptr<Timer> timer_;

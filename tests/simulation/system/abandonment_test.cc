@@ -141,6 +141,25 @@ TEST(StoredRecordTest, APreparationOfVersion020SurvivesALossOfEtcd) {
   EXPECT_EQ(run.CallApi("GET", "/v1/titles/film/preparation").value().at("viewers"), 1);
 }
 
+TEST(PausedHeadendTest, DoesNotAnswerFromASnapshotThatLacksAChangeDuringItsPause) {
+  for (Duration offset{}; offset < 400ms; offset += 100ms) {
+    CatalogCluster run(/*group_count=*/2, /*headend_count=*/2);
+    ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+    const auto headends = run.cluster.ListServers("headend");
+    run.world.RunFor(offset);
+    headends[1]->SetPaused(true);
+    run.world.RunFor(10s);
+    const MemoryDatabase snapshot = run.cluster.database();
+    ASSERT_TRUE(run.CallApi("DELETE", "/v1/titles/film"));
+    headends[0]->Kill();
+    run.cluster.database() = snapshot;
+    // The nodes answer this head-end later than etcd does.
+    for (SimulatedServer* node : run.cluster.ListServers("node")) node->host().network_delay = 100ms;
+    run.world.Schedule(2s, [&headends] { headends[1]->SetPaused(false); });
+    EXPECT_FALSE(run.LocateFilm());
+  }
+}
+
 // The parameter is the number of nodes that the head-end cannot reach.
 using AbandonmentGuardTest = testing::TestWithParam<SlotIndex>;
 INSTANTIATE_TEST_SUITE_P(CutOffCounts, AbandonmentGuardTest, testing::Values(2, 4, 7));
