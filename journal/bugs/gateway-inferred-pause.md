@@ -10,6 +10,10 @@ takeover, a segment request replaced an acknowledged `paused` report with `playi
 **Fix.** The record already tells that, because only a report raises the generation of the position's version. The owner treats a disconnected stream
 without reports as paused, and a grant says `has_player_report`, with which a gateway infers nothing.
 
-**Cost.** After its gateway's death, such a stream holds its capacity for 30 min, even if it had fetched only playlists, and a lookup shows its last stored state.
+**Regression.** An independent model-run test showed that a client which had fetched only playlists then counted toward `max_streams` for 30 min too, and
+got a real viewer revoked. The gateway now writes the record at the first segment, and the owner requires that write.
 
-**Tests.** `hints/early_gateway_death_ends_silent_pause.py` and `hints/segment_after_takeover_ends_reported_pause.py` fail before the fix.
+**Cost.** After its gateway's death, such a stream holds its capacity for 30 min, and a lookup shows its last stored state. One more position write for each playback.
+
+**Tests.** `hints/early_gateway_death_ends_silent_pause.py` and `hints/segment_after_takeover_ends_reported_pause.py` fail before the fix, and
+`hints/playlist_probe_outlives_gateway_restart.py` before that of the regression.

@@ -152,7 +152,9 @@ UnitIndex SessionPool::FindUnit(Duration presentation_time) const {
 }
 
 void SessionPool::StorePause(bool is_paused) {
-  if (is_paused != is_player_paused_) StorePosition({}, PositionVersion{}, is_paused, /*is_durable=*/true);
+  const bool is_change = is_paused != is_player_paused_;
+  const bool is_first_write = position_term_ == 0 && !unwritten_position_;
+  if (is_change || is_first_write) StorePosition({}, PositionVersion{}, is_paused, /*is_durable=*/is_change);
 }
 
 // The latest session writes, so that older ones can be closed.

@@ -73,7 +73,8 @@ class SessionPool {
                      bool is_durable);
   // Returns the index of the unit that would be stored for `presentation_time`. Requires a presentation.
   [[nodiscard]] UnitIndex FindUnit(Duration presentation_time) const;
-  // Stores the state of a player without reports, and keeps the stored position. Requires a presentation.
+  // Stores the state of a player without reports, and keeps the stored position. The first call always writes, which
+  // tells the owner that the player has fetched a segment. Requires a presentation.
   void StorePause(bool is_paused);
   // `admission` has the same resume epoch as the present one. Closes the sessions of the renditions that it lacks.
   void CompleteRenewal(const Result<Admission>& admission);

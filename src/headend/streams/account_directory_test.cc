@@ -259,8 +259,11 @@ TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) 
 }
 
 TEST_F(AccountTest, APlayerWithoutReportsKeepsItsReservationForOnePauseWithoutConnections) {
-  ReportPosition(AdmitWithLink(SignLink()).value(), {});
-  world.RunFor(29min);
+  ReportPosition(AdmitWithLink(SignLink()).value(), {});  // It has fetched only playlists.
+  ReportPosition(AdmitWithLink(SignLink()).value(), {.generation = 1, .version = PositionVersion{}});
+  world.RunFor(35s);
+  EXPECT_EQ(CountReservations(), 1);
+  world.RunFor(28min + 25s);
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(3min);
   EXPECT_EQ(CountReservations(), 0);
