@@ -17,3 +17,7 @@ got a real viewer revoked. The gateway now writes the record at the first segmen
 
 **Tests.** `hints/early_gateway_death_ends_silent_pause.py` and `hints/segment_after_takeover_ends_reported_pause.py` fail before the fix, and
 `hints/playlist_probe_outlives_gateway_restart.py` before that of the regression.
+
+**A second find.** With renditions in two groups, a gateway's death within 0.1 s of the start still ended the pause, in 4 of 4 runs of
+`hints/slow/gateway_death_at_start_ends_split_pause.py`. With the write at the first segment, 7 of 7 runs pass. The segment's response does
+not wait for that write, so a death in between remains possible, and the script runs only by hand.
