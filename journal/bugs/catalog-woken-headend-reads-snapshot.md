@@ -11,6 +11,6 @@ and it answered before its next periodic comparison with the nodes.
 
 **What remains.** If no node with the later stamp answers that comparison, the lookup is still answered from etcd. No test covers that.
 
-**Cost.** One round of requests to the nodes after each such gap, for which those reads wait up to 1 s.
+**Cost.** One round of requests to the nodes after each such gap, for which those reads wait. Without a majority of the nodes, the first read took 2 s.
 
 **Test.** That seed and `PausedHeadendTest` fail without the fix.

@@ -24,4 +24,4 @@ with LocalCluster("--group-size", 3, "--spares", 0, "--set", "headend.admission.
     sleep_until(restart_time + 20)
     state = look_up_stream(cluster, playback.stream_id)["state"]
     response = playback.fetch_file("0/0/2.m4s")
-exit_with_result(response[0] == 200, "state='paused' and HTTP 200", f"{state=} and {format_response(*response)}")
+exit_with_result(response[0] == 200, "HTTP 200", f"{state=} and {format_response(*response)}")
