@@ -10,6 +10,7 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeca
 install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-stripecast.conf)
 install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME stripecast.conf)
 install(DIRECTORY packaging/config packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
+install(FILES tools/hls_load/nginx.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES web/node_modules/hls.js/LICENSE TYPE DOC RENAME LICENSE.hls.js)
@@ -28,7 +29,7 @@ install(DIRECTORY src/base src/io src/layout src/protocol ${PROJECT_BINARY_DIR}/
 install(DIRECTORY src/client/api src/client/viewer DESTINATION ${header_directory}/client FILES_MATCHING PATTERN *.h)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(EXPORT StripecastTargets NAMESPACE Stripecast:: DESTINATION ${package_directory})
-write_basic_package_version_file(StripecastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(StripecastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/StripecastConfig.cmake cmake/dependencies.cmake ${PROJECT_BINARY_DIR}/StripecastConfigVersion.cmake
         DESTINATION ${package_directory})
 
