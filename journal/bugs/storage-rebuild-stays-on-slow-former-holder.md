@@ -16,6 +16,8 @@ attempt.
 
 **Tests.** `SlotRecoveryTest.ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer` failed before the fix.
 
+The batches that had already been requested still waited; see [delivery-replaced-slow-node-returns.md](delivery-replaced-slow-node-returns.md).
+
 **Regression.** Reading found that each batch then waited for its own failed attempt, which can take a timeout of 60 s beside a peer that is hung but not suspected. With one link between
 two nodes down, a simulated rebuild took 24.6 s. Until the chain succeeds, only one batch at a time now tries it, and that rebuild takes 12.6 s. The end of a replica can still wait for one attempt.
 `SlotRecoveryTest.ARebuildFromAFormerHolderDoesNotWaitForAFailingChainInEachBatch` shows it.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/group_config.h"
+
 namespace stripecast {
 namespace {
 
@@ -93,7 +95,9 @@ void HealthMonitor::UpdateDetector(const proto::NodeLoad& load, TimePoint now) {
 
   // While its viewers exclude another slot, they need all of this node.
   const bool is_needed = suspected_slots != 0 && (suspected_slots & own_slot) == 0;
-  if (!detector_.NeedsProbe(now) || peer_loads.empty() || is_needed) return;
+  // A node that has just been replaced may have heard only from its successor, which sends nothing yet.
+  const int min_peer_count = own_slot != 0 ? 1 : GetMajority(membership_.GetGroupConfig().slots_size());
+  if (!detector_.NeedsProbe(now) || std::ssize(peer_loads) < min_peer_count || is_needed) return;
   std::ranges::sort(peer_loads, {}, &proto::NodeLoad::egress_bytes_per_second);
   probe_.Start(std::min<double>(kMaxProbeRateShare * max_bytes_per_second_,
                                 peer_loads[peer_loads.size() / 2].egress_bytes_per_second()),

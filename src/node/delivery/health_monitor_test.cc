@@ -66,6 +66,39 @@ TEST_F(HealthMonitorTest, ASlowLinkLagsAlthoughItsQueueDropsSilently) {
   EXPECT_EQ(partition_count_, 0);
 }
 
+// A node that has just lost its slot for lagging. Its probes reach no peer.
+class ReplacedNodeTest : public HealthMonitorTest {
+ protected:
+  void SetUp() override {
+    const auto write = directory_.ReplaceFile(GetLayerFile({ReplicaId{1}, 0, 0}, 0), Buffer::AllocateZeroed(1 << 20));
+    ASSERT_TRUE(world_.RunUntil([&] { return write.IsDone(); }, 1s));
+    for (int slot = 0; slot < 8; ++slot) membership_.config.add_slots()->set_internal_address("absent:1");
+    for (proto::NodeLoad& load : membership_.peer_loads) load.set_egress_bytes_per_second(1e6);
+    StartTraffic();
+    node_.host().disk_mib_s = 3;
+    ASSERT_TRUE(LagsWithin(2s));
+    membership_.own_slot.reset();
+    node_.host().disk_mib_s = 10;
+  }
+};
+
+TEST_F(ReplacedNodeTest, UnconfirmedBytesDoNotPassItsProbe) {
+  world_.RunFor(30s);
+  data_path_.egress().SendPaced(4 << 20, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
+  world_.RunFor(5s);
+  EXPECT_TRUE(membership_.is_lagging);
+}
+
+TEST_F(ReplacedNodeTest, TheLoadOfTheIdleSpareAloneDoesNotSetTheProbeRate) {
+  membership_.peer_loads.assign(1, proto::NodeLoad());
+  world_.RunFor(30s);
+  EXPECT_TRUE(membership_.is_lagging);
+  // In an idle group it is fast enough.
+  membership_.peer_loads.resize(5);
+  world_.RunFor(2s);
+  EXPECT_FALSE(membership_.is_lagging);
+}
+
 TEST_F(HealthMonitorTest, APartitionFromTheViewersLagsForAShortTime) {
   StartTraffic();
   PartitionViewers();

@@ -63,6 +63,7 @@ Task<> ThroughputProbe::SendToPeer(std::string address) {
     unconfirmed_bytes_ -= length;
     if (!confirmed) co_return {};
     sent_length += length;
+    confirmed_bytes_ += length;
   }
   co_return {};
 }
@@ -79,6 +80,7 @@ Task<DiskRead> ThroughputProbe::ReadRandomRange() {
 
 void ThroughputProbe::BeginMeasurement() {
   start_time_ = check_time_ = loop_.Now();
+  confirmed_bytes_ = 0;
   initial_sent_bytes_ = data_path_.egress().GetSentByteCount() - static_cast<double>(unconfirmed_bytes_);
   timer_->StartAfter(kCheckInterval);
 }
@@ -87,9 +89,11 @@ void ThroughputProbe::CheckRate() {
   // A pause of the process says nothing about its link or disk.
   if (loop_.Now() - std::exchange(check_time_, loop_.Now()) > kCheckInterval + PauseMeter::kMinPause)
     return BeginMeasurement();
-  // Includes what the node sends to any viewers that it still has.
-  const double sent_bytes =
-      data_path_.egress().GetSentByteCount() - initial_sent_bytes_ - static_cast<double>(unconfirmed_bytes_);
+  // A holder's count includes what it sends to any viewers that it still has. The other bytes of a former holder are
+  // replies to its successor, which a socket's buffer accepts at any rate of the link.
+  const double sent_bytes = membership_.GetSlot() ? data_path_.egress().GetSentByteCount() - initial_sent_bytes_ -
+                                                        static_cast<double>(unconfirmed_bytes_)
+                                                  : static_cast<double>(confirmed_bytes_);
   const Duration elapsed = loop_.Now() - start_time_;
   const bool has_passed = sent_bytes >= bytes_per_second_ * ToSeconds(elapsed);
   if (!has_passed && elapsed < kMaxDuration) return timer_->StartAfter(kCheckInterval);

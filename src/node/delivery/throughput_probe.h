@@ -34,6 +34,7 @@ class ThroughputProbe {
   TimePoint check_time_;
   double initial_sent_bytes_ = 0;
   size_t unconfirmed_bytes_ = 0;
+  size_t confirmed_bytes_ = 0;  // Since `start_time_`.
   std::unique_ptr<Timer> timer_;
   TaskGroup senders_;
 };

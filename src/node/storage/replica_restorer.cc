@@ -1,5 +1,6 @@
 #include "node/storage/replica_restorer.h"
 
+#include "base/task_completion.h"
 #include "protocol/rpc_tasks.h"
 #include "protocol/slot_target.h"
 
@@ -7,6 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kChainRetryInterval = 500ms;
 constexpr BackgroundClass kPriority = BackgroundClass::kRebuild;
 
 }  // namespace
@@ -68,22 +70,44 @@ Task<> ReplicaRestorer::BuildFromBestSource(ReplicaHandle replica, Result<> peer
   co_return built;
 }
 
-// A former holder was often replaced for being slow, so the batches return to the chain if that works again. A failure
-// can take a timeout, so only one batch at a time tries it until then.
+// A former holder was often replaced for being slow, so the batches return to the chain if that works again, also those
+// that already wait for `source`.
 Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, ReplicaHandle replica, ChainRetry& retry,
                                               const std::vector<PieceId>& pieces) {
-  if (retry.is_allowed && (retry.has_succeeded || retry.running_count == 0) &&
-      (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) == 0) {
-    const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
-    ++retry.running_count;
-    auto reconstructed = co_await chain(pieces);
-    --retry.running_count;
-    retry.has_succeeded = reconstructed.has_value();
+  auto reconstructed = co_await RetryChain(replica, retry, pieces);
+  if (reconstructed) co_return reconstructed;
+  std::optional<Result<Buffer>> bytes;
+  std::unique_ptr<Timer> timer;
+  const auto read = ReportCompletion(source(pieces), [&](Result<Buffer> result) {
+    bytes = std::move(result);
+    if (timer) timer->StartAfter(0s);
+  });
+  while (!bytes) {
+    const auto expiry =
+        CallAsync([&](Callback<> on_expiry) { timer = context_.loop.CreateTimer(std::move(on_expiry)); });
+    timer->StartAfter(kChainRetryInterval);
+    co_await expiry;
+    timer.reset();
+    if (bytes || reconstructed.error().code == ErrorCode::kDataLoss) continue;
+    reconstructed = co_await RetryChain(replica, retry, pieces);
     if (reconstructed) co_return reconstructed;
   }
-  auto bytes = co_await source(pieces);
-  if (bytes) on_recoverable_(replica->id);
-  co_return bytes;
+  if (*bytes) on_recoverable_(replica->id);
+  co_return std::move(*bytes);
+}
+
+// A failure can take a timeout, so only one batch at a time tries the chain until it has succeeded.
+Task<Buffer> ReplicaRestorer::RetryChain(ReplicaHandle replica, ChainRetry& retry, const std::vector<PieceId>& pieces) {
+  if (!retry.is_allowed || (!retry.has_succeeded && retry.running_count > 0) ||
+      (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) != 0) {
+    co_return MakeError(ErrorCode::kUnavailable, "the chain of replica {} is not available", FormatId(replica->id));
+  }
+  const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
+  ++retry.running_count;
+  auto reconstructed = co_await chain(pieces);
+  --retry.running_count;
+  retry.has_succeeded = reconstructed.has_value();
+  co_return reconstructed;
 }
 
 Task<> ReplicaRestorer::ProbePeers(ReplicaKey key) {

@@ -33,6 +33,8 @@ class ReplicaRestorer {
   Task<> BuildFromBestSource(ReplicaHandle replica, Result<> peer_status);
   Task<Buffer> FetchFromSource(const PieceSource& source, ReplicaHandle replica, ChainRetry& retry,
                                const std::vector<PieceId>& pieces);
+  // Fails with kUnavailable at once if no attempt is due.
+  Task<Buffer> RetryChain(ReplicaHandle replica, ChainRetry& retry, const std::vector<PieceId>& pieces);
 
   const StorageContext& context_;
   LayerBuilder& builder_;

@@ -254,6 +254,20 @@ TEST_F(SlotRecoveryTest, ARebuildLeavesASlowFormerHolderOnceItsPeersAnswer) {
   EXPECT_TRUE(cluster->WaitForFullRedundancy(1min));
 }
 
+TEST_F(SlotRecoveryTest, BatchesThatWaitForASlowFormerHolderReturnToTheChain) {
+  // The window of this link holds a quarter of the slot's share, which the former holder would send in 40 s.
+  StartCluster({.spare_count = 1, .node = {.link_mbit = 100}});
+  SaveLongTitle();
+
+  cluster->GetHolder(0).host().link_mbit = 1;
+  ASSERT_TRUE(cluster->ReplaceHolder(0));
+  cluster->GetHolder(0).host().blocked_destinations.insert(cluster->GetHolder(1).host().name);
+  world.RunFor(5s);
+  ASSERT_NE(cluster->GetRedundancy(), "full");
+  cluster->GetHolder(0).host().blocked_destinations.clear();
+  EXPECT_TRUE(cluster->WaitForFullRedundancy(10s));
+}
+
 TEST_F(SlotRecoveryTest, ARebuildFromAFormerHolderDoesNotWaitForAFailingChainInEachBatch) {
   StartCluster({.spare_count = 1, .node = {.link_mbit = 20}});
   SaveLongTitle();
