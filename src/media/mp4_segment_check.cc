@@ -8,6 +8,10 @@
 namespace stripecast {
 namespace {
 
+Duration AddDurations(Duration first, Duration second) {
+  return Duration(std::clamp((first + second).count(), -kMaxTicks, kMaxTicks));
+}
+
 class Mp4SegmentChecker {
  public:
   explicit Mp4SegmentChecker(const InputFile& file) : file_(file) {}
@@ -38,7 +42,7 @@ class Mp4SegmentChecker {
       }
       duration = {};
       for (const auto& [track_id, track_duration] : durations_) duration = std::max(duration, track_duration);
-      if (&piece != &pieces.back()) surplus += duration - piece.declared_duration;
+      if (&piece != &pieces.back()) surplus = AddDurations(surplus, duration - piece.declared_duration);
     }
     return duration + std::max(surplus, Duration::zero());
   }
@@ -84,8 +88,9 @@ class Mp4SegmentChecker {
     const int64_t time = fragment.decode_time.value_or(end_time->second);
     const int64_t gap = is_first ? 0 : time - end_time->second - fragment.samples.front().duration / 2;
     if (!first_gap_) first_gap_ = ConvertTicksToDuration(gap, track.timescale);
-    end_time->second = time + fragment.GetDuration();
-    durations_[track.id] += ConvertTicksToDuration(fragment.GetDuration(), track.timescale);
+    end_time->second = std::min(time + fragment.GetDuration(), kMaxTicks);
+    Duration& duration = durations_[track.id];
+    duration = AddDurations(duration, ConvertTicksToDuration(fragment.GetDuration(), track.timescale));
   }
 
   const InputFile& file_;

@@ -95,7 +95,7 @@ void CompleteCompositionOffsets(VideoFrames& frames) {
   for (size_t rank = 0; rank < indexes.size(); ++rank) {
     TsVideoFrame& frame = frames[indexes[rank]];
     if (frame.has_timestamp) delay = compute_delay(rank);
-    frame.composition_offset = static_cast<int32_t>(frames[rank].decode_time + delay - frame.decode_time);
+    frame.composition_offset = frames[rank].decode_time + delay - frame.decode_time;
   }
 }
 
@@ -127,7 +127,7 @@ void JoinSequences(const proto::MediaDescription& description, int64_t max_gap, 
     TsVideoFrame& frame = index.video_frames[position];
     const int64_t time = frame.decode_time + offsets[sequences[0][position]];
     frame.decode_time = position == 0 ? time : std::max(time, index.video_frames[position - 1].decode_time + 1);
-    frame.composition_offset -= static_cast<int32_t>(frame.decode_time - time);
+    frame.composition_offset -= frame.decode_time - time;
     // The gateway cannot derive these times from the timestamps.
     if (frame.decode_time != time || (position > 0 && sequences[0][position] != sequences[0][position - 1]))
       frame.is_whole_pes = false;

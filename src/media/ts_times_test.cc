@@ -122,5 +122,14 @@ TEST(TsTimesTest, KeepsALongLastPictureThatTheAudioAccompanies) {
   EXPECT_EQ(film.AssignTimes().video_frames[kFrameCount - 3].composition_offset, 3 * kFrameTicks + 20 * kTsTimescale);
 }
 
+TEST(TsTimesTest, KeepsThePresentationTimeOfADelayedFrameWithTheLowestOffset) {
+  proto::MediaDescription description;
+  description.add_tracks();
+  TsIndex index{{{.decode_time = kFrameTicks, .has_timestamp = true},
+                 {.cut_offset = 1, .decode_time = 0, .composition_offset = INT32_MIN, .has_timestamp = true}}};
+  ASSERT_TRUE(AssignTsTimes(description, kMaxTsStep, index));
+  EXPECT_EQ(index.video_frames[1].decode_time + index.video_frames[1].composition_offset, INT32_MIN);
+}
+
 }  // namespace
 }  // namespace stripecast

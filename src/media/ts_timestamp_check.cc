@@ -85,7 +85,7 @@ class TimestampChecker {
   void CheckPresentationTime(std::span<TsVideoFrame* const> frames, size_t index) const {
     TsVideoFrame& frame = *frames[index];
     const bool is_last = index + 1 == frames.size();
-    if (!is_last && std::abs(int64_t{frame.composition_offset}) <= kMaxTimestampError) return;
+    if (!is_last && std::abs(frame.composition_offset) <= kMaxTimestampError) return;
     const auto get_time = [](const TsVideoFrame& other) { return other.decode_time + other.composition_offset; };
     int64_t min_offset = 0;
     int64_t max_offset = 0;
@@ -94,8 +94,8 @@ class TimestampChecker {
     for (size_t position = index - std::min(index, kMaxReorderCount); position < end; ++position) {
       const TsVideoFrame& other = *frames[position];
       if (position == index || !other.has_timestamp) continue;
-      min_offset = std::min<int64_t>(min_offset, other.composition_offset);
-      max_offset = std::max<int64_t>(max_offset, other.composition_offset);
+      min_offset = std::min(min_offset, other.composition_offset);
+      max_offset = std::max(max_offset, other.composition_offset);
       if (other.display_order > frame.display_order &&
           (successor == nullptr || other.display_order < successor->display_order))
         successor = &other;

@@ -16,7 +16,7 @@ struct TsVideoFrame {
   uint64_t stream_offset = 0;
   int64_t decode_time = 0;
   int64_t display_order = 0;  // Ascends in the order of presentation.
-  int32_t composition_offset = 0;
+  int64_t composition_offset = 0;
   uint16_t cut_distance = 0;   // The stream bytes between `cut_offset` and the frame.
   bool has_timestamp = false;  // Without one, both times are unset.
   bool is_whole_pes = false;   // The frame is exactly one PES packet, and has its timestamp.

@@ -30,6 +30,7 @@ void UnitPlanner::AddPoint(const CutPoint& point) {
   if (is_first_video && !points_.empty() && points_.front().offset == 0 && point.time < points_.front().time + 1s) {
     points_.clear();
   }
+  if (!points_.empty() && points_.back().offset == point.offset) return;
   points_.push_back(points_.empty() ? CutPoint{.time = point.time} : point);
 }
 

@@ -38,7 +38,7 @@ struct PlannedUnit {
 // one is used.
 class UnitPlanner {
  public:
-  // Points come in the order of their offsets.
+  // Points come in the order of their offsets. Of several at one offset, only the first can start a unit.
   void AddPoint(const CutPoint& point);
   void FinishInput(uint64_t length);
 

@@ -66,6 +66,15 @@ TEST(UnitPlannerTest, LimitsTheLengthOfAUnit) {
   EXPECT_THAT(PlanUnits({2}, 0, kMaxUnitLength).error().message, testing::HasSubstr("32 MiB"));
 }
 
+TEST(UnitPlannerTest, PlansNoEmptyUnitBetweenPointsAtOneOffset) {
+  UnitPlanner planner;
+  planner.AddPoint({0, CutPoint::Kind::kAudio, 0s});
+  planner.AddPoint({0, CutPoint::Kind::kAudio, 2s});
+  planner.AddPoint({188, CutPoint::Kind::kKeyframe, 5s, kFrameDuration});
+  planner.FinishInput(376);
+  EXPECT_EQ(planner.TakeUnit().value().value().end_offset, 188);
+}
+
 TEST(UnitPlannerTest, UnitsCoverAnyInputWithinTheLimits) {
   EXPECT_TRUE(rc::check([] {
     const auto gop_sizes = *rc::gen::nonEmpty(rc::gen::container<std::vector<int>>(rc::gen::inRange(1, 300)));

@@ -130,13 +130,13 @@ void FrameQueue::AppendFrame(Packet packet) {
     order_parser_->state().flags |= PARSER_FLAG_COMPLETE_FRAMES;
     CheckAllocation(avcodec_parameters_to_context(&order_parser_->codec(), stream_.codecpar));
   }
-  const int64_t duration = GetNominalDuration(*packet);
+  const int64_t duration = ClampDuration(GetNominalDuration(*packet));
   if (is_first) is_awaiting_time_ = packet->dts == AV_NOPTS_VALUE && packet->pts == AV_NOPTS_VALUE;
   if (is_awaiting_time_ && !is_first) AnchorFirstFrames(*packet);
   const int64_t decode_time = ChooseDecodeTime(*packet, duration);
   if (!is_first) frames_.back().sample.duration = ClampDuration(decode_time - frames_.back().decode_time);
   const bool is_keyframe = (packet->flags & AV_PKT_FLAG_KEY) != 0 || stream_.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
-  Sample sample{.duration = ClampDuration(duration), .flags = Sample::GetFlags(is_keyframe)};
+  Sample sample{.duration = static_cast<uint32_t>(duration), .flags = Sample::GetFlags(is_keyframe)};
   if (packet->pts != AV_NOPTS_VALUE && stream_.codecpar->codec_type == AVMEDIA_TYPE_VIDEO) {
     sample.composition_offset = static_cast<int32_t>(RescaleTime(packet->pts) - decode_time);
   }

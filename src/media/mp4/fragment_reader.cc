@@ -8,9 +8,6 @@
 namespace stripecast {
 namespace {
 
-// For one `moof` or `moov` box. A run that uses only default values can declare any count in a few bytes.
-constexpr size_t kMaxSampleCount = 1'000'000;
-
 bool IsAuxiliaryBox(std::string_view type) {
   return type == "senc" || type == "saiz" || type == "sbgp" || type == "sgpd" || type == "subs";
 }

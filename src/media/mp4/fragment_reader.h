@@ -5,6 +5,10 @@
 
 namespace stripecast {
 
+// For one `moof` or `moov` box, and for one unit. A run that uses only default values can declare any count in a few
+// bytes.
+constexpr size_t kMaxSampleCount = 1'000'000;
+
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t size = 0;

@@ -89,7 +89,7 @@ size_t TimelineJoiner::AddFrame(size_t track, const FrameTimes& frame) {
   }
   state.last_time = time;
   state.last_duration = frame.duration;
-  if (track == tracks_.begin()->first) elapsed_time_ += std::min(frame.duration, timescale_);
+  if (track == tracks_.begin()->first) elapsed_time_ += std::clamp<int64_t>(frame.duration, 0, timescale_);
   state.elapsed_time = elapsed_time_;
   Sequence& sequence = sequences_[state.sequence];
   sequence.last_time = time;

@@ -22,6 +22,7 @@ class Mp4UnitDemuxer : public UnitDemuxer {
 
   Result<std::vector<TrackFragment>> DemuxUnit(ByteSpan unit, uint64_t file_offset) override {
     std::vector<TrackFragment> fragments;
+    size_t sample_count = 0;
     for (const Box& box : ParseBoxes(unit)) {
       if (box.type != "moof" && !(box.type == "moov" && file_offset == 0)) continue;
       const uint64_t box_offset = file_offset + (box.bytes.data() - unit.data());
@@ -33,6 +34,11 @@ class Mp4UnitDemuxer : public UnitDemuxer {
             !ResolveRanges(unit, file_offset, encryption_ranges, fragment.encryption_data)) {
           return MakeError(ErrorCode::kInvalidArgument, "the {} box at byte {} refers to data outside its fragment",
                            box.type, box_offset);
+        }
+        sample_count += fragment.samples.size();
+        if (sample_count > kMaxSampleCount) {
+          return MakeError(ErrorCode::kInvalidArgument, "the fragments from byte {} to {} have more than {} samples",
+                           file_offset, box_offset, kMaxSampleCount);
         }
         fragments.push_back(std::move(fragment));
       }
