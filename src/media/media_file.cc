@@ -8,6 +8,7 @@
 #include "media/input/structure_check.h"
 #include "media/input/subtitle_file.h"
 #include "media/mp4_container.h"
+#include "media/mp4_track_id_check.h"
 #include "media/remux_container.h"
 #include "media/segment_check.h"
 #include "media/tracks/description_builder.h"
@@ -25,6 +26,7 @@ constexpr size_t kMaxSubtitleSize = 16 << 20;
 // `is_whole_input`; otherwise null.
 Result<std::unique_ptr<Container>> OpenUnchangedContainer(const InputFile& file, const InputPart& part,
                                                           bool is_whole_input) {
+  if (const Result<> checked = CheckMp4TrackIds(file); !checked) return ForwardError(checked);
   const Result<Buffer> file_start = file.ReadRange(0, kMaxBoxHeaderSize);
   if (!file_start) return ForwardError(file_start);
   if (HasMp4Signature(file_start->span())) {

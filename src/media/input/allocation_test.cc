@@ -22,5 +22,12 @@ TEST_F(FailedAllocationTest, ThrowsLikeNew) {
   EXPECT_THROW(SetExtradata(AsBytes("configuration"), codec), std::bad_alloc);
 }
 
+TEST(AllocationLimitTest, ASmallFileCannotDeclareALargeTable) {
+  std::ignore = Demuxer::OpenHeader(InputFile::FromBytes("header"));
+  void* table = av_malloc(INT_MAX - 64);
+  EXPECT_EQ(table, nullptr);
+  av_free(table);
+}
+
 }  // namespace
 }  // namespace stripecast

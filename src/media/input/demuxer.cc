@@ -32,6 +32,17 @@ std::unexpected<Error> MakeFormatError(int status) {
                    FormatLibavError(status));
 }
 
+// libavformat allocates tables for whatever counts a header declares. Its limit for one allocation is global, so it
+// follows the largest file so far. A picture is not bounded by the file's size.
+void LimitAllocations(uint64_t file_size) {
+  constexpr uint64_t kMaxPicturePlaneSize = 128 << 20;
+  static std::mutex mutex;
+  static uint64_t max_size = 0;
+  const std::lock_guard lock(mutex);
+  max_size = std::max(max_size, kMaxPicturePlaneSize + sizeof(AVIndexEntry) * file_size);
+  av_max_alloc(std::min<uint64_t>(max_size, INT_MAX));
+}
+
 int GetDispositions(proto::TrackRole role) {
   static const std::map<proto::TrackRole, int> kDispositions = {
       {proto::TRACK_ROLE_FORCED, AV_DISPOSITION_FORCED},
@@ -68,6 +79,7 @@ Result<std::unique_ptr<Demuxer>> Demuxer::OpenHeader(const InputFile& file, cons
   static std::once_flag log_level_flag;
   std::call_once(log_level_flag, av_log_set_level, AV_LOG_QUIET);
   auto demuxer = std::make_unique<Demuxer>(file);
+  LimitAllocations(file.size());
   AVDictionary* dictionary = nullptr;
   av_dict_parse_string(&dictionary, options.c_str(), "=", ":", 0);
   const int status = avformat_open_input(&demuxer->context_, "", nullptr, &dictionary);
