@@ -61,6 +61,22 @@ Result<StreamRecordMap> DecodeRecords(const std::vector<EncodedRecord>& records,
   return decoded;
 }
 
+// Returns whether `records` has changed. Adds no record that was last updated before `oldest_time`.
+bool MergeRecords(const StreamRecordMap& merged_records, WallTime oldest_time, StreamRecordMap& records) {
+  bool has_changed = false;
+  for (const auto& [id, record] : merged_records) {
+    // An idempotency key can start a new stream under the id of a record that reads hide but that is not yet deleted.
+    const auto stored = records.find(id);
+    if (stored != records.end() &&
+        WallTime(Duration(record.ticket().resume_epoch())) > GetUpdateTime(stored->second) + kPositionRetention) {
+      records.erase(stored);
+    }
+    if (records.contains(id) || GetUpdateTime(record) >= oldest_time)
+      has_changed |= MergeStreamRecord(record, records[id]);
+  }
+  return has_changed;
+}
+
 }  // namespace
 
 PositionArchive::PositionArchive(EventLoop& loop, Disk& disk, RetentionClock& retention_clock, Callback<> on_data_loss)
@@ -130,6 +146,7 @@ void PositionArchive::StartOperation() {
   disk_.ReadFile(GetFilePath(file_index), lifetime_.Bind([this, file_index](const Result<Buffer>& file) {
     const auto records = file ? ListEncodedRecords(file->span()) : ForwardError(file);
     if (records && !account_hashes_.contains(file_index)) IndexFile(file_index, *records);
+    if (records) operations_.front().stored_bytes = *file;
     if (records) return ContinueOperation(*records);
     spdlog::error("cannot read {}: {}", GetFilePath(file_index), records.error().message);
     if (records.error().code == ErrorCode::kDataLoss || records.error().code == ErrorCode::kNotFound) {
@@ -171,17 +188,7 @@ void PositionArchive::FinishReads(const std::vector<EncodedRecord>& records) {
 void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_records) {
   Operation& operation = operations_.front();
   const WallTime oldest_time = retention_clock_.ReadTime() - kPositionRetention;
-  bool has_changed = false;
-  for (const auto& [id, record] : operation.update.merged_records) {
-    // An idempotency key can start a new stream under the id of a record that reads hide but that is not yet deleted.
-    const auto stored = records.find(id);
-    if (stored != records.end() &&
-        WallTime(Duration(record.ticket().resume_epoch())) > GetUpdateTime(stored->second) + kPositionRetention) {
-      records.erase(stored);
-    }
-    if (records.contains(id) || GetUpdateTime(record) >= oldest_time)
-      has_changed |= MergeStreamRecord(record, records[id]);
-  }
+  bool has_changed = MergeRecords(operation.update.merged_records, oldest_time, records);
   const auto should_remove = [&](const StreamRecordMap::value_type& entry) {
     const auto removed = operation.update.removed_records.find(entry.first);
     return removed != operation.update.removed_records.end() && !MergeStreamRecord(entry.second, removed->second);
@@ -189,7 +196,15 @@ void PositionArchive::ApplyUpdate(StreamRecordMap records, bool has_expired_reco
   has_changed |= std::erase_if(records, should_remove) > 0;
   if (!has_changed && !has_expired_records) return FinishOperation(std::move(records));
 
+  // A catch-up has an update from each peer. Those that this write covers find no change when their turn comes.
+  for (const Operation& queued : operations_) {
+    if (has_changed && &queued != &operation && queued.file_index == operation.file_index) {
+      MergeRecords(queued.update.merged_records, oldest_time, records);
+    }
+  }
   const Buffer file = Buffer::CopyFrom(AsBytes(EncodeArchiveFrame(records)));
+  // A merge also reports the fields that a file omits as a change.
+  if (std::ranges::equal(file.span(), operation.stored_bytes.span())) return FinishOperation(std::move(records));
   ReplaceFile(disk_, GetFilePath(operation.file_index), file,
               lifetime_.Bind([this, file, has_changed, records = std::move(records)](const Result<>& replaced) mutable {
                 if (!replaced && has_changed) return FinishOperation(ForwardError(replaced));

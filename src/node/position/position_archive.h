@@ -70,6 +70,7 @@ class PositionArchive {
     RecordFilter filter;  // Empty for an update.
     Update update;
     FileCompletion done;
+    Buffer stored_bytes;  // Of the file, once it has been read.
   };
 
   void ListFiles(Completion<> done);

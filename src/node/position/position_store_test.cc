@@ -247,6 +247,33 @@ TEST_F(PositionStoreTest, AStreamThatReusesTheIdOfAnExpiredOneInheritsNoRevocati
   }
 }
 
+TEST_F(PositionStoreTest, ConcurrentImportsIntoOneFileShareAWrite) {
+  constexpr int kSourceCount = 7;
+  const StreamId id = MakeId(0);
+  const auto get_id = [&](int source) { return StreamId{std::to_underlying(id) + source}; };
+  std::vector<proto::StreamPage> pages(kSourceCount);
+  for (int source = 0; source < kSourceCount; ++source) *pages[source].add_records() = MakeRecord(get_id(source), 7);
+  world.RunFor(1min);
+  std::vector<Result<>> results;
+  for (const proto::StreamPage& page : pages) {
+    store->ImportRecords(page, [&](Result<> imported) { results.push_back(std::move(imported)); });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return !results.empty(); }, 1s));
+  ASSERT_EQ(results.size(), 1);
+  ASSERT_TRUE(results[0]);
+  CyclePower();
+  for (int source = 0; source < kSourceCount; ++source) EXPECT_EQ(ReadPosition(get_id(source)), 7);
+}
+
+TEST_F(PositionStoreTest, ARepeatedImportOfAnEndedStreamWithItsReplicaWritesNothing) {
+  proto::StreamPage page;
+  (*page.add_records() = MakeRecord(MakeId(0), 7)).mutable_ticket()->set_replica_id(5);
+  world.RunFor(61s);
+  ASSERT_TRUE(ImportPage(page));
+  GetFileSystem().SetCapacity(GetUsedBytes());
+  EXPECT_TRUE(ImportPage(page));
+}
+
 TEST_F(PositionStoreTest, DeletesExpiredRecordsFromTheDisk) {
   proto::RetentionClockState state;
   state.set_unix_ms(process->loop().GetWallTime().time_since_epoch() / 1ms);
