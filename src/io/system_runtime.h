@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "io/cpu_meter.h"
 #include "io/disk.h"
@@ -18,6 +19,8 @@ struct TlsOptions {
   std::string certificate_file;  // Servers only.
   std::string private_key_file;  // Servers only.
   bool accepts_tls_1_2 = false;  // Set by the gateway, for televisions from before 2020.
+  // Set by a node or head-end, whose peers verify these names with the authorities of `ca_file`.
+  std::vector<std::string> advertised_hosts;
 
   void VisitFields(auto&& visit) {
     visit("mode", mode, std::array{"auto", "always", "off"});

@@ -1,6 +1,7 @@
 #include "io/tls_context.h"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 
@@ -49,18 +50,24 @@ TlsContext::Validity FindChainValidity(SSL_CTX* context) {
                                                                                  X509_STORE_CTX_free);
   X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
                       intermediates);
-  X509_verify_cert(verifier.get());  // Builds as much of the chain as is known, also if it is not trusted.
+  // Builds as much of the chain as is known, also if it is not trusted.
+  TlsContext::Validity validity{.is_trusted = X509_verify_cert(verifier.get()) == 1};
   STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
   // Without a trusted root, any certificate above the issuer may be a cross-certificate that clients ignore.
   const bool has_trusted_root = X509_STORE_CTX_get_num_untrusted(verifier.get()) < sk_X509_num(chain);
   const int required_count = has_trusted_root ? sk_X509_num(chain) : std::min(2, sk_X509_num(chain));
-  TlsContext::Validity validity;
   for (int i = 0; i < required_count; ++i) {
     const X509* certificate = sk_X509_value(chain, i);
     validity.start_time = std::max(validity.start_time, ToWallTime(X509_get0_notBefore(certificate)));
     validity.expiry_time = std::min(validity.expiry_time, ToWallTime(X509_get0_notAfter(certificate)));
   }
   return validity;
+}
+
+bool MatchesHost(X509* certificate, const std::string& host) {
+  const std::string name = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+  return X509_check_ip_asc(certificate, name.c_str(), 0) == 1 ||
+         X509_check_host(certificate, name.data(), name.size(), 0, nullptr) == 1;
 }
 
 }  // namespace
@@ -82,7 +89,28 @@ Result<> TlsContext::ReloadFiles(const TlsOptions& options, WallTime now) {
     return MakeError(ErrorCode::kInvalidArgument, "tls.certificate_file \"{}\" or its issuer {}",
                      options.certificate_file, now < loaded->validity_.start_time ? "is not valid yet" : "has expired");
   }
+  if (validity_.Contains(now)) {
+    if (auto accepted = CheckPeersAccept(*loaded, options); !accepted) return accepted;
+  }
   *this = std::move(*loaded);  // Also drops the session tickets, since a resumed session verifies no certificate.
+  return {};
+}
+
+Result<> TlsContext::CheckPeersAccept(const TlsContext& loaded, const TlsOptions& options) const {
+  X509* previous = SSL_CTX_get0_certificate(context_.get());
+  X509* next = SSL_CTX_get0_certificate(loaded.context_.get());
+  // A change of the authority alone always applies.
+  if (options.advertised_hosts.empty() || previous == nullptr || X509_cmp(previous, next) == 0) return {};
+  if (validity_.is_trusted && !loaded.validity_.is_trusted) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(tls.certificate_file "{}" is from no authority in tls.ca_file "{}"; add its authority first)",
+                     options.certificate_file, options.ca_file);
+  }
+  for (const std::string& host : options.advertised_hosts) {
+    if (!MatchesHost(previous, host) || MatchesHost(next, host)) continue;
+    return MakeError(ErrorCode::kInvalidArgument, R"(tls.certificate_file "{}" lacks the advertised host "{}")",
+                     options.certificate_file, host);
+  }
   return {};
 }
 

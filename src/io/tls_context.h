@@ -17,13 +17,14 @@ class TlsContext {
   struct Validity {
     WallTime start_time = WallTime::min();
     WallTime expiry_time = WallTime::max();
+    bool is_trusted = false;  // By this process's own authorities, when the files were loaded.
 
     [[nodiscard]] bool Contains(WallTime time) const { return start_time <= time && time < expiry_time; }
   };
 
   static Result<TlsContext> Create(const TlsOptions& options);
   // Replaces the certificate and the trusted authorities for later sessions. A failure changes nothing. It
-  // fails if that would replace a certificate that is valid at `now` by one that is not.
+  // fails if that would replace a certificate that is valid at `now` by one that is not, or that peers would reject.
   Result<> ReloadFiles(const TlsOptions& options, WallTime now);
 
   [[nodiscard]] bool IsRequired(bool is_loopback_peer) const {
@@ -41,6 +42,8 @@ class TlsContext {
   explicit TlsContext(const TlsOptions& options) : mode_(options.mode), accepts_tls_1_2_(options.accepts_tls_1_2) {}
 
   Result<> LoadFiles(const TlsOptions& options);
+  // Fails if `loaded` has another certificate, which lacks the trust or an advertised host that the present one has.
+  [[nodiscard]] Result<> CheckPeersAccept(const TlsContext& loaded, const TlsOptions& options) const;
 
   std::string mode_;
   bool accepts_tls_1_2_;

@@ -26,18 +26,29 @@ def fetch_response(address: str, path: str, max_version: ssl.TLSVersion = ssl.TL
         return connection.makefile().read()
 
 
-def create_short_lived_certificate(key_file: Path, directory: Path) -> bytes:
-    """Returns a self-signed certificate that becomes valid in 2 s and expires 8 s later."""
+def create_short_lived_certificate(key_file: Path, ca_file: Path, directory: Path) -> bytes:
+    """Returns a certificate for 127.0.0.1 that becomes valid in 2 s and expires 8 s later."""
     (directory / "index").touch()
     (directory / "ca.cnf").write_text(
         "[ca]\ndefault_ca=test\n[test]\ndatabase=index\nnew_certs_dir=.\nrand_serial=yes\ndefault_md=default\n"
-        "policy=policy\n[policy]\ncommonName=supplied\n"
+        "copy_extensions=copy\npolicy=policy\n[policy]\ncommonName=supplied\n"
     )
     start_date, end_date = (time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + delay_s)) for delay_s in (2, 10))
     request_command = ["openssl", "req", "-new", "-subj", "/CN=test", "-key", str(key_file), "-out", "request.csr"]
-    subprocess.check_call(request_command, cwd=directory)
-    sign_command = ["openssl", "ca", "-batch", "-notext", "-selfsign", "-config", "ca.cnf", "-in", "request.csr"]
-    sign_command += ["-keyfile", str(key_file), "-startdate", start_date, "-enddate", end_date]
+    subprocess.check_call([*request_command, "-addext", "subjectAltName=IP:127.0.0.1"], cwd=directory)
+    sign_command = [
+        "openssl",
+        "ca",
+        "-batch",
+        "-notext",
+        "-cert",
+        str(ca_file),
+        "-config",
+        "ca.cnf",
+        "-in",
+        "request.csr",
+    ]
+    sign_command += ["-keyfile", str(ca_file.with_suffix(".key")), "-startdate", start_date, "-enddate", end_date]
     return subprocess.check_output(sign_command, cwd=directory)
 
 
@@ -59,8 +70,9 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(
     [pid] = [
         server["pid"] for kind in ("nodes", "headends", "gateways") for server in status[kind] if server["name"] == name
     ]
-    certificate_file, key_file = (
-        Path(cluster.directory, "config", config["tls"][f"{kind}_file"]) for kind in ("certificate", "private_key")
+    certificate_file, key_file, ca_file = (
+        Path(cluster.directory, "config", config["tls"][f"{kind}_file"])
+        for kind in ("certificate", "private_key", "ca")
     )
 
     def get_expiry_time() -> float:
@@ -73,7 +85,7 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(
     wait_until(lambda: "keeping the previous certificate" in cluster.read_log(name), "the expired file is refused")
     assert "200 OK" in fetch_response(config[key], "/healthz") and get_expiry_time() > time.time()
 
-    certificate_file.write_bytes(create_short_lived_certificate(key_file, tmp_path))
+    certificate_file.write_bytes(create_short_lived_certificate(key_file, ca_file, tmp_path))
     wait_until(lambda: "certificate has expired" in fetch_response(config[key], "/healthz"), "/healthz fails")
     wait_until(
         lambda: "clients refuse new connections" in cluster.read_log(name) and get_expiry_time() < time.time(),

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/config/config_file.h"
 #include "cli/config/daemon_config.h"
@@ -52,6 +53,19 @@ void CheckRequiredKey(std::string_view key, bool is_empty);
 // Returns the host of the listening `address`, or that of `main_address` if `address` is a wildcard.
 std::string ChooseAdvertisedHost(const std::string& address, const std::string& main_address);
 
+// Returns no host for a gateway, whose clients know it by any name and may trust other authorities.
+std::vector<std::string> ListAdvertisedHosts(const auto& options) {
+  std::vector<std::string> hosts;
+  if constexpr (requires { options.advertise_host; }) {
+    hosts.push_back(GetAddressHost(AdvertiseAddress(options.listen, options.advertise_host)));
+  }
+  if constexpr (requires { options.viewer_advertise_host; }) {
+    const auto& host = options.viewer_advertise_host.empty() ? options.advertise_host : options.viewer_advertise_host;
+    hosts.push_back(GetAddressHost(AdvertiseAddress(options.viewer_listen, host)));
+  }
+  return hosts;
+}
+
 using DaemonRunner =
     std::function<void(const toml::table& config, const std::filesystem::path& directory, bool is_check_only)>;
 
@@ -70,6 +84,7 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, void (*
     TableReader::ReadTable(table, config);
     if (is_check_only) return complete_options(config.server);
     ResolveReloadedPaths(directory, config.daemon);
+    config.daemon.tls.advertised_hosts = ListAdvertisedHosts(config.server);
     Daemon daemon(config.daemon, key_scope);
     complete_options(config.server);
     serve(daemon, std::move(config.server));
