@@ -16,17 +16,10 @@ constexpr size_t kMaxExaminedCount = 256;
 // Outlasts the time for which `groups drain --wait` waits beside an obstacle.
 constexpr Duration kRefusalDuration = 2min;
 
-bool HasRefusedMove(const proto::TitleRecord& title, GroupIndex group, WallTime now) {
-  return std::ranges::any_of(title.refused_moves(), [&](const proto::RefusedMove& refusal) {
-    return refusal.group() == group &&
-           std::chrono::abs(now - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
-  });
-}
-
 class MovePlanner {
  public:
-  MovePlanner(GroupSpaces groups, const CatalogIndex& index, WallTime now)
-      : groups_(std::move(groups)), index_(index), now_(now) {
+  MovePlanner(GroupSpaces groups, const CatalogIndex& index, WallTime now, uint64_t rebalance_generation)
+      : groups_(std::move(groups)), index_(index), now_(now), rebalance_generation_(rebalance_generation) {
     for (const auto& [id, title] : index.pending_replicas()) {
       const proto::ReplicaRecord& copy = *FindReplica(*title, id);
       const proto::ReplicaRecord* source = FindReplica(*title, ReplicaId{copy.write().replaced_replica_id()});
@@ -107,11 +100,21 @@ class MovePlanner {
     for (const auto& [index, group] : groups_) {
       if (group.refusal_cause.empty() && FindActiveReplica(title, replica.info().rendition(), index) == nullptr &&
           group.group_size == groups_.at(replica.info().group()).group_size && group.free_bytes > byte_count &&
-          !HasRefusedMove(title, index, now_) && (!target || group.GetFill() < groups_.at(*target).GetFill())) {
+          !HasRefusedMove(title, replica, index) && (!target || group.GetFill() < groups_.at(*target).GetFill())) {
         target = index;
       }
     }
     return target;
+  }
+
+  [[nodiscard]] bool HasRefusedMove(const proto::TitleRecord& title, const proto::ReplicaRecord& replica,
+                                    GroupIndex target) const {
+    const bool is_rebalance_move = rebalance_generation_ != 0 && !groups_.at(replica.info().group()).is_draining;
+    return std::ranges::any_of(title.refused_moves(), [&](const proto::RefusedMove& refusal) {
+      return refusal.group() == target &&
+             ((is_rebalance_move && refusal.rebalance_generation() == rebalance_generation_) ||
+              std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration);
+    });
   }
 
   void RecordObstacle(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
@@ -146,6 +149,7 @@ class MovePlanner {
   GroupSpaces groups_;
   const CatalogIndex& index_;
   WallTime now_;
+  uint64_t rebalance_generation_;
   std::map<GroupIndex, Incoming> incoming_;
   std::set<uint64_t> moving_titles_;
   MovePlan plan_;
@@ -163,16 +167,18 @@ void SetRebalancing(bool is_rebalancing, proto::CatalogState& state) {
   state.clear_is_rebalancing();
 }
 
-void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title) {
+void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation) {
   EraseIf(*title.mutable_refused_moves(),
           [group](const proto::RefusedMove& earlier) { return earlier.group() == group; });
   proto::RefusedMove& refusal = *title.add_refused_moves();
   refusal.set_group(group);
   refusal.set_time_unix_ms(now.time_since_epoch() / 1ms);
+  refusal.set_rebalance_generation(rebalance_generation);
 }
 
-MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now) {
-  MovePlan plan = MovePlanner(groups, index, now).PlanMoves(is_rebalancing);
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now,
+                   uint64_t rebalance_generation) {
+  MovePlan plan = MovePlanner(groups, index, now, rebalance_generation).PlanMoves(is_rebalancing);
   if (!is_rebalancing || !plan.is_complete) return plan;
   for (GroupSpace& group : groups | std::views::values) {
     if (group.is_draining) continue;
@@ -180,7 +186,8 @@ MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebala
     group.refusal_cause.clear();
   }
   plan.is_complete =
-      plan.is_complete && MovePlanner(std::move(groups), index, now).PlanMoves(is_rebalancing).is_complete;
+      plan.is_complete &&
+      MovePlanner(std::move(groups), index, now, rebalance_generation).PlanMoves(is_rebalancing).is_complete;
   return plan;
 }
 

@@ -27,10 +27,12 @@ bool IsRebalancing(const proto::CatalogState& state);
 // Starts a new rebalance, or ends the present one.
 void SetRebalancing(bool is_rebalancing, proto::CatalogState& state);
 
-// Makes PlanMoves avoid `group` for `title` for two minutes, after which space may have been freed.
-void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title);
+// Makes PlanMoves avoid `group` for `title` for two minutes, after which space may have been freed. The rebalance
+// of `rebalance_generation` never repeats the move: copies that take longer to fail would take turns without end.
+void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation = 0);
 
 // Returns the next moves out of draining groups and, if `is_rebalancing`, from the fullest groups to the emptiest.
-MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now);
+MovePlan PlanMoves(GroupSpaces groups, const CatalogIndex& index, bool is_rebalancing, WallTime now,
+                   uint64_t rebalance_generation = 0);
 
 }  // namespace stripecast

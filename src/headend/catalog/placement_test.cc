@@ -121,6 +121,24 @@ TEST_F(PlacementTest, AMoveThatADiskHasRefusedIsAnObstacleUntilItsRetry) {
   EXPECT_EQ(PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(63min)).moves.size(), 1);
 }
 
+TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
+  AddGroup();
+  AddTitles(4);
+  AddGroup();
+  for (const char* name : {"1", "2", "3", "4"}) {
+    proto::TitleRecord title = *index.FindByExactName(name);
+    RecordRefusedMove(1, WallTime(1h), title, /*rebalance_generation=*/1);
+    index.PutTitle(title, ++last_id);
+  }
+  const auto plan_moves = [this](uint64_t rebalance_generation) {
+    return PlanMoves(GetGroupSpaces(groups, index), index, true, WallTime(2h), rebalance_generation);
+  };
+  EXPECT_TRUE(plan_moves(1).is_complete);
+  EXPECT_FALSE(plan_moves(3).moves.empty());
+  groups[0].config.set_is_draining(true);
+  EXPECT_FALSE(plan_moves(1).moves.empty());
+}
+
 TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {
   for (int i = 0; i < 3; ++i) AddGroup();
   AddTitles(60);

@@ -112,8 +112,9 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
 
   const CatalogIndex& index = context_.store.index();
   const bool is_rebalancing = IsRebalancing(context_.store.state());
-  const MovePlan move_plan = PlanMoves(GetGroupSpaces(context_.cluster.GetGroups(), index), index, is_rebalancing,
-                                       context_.loop.GetWallTime());
+  const MovePlan move_plan =
+      PlanMoves(GetGroupSpaces(context_.cluster.GetGroups(), index), index, is_rebalancing, context_.loop.GetWallTime(),
+                context_.store.state().stamp().rebalance_generation());
 
   const Duration interval = std::max(kMinRoundInterval, kIntervalPerRendition * std::ssize(snapshot.renditions));
   const auto on_recorded =

@@ -206,7 +206,8 @@ void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const
     if (!IsCopying(copy)) return;
     if (!result) {
       if (IsMove(copy) && result.error().code == ErrorCode::kResourceExhausted) {
-        RecordRefusedMove(copy.info().group(), context_.loop.GetWallTime(), draft.title);
+        RecordRefusedMove(copy.info().group(), context_.loop.GetWallTime(), draft.title,
+                          context_.store.state().stamp().rebalance_generation());
       }
       RecordRefusal(result.error(), copy.info().group(), /*mirror_level=*/0, draft.title);
       return copy.set_state(proto::REPLICA_STATE_DELETED);
