@@ -271,7 +271,15 @@ paths:
                     A bit for each slot whose node has told the client that it reaches the others. The request fails with 409
                     if no head-end reaches one of those nodes.
       responses:
-        "200": {$ref: "#/components/responses/Changed"}
+        "200":
+          description: The group is abandoned.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  message: {type: string}
+                  warning: {type: string, description: "Present if its unreachable nodes may have all of its titles."}
         default: {$ref: "#/components/responses/Error"}
   /v1/commands:
     post:

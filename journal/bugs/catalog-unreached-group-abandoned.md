@@ -21,21 +21,28 @@ under running processes counted as readable, as in 0.2.0. Neither is evidence of
 
 **Probes through other nodes.** A group that only other nodes could reach still looked lost. Each head-end now has every spare and
 every node of another group that it reaches ask the group's nodes, and one answer that the group is readable refuses the request.
-That costs one RPC to each node and up to 2.5 s for each abandonment. It needs the group's addresses, so it does not cover a group that
-has not been adopted since a loss of etcd.
+That costs one RPC to each node and up to 2.5 s for each abandonment.
 
 **What remains.** A group that exchanges no packet with any other server or with the client sends them the same zero bytes as
 a destroyed one, so no rule on their side can tell the two apart. `known/totally_isolated_group_is_abandoned.py` shows it.
 
-That argument covers only total isolation. After a loss of etcd, a group that only other nodes can reach is abandoned too, because no server has its addresses
-(`known/isolated_group_is_abandoned_after_wipe.py`). No fix was attempted; the stamp could carry the addresses.
+**After a loss of etcd,** no server had the addresses for those probes. Each group's entry in the stamp now has three, which its owner
+rewrites when fewer than two are current. That costs about 60 bytes for each group, and one write for each group after the upgrade.
 
-**Not tried.** Returning nodes with files could stay `orphaned` until `nodes retire`, instead of becoming spares. That keeps the data on their disks, but no command could read it yet.
+**Nothing is erased.** The returning nodes became spares, and the next failure in any group gave one a slot, which erased its files. If at most
+one slot answers, the group's final configuration now says so and names the nodes that did answer. Any other former node with files is `orphaned`
+and no spare until its `data_directory` is emptied, and the command warns. The node stores that configuration, so a loss of etcd changes nothing.
+The cost is that manual step, also for a group that was only switched off. The titles still leave the catalog, and no command reads the files.
 
-**Rejected, by design only: undoing the abandonment when the group returns.** Its nodes keep their files until they get another slot, but those
+**Rejected: leaving those nodes in their slots,** from which a second cluster could export the titles. They would serve streams that no revocation
+reaches, and the second cluster's later epoch would make the first discard its catalog if they met again.
+
+**Rejected, by design only: undoing the abandonment when the group returns.** Its nodes keep their files, but those
 are of use only if the catalog takes the group back. Meanwhile the cluster has answered 404 to deletions of its titles and to revocations of its streams, and has
 acknowledged revocations of accounts without it. A return would bring back those titles and streams, and undo an acknowledged removal.
 A command that exports titles from the former nodes would be safe, but is a new feature.
 
-**Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py`, `known/isolated_group_is_abandoned.py` and `UnreachedGroupTest` fail without the fixes.
+**Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py`, `known/isolated_group_is_abandoned.py`, `known/isolated_group_is_abandoned_after_wipe.py`, `UnreachedGroupTest` and
+`AbandonmentTest.NodesThatReturnWithAllTitlesKeepTheirFiles` fail without the fixes.
 No test forces the pause after the probe.
+`test_abandoning_a_lost_group_ends_the_refusals` expected the returning nodes to be spares at once; it now expects them to be orphaned, and spares once they are emptied.

@@ -64,10 +64,12 @@ void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry)
   const auto get_rank = [](const proto::GroupEntry& ranked) {
     return std::tuple(ranked.epoch(), ranked.is_removed(), ranked.is_abandoned());
   };
-  if (present == nullptr) {
-    InsertEntry(entries, index, entry);
-  } else if (get_rank(entry) > get_rank(*present)) {
-    entries[index] = entry;
+  if (present == nullptr) return InsertEntry(entries, index, entry);
+  proto::GroupEntry other = entry;
+  if (get_rank(entry) > get_rank(*present)) entries[index].Swap(&other);
+  if (other.group_id() == entries[index].group_id() && other.drain_command() > entries[index].drain_command()) {
+    entries[index].set_drain_command(other.drain_command());
+    entries[index].set_is_draining(other.is_draining());
   }
 }
 
@@ -107,7 +109,9 @@ void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry) {
 
 uint64_t GetLastCommand(const proto::CatalogStamp& stamp) {
   uint64_t command = std::max(stamp.rebalance_command(), stamp.preparation_command());
-  for (const proto::GroupEntry& entry : stamp.groups()) command = std::max(command, entry.removal_command());
+  for (const proto::GroupEntry& entry : stamp.groups()) {
+    command = std::max({command, entry.removal_command(), entry.drain_command()});
+  }
   for (const proto::NodeEntry& entry : stamp.nodes()) command = std::max(command, entry.retirement_command());
   return command;
 }

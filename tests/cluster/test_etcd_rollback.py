@@ -144,7 +144,16 @@ def test_abandoning_a_lost_group_ends_the_refusals(cluster: LocalCluster, make_f
         cluster.run("groups", "abandon", 1, "--accept-data-loss")
         cluster.run("ingest", make_film(seed=1), "--title", "second")
     assert_catalog_equals(cluster, {"first": make_film(), "second": make_film(seed=1)})
-    wait_until(lambda: cluster.get_status()["spare_count"] == 3, "the group's nodes are spares")
+    wait_until(
+        lambda: sum(node["state"] == "orphaned" for node in cluster.get_status()["nodes"]) == 3,
+        "the group's nodes keep their files",
+    )
+    assert cluster.get_status()["spare_count"] == 0
+    cluster.kill_all("nodes")
+    for node in nodes:
+        shutil.rmtree(node["data_directory"])
+    cluster.up()
+    wait_until(lambda: cluster.get_status()["spare_count"] == 3, "the group's emptied nodes are spares")
 
 
 def test_snapshot_from_before_restarts_and_disk_changes(

@@ -141,11 +141,12 @@ struct AbandonCommand {
   void Run(CommandContext& context) const {
     if (!is_confirmed) throw CLI::ValidationError("--accept-data-loss", "it is false, so no group is abandoned");
     ClientSession& session = context.OpenSession(Role::kAdmin);
-    session.CallApi({.method = "POST",
-                     .target = fmt::format("/v1/groups/{}/abandon", group),
-                     .body = {{"readable_slots", ProbeNodes(session)}},
-                     .is_command = true});
+    const Json response = session.CallApi({.method = "POST",
+                                           .target = fmt::format("/v1/groups/{}/abandon", group),
+                                           .body = {{"readable_slots", ProbeNodes(session)}},
+                                           .is_command = true});
     context.PrintResult({{"group", group}}, fmt::format("Abandoned group {}", group));
+    if (response.contains("warning")) PrintDiagnostic("warning: " + response.at("warning").get<std::string>());
   }
 
   // Returns the slots whose holders report the group as readable. This machine may reach nodes that no head-end does.

@@ -41,19 +41,29 @@ AbandonmentRoute::AbandonmentRoute(const CatalogContext& context, ClusterControl
 }
 
 Task<> AbandonmentRoute::AnswerAbandonment(ApiCall call, uint64_t command) {
-  const std::string text = call.GetParameter("group");
-  const Result<> result = co_await AbandonGroup(call, command);
-  result ? call.Reply({{"message", fmt::format("group {} is abandoned", text)}}) : call.Fail(ForwardError(result));
+  const Result<GroupIndex> index = co_await AbandonGroup(call, command);
+  if (!index) {
+    call.Fail(ForwardError(index));
+    co_return {};
+  }
+  Json response{{"message", fmt::format("group {} is abandoned", *index)}};
+  const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), *index);
+  if (entry != nullptr && entry->has_file_retention()) {
+    response["warning"] =
+        "its unreachable nodes may still have its titles; one that returns with files stays orphaned until you empty "
+        "its data_directory";
+  }
+  call.Reply(std::move(response));
   co_return {};
 }
 
-Task<> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
+Task<GroupIndex> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
   const std::string index_text = call.GetParameter("group");
   const auto readable_slots = call.GetField<uint32_t>(kReadableSlotsField, 0);
   if (!readable_slots) co_return ForwardError(readable_slots);
   Result<> result = co_await CallAsync(&ClusterController::AwaitCurrentState, controller_);
   if (result) result = co_await CallAsync(&CatalogStore::Refresh, context_.store);
-  if (!result) co_return result;
+  if (!result) co_return ForwardError(result);
   controller_.view().RefreshView();
   GroupIndex index = 0;
   const bool is_number = absl::SimpleAtoi(index_text, &index);
@@ -65,21 +75,24 @@ Task<> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
   }
   if (entry == nullptr || !entry->is_removed()) {
     const uint64_t group_id = entry != nullptr ? entry->group_id() : group != nullptr ? group->config.group_id() : 0;
+    const TimePoint probe_time = context_.loop.Now();
+    const uint64_t epoch = context_.store.state().stamp().epoch();
+    const Result<SlotMask> live_slots = co_await CheckGroupIsLost(index, *readable_slots);
+    if (!live_slots) co_return ForwardError(live_slots);
+    if (may_be_registering) {
+      co_return MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
+    }
     const CatalogStore::StateEdit abandon =
-        [this, index, group_id, command, probe_time = context_.loop.Now(),
-         epoch = context_.store.state().stamp().epoch()](CatalogStore::StateDraft& draft) -> Result<> {
+        [this, index, group_id, command, probe_time, epoch,
+         file_retention = PlanFileRetention(index, *live_slots)](CatalogStore::StateDraft& draft) -> Result<> {
       if (context_.loop.Now() - probe_time > kMaxProbeAge) {
         return MakeError(ErrorCode::kUnavailable, "the probe of group {} is outdated; retry", index);
       }
-      MarkRemoved(draft.state, index, group_id, command, /*is_abandoned=*/true);
+      MarkRemoved(draft.state, index, group_id, command, /*is_abandoned=*/true, file_retention);
       return context_.store.CheckEpoch(epoch);
     };
-    result = co_await CheckGroupIsLost(index, *readable_slots);
-    if (result && may_be_registering) {
-      result = MakeError(ErrorCode::kUnavailable, "the nodes of group {} may still be registering; retry", index);
-    }
-    if (result) result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, abandon);
-    if (!result) co_return result;
+    result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, abandon);
+    if (!result) co_return ForwardError(result);
   }
   // Every node that answers stores the removal. Another lost group must not prevent this one's abandonment.
   const auto indexes = context_.cluster.GetGroups() | std::views::keys;
@@ -91,10 +104,23 @@ Task<> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) {
   while (context_.cluster.FindGroup(index) != nullptr && context_.loop.Now() < deadline) {
     co_await SleepFor(context_.loop, kRemovalPollInterval);
   }
-  co_return {};
+  co_return index;
 }
 
-Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_slots) {
+std::optional<proto::FileRetention> AbandonmentRoute::PlanFileRetention(GroupIndex index, SlotMask live_slots) const {
+  if (std::popcount(live_slots) > 1) return std::nullopt;
+  proto::FileRetention retention;
+  const ClusterState& state = controller_.state();
+  for (const NodeId id : state.nodes | std::views::keys) {
+    const proto::NodeReport* report = state.FindReport(id, context_.loop.Now());
+    if (report != nullptr && !report->is_spare() && report->group() == index) {
+      retention.add_exempt_node_ids(report->node_id());
+    }
+  }
+  return retention;
+}
+
+Task<SlotMask> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_slots) {
   const bool had_view = context_.cluster.FindGroup(index) != nullptr;
   proto::ProbeGroupRequest request;
   request.set_group(index);
@@ -145,7 +171,7 @@ Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_sl
     co_return MakeError(ErrorCode::kUnavailable, "the nodes of group {} have only just stopped answering; retry",
                         index);
   }
-  if (!had_view) co_return {};
+  if (!had_view) co_return live_slots;
   // A node with a failed disk sends heartbeats too, but a majority suspects it.
   const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
   if (std::popcount(running_slots & ~empty_slots) + 1 >= slot_count ||
@@ -155,7 +181,7 @@ Task<> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask readable_sl
                         "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
                         index, std::popcount(live_slots));
   }
-  co_return {};
+  co_return live_slots;
 }
 
 Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
@@ -191,20 +217,24 @@ Task<proto::GroupProbe> AbandonmentRoute::ProbeGroup(GroupIndex index) {
 }
 
 Task<SlotMask> AbandonmentRoute::ProbeThroughOtherNodes(GroupIndex index) {
-  const GroupView* group = context_.cluster.FindGroup(index);
-  if (group == nullptr) co_return 0;
   proto::RelayGroupProbe request;
-  *request.mutable_config() = group->config;
-  for (int slot = 0; slot < group->config.slots_size(); ++slot) {
-    request.mutable_config()->mutable_slots(slot)->set_internal_address(
-        group->slots[slot].properties.internal_address());
+  proto::GroupConfig& config = *request.mutable_config();
+  if (const GroupView* group = context_.cluster.FindGroup(index)) {
+    config = group->config;
+    for (int slot = 0; slot < config.slots_size(); ++slot) {
+      config.mutable_slots(slot)->set_internal_address(group->slots[slot].properties.internal_address());
+    }
+  } else if (const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), index)) {
+    config.set_group(index);
+    for (const std::string& address : entry->probe_addresses()) config.add_slots()->set_internal_address(address);
   }
+  if (config.slots().empty()) co_return 0;
   const ClusterState& state = controller_.state();
   std::vector<Task<proto::ReadableSlots>> calls;
   for (const auto& record : state.records.nodes | std::views::values) {
     const proto::NodeProperties& node = record.value.properties();
     const NodeId id{node.node_id()};
-    if (FindSlot(group->config, id) || state.FindReport(id, context_.loop.Now()) == nullptr) continue;
+    if (FindSlot(config, id) || state.FindReport(id, context_.loop.Now()) == nullptr) continue;
     calls.push_back(
         CallRpc<proto::ReadableSlots>(context_.headend.rpc_client, node.internal_address(), request, kRelayTimeout));
   }

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "headend/catalog/group_directory.h"
 #include "headend/catalog/marker_evidence.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
@@ -103,6 +104,7 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
   proto::GroupEntry entry;
   entry.set_group(scan.group.group());
   entry.set_group_id(scan.group.group_id());
+  SetProbeAddresses(scan.group, entry);
   MergeGroupEntry(scan.known_groups, entry);
   const CatalogStore::StateEdit add_group = [&store = context_.store, scan](CatalogStore::StateDraft& draft) {
     if (!store.HasMarkersOfGroup(scan.group.group_id())) {

@@ -17,6 +17,9 @@ using StateDraft = CatalogStore::StateDraft;
 constexpr Duration kFormationTimeout = 5s;
 constexpr Duration kFormationPollInterval = 50ms;
 constexpr size_t kMaxErasedRecordsPerStep = 256;
+constexpr int kProbeAddressCount = 3;
+// One node of a readable group may be down.
+constexpr int kMinCurrentAddressCount = 2;
 
 bool HasSameGroups(const proto::CatalogStamp& first, const proto::CatalogStamp& second) {
   const auto serialize = [](const proto::GroupEntry& entry) { return entry.SerializeAsString(); };
@@ -37,7 +40,8 @@ void AbandonPredecessors(proto::CatalogStamp& stamp, GroupIndex index) {
 
 }  // namespace
 
-void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command, bool is_abandoned) {
+void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command, bool is_abandoned,
+                 const std::optional<proto::FileRetention>& file_retention) {
   if (is_abandoned) AbandonPredecessors(*state.mutable_stamp(), index);
   proto::GroupEntry entry;
   entry.set_group(index);
@@ -45,21 +49,31 @@ void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id
   entry.set_is_removed(true);
   entry.set_is_abandoned(is_abandoned);
   entry.set_removal_command(command);
+  if (file_retention) *entry.mutable_file_retention() = *file_retention;
   entry.set_epoch(state.stamp().epoch());
   MergeGroupEntry(*state.mutable_stamp(), entry);
   state.set_is_complete(false);
 }
 
+void SetProbeAddresses(const proto::GroupConfig& config, proto::GroupEntry& entry) {
+  entry.clear_probe_addresses();
+  for (const proto::SlotAssignment& slot : config.slots() | std::views::take(kProbeAddressCount)) {
+    entry.add_probe_addresses(slot.internal_address());
+  }
+}
+
 GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController& controller, RollbackDetector& detector)
     : context_(context), controller_(controller), detector_(detector) {
   controller.SetGroupGuards({[this](Completion<> done) { formations_.AddTask(GuardFormation(std::move(done))); },
-                             std::bind_front(&GroupDirectory::StartRemoval, this)});
+                             std::bind_front(&GroupDirectory::StartRemoval, this),
+                             std::bind_front(&DrainRecorder::StoreDrain, &drain_recorder_)});
   controller.SetStampSource([&store = context.store]() -> const auto& { return store.state().stamp(); });
   context.store.SetGroupCheck(std::bind_front(&CatalogContext::CheckGroupsAreRestored, &context));
 }
 
 void GroupDirectory::StartStep() {
   if (!context_.cluster.IsLoaded()) return;
+  drain_recorder_.RestoreDrains();
   if (step_.running_count() != 0) return;
   if (!ListUnrecordedRemovals().empty()) return step_.AddTask(RecordRemovals());
   step_.AddTask(context_.store.state().is_complete() ? ApplyRemovals() : CompleteCatalog());
@@ -166,8 +180,9 @@ std::vector<proto::GroupEntry> GroupDirectory::ListUnappliedRemovals() const {
 Task<> GroupDirectory::ApplyRemovals() {
   TaskGroup commits;
   for (const proto::GroupEntry& entry : ListUnappliedRemovals()) {
-    commits.AddTask(
-        CallAsync(&ClusterController::CommitChange, controller_, PlanGroupRemoval(entry.group(), entry.group_id())));
+    GroupChange removal = PlanGroupRemoval(entry.group(), entry.group_id());
+    if (entry.has_file_retention()) *removal.config.mutable_file_retention() = entry.file_retention();
+    commits.AddTask(CallAsync(&ClusterController::CommitChange, controller_, removal));
   }
   // Only an abandoned group still has replicas.
   const auto erase_record = [](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
@@ -185,7 +200,32 @@ Task<> GroupDirectory::ApplyRemovals() {
     commits.AddTask(CallAsync(&CatalogContext::UpdateReplica, context_, id, erase_record));
   }
   CopyTombstones(commits);
+  if (const GroupView* group = FindGroupWithStaleAddresses()) commits.AddTask(RecordProbeAddresses(group->config));
   co_return co_await commits.WaitForResult();
+}
+
+const GroupView* GroupDirectory::FindGroupWithStaleAddresses() const {
+  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
+    const GroupView* group = context_.cluster.FindGroup(entry.group());
+    if (entry.is_removed() || group == nullptr || !group->is_owned || group->config.group_id() != entry.group_id()) {
+      continue;
+    }
+    const auto is_listed = [&entry](const proto::SlotAssignment& slot) {
+      return std::ranges::count(entry.probe_addresses(), slot.internal_address()) > 0;
+    };
+    if (std::ranges::count_if(group->config.slots(), is_listed) < kMinCurrentAddressCount) return group;
+  }
+  return nullptr;
+}
+
+Task<> GroupDirectory::RecordProbeAddresses(proto::GroupConfig config) {
+  const CatalogStore::StateEdit set_addresses = [config](StateDraft& draft) {
+    for (proto::GroupEntry& entry : *draft.state.mutable_stamp()->mutable_groups()) {
+      if (entry.group_id() == config.group_id() && !entry.is_removed()) SetProbeAddresses(config, entry);
+    }
+    return Result<>();
+  };
+  co_return co_await CallAsync(&CatalogStore::UpdateState, context_.store, set_addresses);
 }
 
 const GroupView* GroupDirectory::FindTombstoneTarget() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "headend/catalog/drain_recorder.h"
 #include "headend/catalog/rollback_detector.h"
 #include "headend/cluster/cluster_controller.h"
 
@@ -7,7 +8,10 @@ namespace stripecast {
 
 // Lists the group as removed by `command`, which is 0 if unknown.
 void MarkRemoved(proto::CatalogState& state, GroupIndex index, uint64_t group_id, uint64_t command = 0,
-                 bool is_abandoned = false);
+                 bool is_abandoned = false, const std::optional<proto::FileRetention>& file_retention = {});
+
+// Replaces entry.probe_addresses with those of the first slots of `config`.
+void SetProbeAddresses(const proto::GroupConfig& config, proto::GroupEntry& entry);
 
 // Maintains the list of present and removed groups in the catalog's stamp, and thereby on the nodes.
 //
@@ -26,13 +30,18 @@ class GroupDirectory {
   [[nodiscard]] bool MayHaveUnlistedGroups();
   // Succeeds if a majority of every present group has stored the stamp.
   Task<> StoreOnEveryGroup(bool includes_spares);
-  // Brings the cluster's records and the title records up to date with the removed entries.
+  // Brings the cluster's records and the title records up to date with the removed entries, and the probe
+  // addresses with the groups.
   Task<> ApplyRemovals();
   // Returns the groups whose removal a former node reports, but the stamp lacks. Version 0.1.0 wrote no stamps.
   [[nodiscard]] std::map<GroupIndex, uint64_t> ListUnrecordedRemovals() const;
   Task<> RecordRemovals();
   // Returns the removed entries that the cluster's records do not show as removed.
   [[nodiscard]] std::vector<proto::GroupEntry> ListUnappliedRemovals() const;
+
+  // Returns an owned group of which fewer than two probe addresses are current, or null.
+  [[nodiscard]] const GroupView* FindGroupWithStaleAddresses() const;
+  Task<> RecordProbeAddresses(proto::GroupConfig config);
 
   // Waits until the cluster's records have every index that was ever used, and the nodes know every group.
   Task<> GuardFormation(Completion<> done);
@@ -46,6 +55,7 @@ class GroupDirectory {
   const CatalogContext& context_;
   ClusterController& controller_;
   RollbackDetector& detector_;
+  DrainRecorder drain_recorder_{context_, controller_, detector_};
   size_t adopted_group_count_ = 0;
   TimePoint last_adoption_time_;
   TaskGroup step_;

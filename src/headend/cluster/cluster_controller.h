@@ -16,6 +16,9 @@ struct GroupGuards {
   std::function<void(Completion<>)> guard_formation = [](Completion<> done) { done({}); };
   // Runs after every removal check has succeeded.
   std::function<Result<>(GroupIndex, uint64_t command)> guard_removal = [](GroupIndex, uint64_t) { return Result<>(); };
+  // Fails with kUnavailable unless nodes have stored the drain flag of the committed configuration.
+  std::function<void(const proto::GroupConfig&, Completion<>)> store_drain = [](const proto::GroupConfig&,
+                                                                                Completion<> done) { done({}); };
 };
 
 // Makes the retirements of nodes independent of etcd.

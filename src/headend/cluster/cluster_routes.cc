@@ -122,23 +122,25 @@ void ClusterRoutes::AddCommandRoute(const std::string& method, ApiEndpoint endpo
 
 void ClusterRoutes::AddDrainRoute(const std::string& method, bool is_draining) {
   AddCommandRoute(method, "/v1/groups/{group}/drain", [this, is_draining](const ApiCall& call, uint64_t command) {
-    ChangeNamedGroup(call, [=](const GroupView& group) -> Result<GroupChange> {
+    const GroupPlanner plan = [=](const GroupView& group) -> Result<GroupChange> {
       const Result<> ordered =
           CheckCommandOrder(command, group.config.drain_command(), group.config.is_draining() == is_draining);
       if (!ordered) return ForwardError(ordered);
       GroupChange change = PlanDrain(group, is_draining);
       change.config.set_drain_command(command);
       return change;
-    });
+    };
+    ChangeNamedGroup(call, plan, /*sets_drain_flag=*/true);
   });
 }
 
-void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan) {
+void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan, bool sets_drain_flag) {
   const std::string text = call.GetParameter("group");
   GroupIndex index = 0;
   const std::string message = fmt::format("there is no group \"{}\"", text);
   if (!absl::SimpleAtoi(text, &index)) return call.Fail(MakeError(ErrorCode::kNotFound, "{}", message));
-  if (const GroupView* group = controller_.view().FindGroup(index)) return ChangeGroup(call, *group, plan);
+  if (const GroupView* group = controller_.view().FindGroup(index))
+    return ChangeGroup(call, *group, plan, sets_drain_flag);
   FailLookup(call, [this, index] { return controller_.view().FindGroup(index) != nullptr; }, message);
 }
 
@@ -193,11 +195,21 @@ void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& e
   });
 }
 
-void ClusterRoutes::ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan) {
+void ClusterRoutes::ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan,
+                                bool sets_drain_flag) {
   if (!group.is_owned) return context_.api.ForwardCall(call, group.config.owner().http_address());
   const Result<GroupChange> change = plan(group);
   if (!change) return call.Fail(ForwardError(change));
-  controller_.CommitChange(*change, MakeCommitResponder(call, change->event_message));
+  Completion<> respond = MakeCommitResponder(call, change->event_message);
+  if (!sets_drain_flag) return controller_.CommitChange(*change, std::move(respond));
+  controller_.CommitChange(*change, [&controller = controller_, call, change,
+                                     respond = std::move(respond)](const Result<>& committed) mutable {
+    if (!committed) return respond(committed);
+    controller.group_guards().store_drain(change->config,
+                                          [call, respond = std::move(respond)](const Result<>& stored) mutable {
+                                            stored ? respond(stored) : call.Fail(ForwardError(stored));
+                                          });
+  });
 }
 
 void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {

@@ -23,8 +23,9 @@ class ClusterRoutes {
   void RunWithCurrentState(const ApiCall& call, Callback<> handler);
   // Fails `call`, which names something that the view lacks: with kNotFound only if that is certain.
   void FailLookup(const ApiCall& call, std::function<bool()> is_found, std::string message);
-  void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan);
-  void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan);
+  void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan, bool sets_drain_flag = false);
+  // With `sets_drain_flag`, the response waits for GroupGuards::store_drain.
+  void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan, bool sets_drain_flag = false);
 
   void ReplyWithStatus(const ApiCall& call);
   void FormGroups(const ApiCall& call, uint64_t command);

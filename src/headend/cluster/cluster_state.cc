@@ -230,8 +230,10 @@ std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {
     if (record.value.is_retired() || reserved_ids.contains(node.node_id()) || reserved_names.contains(name)) continue;
     if (IsNodeRetired(get_catalog_stamp(), node.node_id()) || LacksListedMount(node)) continue;
     const proto::NodeReport* report = FindReport(NodeId{node.node_id()}, now);
-    if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !RefusesViewers(*report))
+    if (report != nullptr && report->is_spare() && !report->has_failed_disk() && !RefusesViewers(*report) &&
+        !HasRetainedFiles(*report)) {
       spares.push_back({node, report->status().storage()});
+    }
   }
   std::ranges::stable_sort(spares, {}, [this](const Spare& spare) {
     return std::pair(spare.storage.has_known_damage(), records.nodes.at(spare.properties.name()).revision);
@@ -268,6 +270,12 @@ bool ClusterState::IsHeadendUp(const std::string& name, TimePoint now) const {
 Duration ClusterState::GetHeadendSilence(const std::string& name, TimePoint now) const {
   const auto response = headend_response_times.find(name);
   return now - (response != headend_response_times.end() ? response->second : start_time);
+}
+
+bool HasRetainedFiles(const proto::NodeReport& report) {
+  const proto::GroupConfig& config = report.removed_group();
+  return config.has_file_retention() && report.status().storage().stored_bytes() > 0 &&
+         std::ranges::count(config.file_retention().exempt_node_ids(), report.node_id()) == 0;
 }
 
 bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point) {

@@ -115,6 +115,9 @@ struct ClusterState {
   std::map<GroupIndex, proto::AdmissionStatus> admission;
 };
 
+// Returns whether the node has files of an abandoned group that a new slot must not erase; see proto::FileRetention.
+bool HasRetainedFiles(const proto::NodeReport& report);
+
 // Returns whether the data directory of `node` is at or below `mount_point`, but on the file system of an ancestor.
 bool LacksMount(const proto::NodeProperties& node, const std::string& mount_point);
 

@@ -31,7 +31,7 @@ std::string_view GetSlotState(const GroupView& group, int slot, const proto::Nod
 std::string_view GetUnassignedState(const ClusterState& state, const proto::NodeReport* report) {
   if (report == nullptr) return "down";
   if (report->has_failed_disk()) return "disk_failed";
-  if (report->is_spare()) return "spare";
+  if (report->is_spare()) return HasRetainedFiles(*report) ? "orphaned" : "spare";
   return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
 }
 

@@ -103,7 +103,7 @@ const proto::NodeProperties* FindNewDisk(const ClusterState& state, const GroupV
   if (record == state.records.nodes.end() || record->second.value.is_retired()) return nullptr;
   const proto::NodeProperties& node = record->second.value.properties();
   const proto::NodeReport* report = state.FindReport(NodeId{node.node_id()}, now);
-  if (report == nullptr || !report->is_spare() || report->has_failed_disk() ||
+  if (report == nullptr || !report->is_spare() || report->has_failed_disk() || HasRetainedFiles(*report) ||
       IsGroupMember(group.config, NodeId{node.node_id()}) || LacksMount(node, group.config.slots(slot).mount_point())) {
     return nullptr;
   }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/catalog_stamp.h"
@@ -114,6 +116,23 @@ TEST_F(GroupClaimsTest, AClaimantDoesNotServeAGroupThatItsOwnerMayHaveRemoved) {
   EXPECT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
   catalog.is_etcd_reachable = true;
   EXPECT_TRUE(ResumeStream(admission));
+}
+
+TEST_F(GroupClaimsTest, ExpectedFailureAClaimantServesADrainingGroupWhoseEarlierRemovalWasCancelled) {
+  configs[0].set_is_draining(true);
+  SetOwner(0, 0);
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  ASSERT_TRUE(PrepareRemoval());
+  for (const bool is_draining : {false, true}) {
+    configs[0].set_is_draining(is_draining);
+    SetOwner(0, 0);
+    world.RunFor(1min);
+  }
+  catalog.is_etcd_reachable = false;
+  PauseOwner();
+  const bool is_resumed = ResumeStream(admission).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_resumed), "is_resumed");
 }
 
 TEST_F(GroupClaimsTest, OperationsGoToTheHolderDirectly) {

@@ -1,6 +1,6 @@
 """After a loss of etcd, a healthy group that only the nodes of another group can talk to is abandoned.
 
-No server then has the group's addresses, so nothing probes it.
+Only the stamp on the other nodes then has addresses of the group.
 Trigger: the head-end and a group cannot connect to each other, and etcd is wiped. Needs root.
 Expected: the request is refused.
 --control: etcd keeps its data.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/system/catalog_cluster.h"
 
 namespace stripecast {
@@ -160,6 +162,22 @@ TEST(PausedHeadendTest, DoesNotAnswerFromASnapshotThatLacksAChangeDuringItsPause
   }
 }
 
+TEST(PausedHeadendTest, ExpectedFailureDoesNotAnswerFromSuchASnapshotWhileTheNodesAreDown) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/2);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
+  const auto headends = run.cluster.ListServers("headend");
+  headends[1]->SetPaused(true);
+  run.world.RunFor(10s);
+  const MemoryDatabase snapshot = run.cluster.database();
+  ASSERT_TRUE(run.CallApi("DELETE", "/v1/titles/film"));
+  headends[0]->Kill();
+  for (const GroupIndex group : {0, 1}) run.KillGroup(group);
+  run.cluster.database() = snapshot;
+  headends[1]->SetPaused(false);
+  const bool is_title_found = run.LocateFilm().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_title_found), "is_title_found");
+}
+
 // The parameter is the number of nodes that the head-end cannot reach.
 using AbandonmentGuardTest = testing::TestWithParam<SlotIndex>;
 INSTANTIATE_TEST_SUITE_P(CutOffCounts, AbandonmentGuardTest, testing::Values(2, 4, 7));
@@ -193,6 +211,68 @@ TEST(UnreachedGroupTest, IsNotAbandonedIfANodeOfAnotherGroupReachesIt) {
   const ApiResult result = run.CallApi("POST", "/v1/groups/1/abandon");
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::HasSubstr("reach the others"));
+}
+
+TEST(UnreachedGroupTest, IsProbedThroughOtherNodesAfterALossOfEtcdAndOfItsFirstHolders) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/3);
+  for (SimulatedServer* node : run.cluster.ListSlotHolders(1)) {
+    node->Kill();
+    run.world.RunFor(40s);
+  }
+  for (const SimulatedServer* node : run.cluster.ListSlotHolders(1)) {
+    PartitionHost(node->host(), ListHosts(run.world, "headend"), Direction::kBoth);
+  }
+  run.cluster.EraseMetadata();
+  run.RestartHeadends();
+  run.world.RunFor(20s);
+  const ApiResult result = run.CallApi("POST", "/v1/groups/1/abandon");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("reach the others"));
+}
+
+int CountNodes(CatalogCluster& run, const std::string& state) {
+  const Json nodes = run.CallApi("GET", "/v1/status").value().at("nodes");
+  return static_cast<int>(std::ranges::count_if(nodes, [&](const Json& node) { return node.at("state") == state; }));
+}
+
+TEST_P(AbandonmentTest, NodesThatReturnWithAllTitlesKeepTheirFiles) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  const auto nodes = run.cluster.ListSlotHolders(1);
+  run.KillGroup(1);
+  EXPECT_TRUE(run.CallApi("POST", "/v1/groups/1/abandon").value().contains("warning"));
+  if (GetParam()) run.cluster.EraseMetadata();
+  run.cluster.ListSlotHolders(0)[0]->Kill();
+  std::ranges::for_each(nodes, &SimulatedServer::Start);
+  run.world.RunFor(60s);
+  EXPECT_EQ(CountNodes(run, "orphaned"), 3);
+  EXPECT_FALSE(run.CallApi("POST", "/v1/groups", {{"count", 2}}));
+  const Json status = run.CallApi("GET", "/v1/status").value();
+  EXPECT_EQ(status.at("spare_count"), 0);
+  for (const Json& node : status.at("nodes")) EXPECT_EQ(node.at("stored_bytes") > 0, node.at("state") == "orphaned");
+}
+
+TEST(AbandonedGroupTest, ANodeThatAnswersBecomesASpare) {
+  CatalogCluster run;
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  const auto nodes = run.cluster.ListSlotHolders(1);
+  for (const SlotIndex slot : {0, 1}) nodes[slot]->Kill();
+  ASSERT_TRUE(run.CallApi("POST", "/v1/groups/1/abandon"));
+  for (const SlotIndex slot : {0, 1}) nodes[slot]->Start();
+  run.world.RunFor(10s);
+  EXPECT_EQ(CountNodes(run, "spare"), 1);
+  EXPECT_EQ(CountNodes(run, "orphaned"), 2);
+}
+
+TEST(AbandonedGroupTest, NodesThatReturnWithTooFewFilesForATitleBecomeSpares) {
+  CatalogCluster run(/*group_count=*/2, /*headend_count=*/1, /*spare_count=*/0, /*group_size=*/4);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  const auto nodes = run.cluster.ListSlotHolders(1);
+  for (const SlotIndex slot : {0, 1}) nodes[slot]->Kill();
+  EXPECT_FALSE(run.CallApi("POST", "/v1/groups/1/abandon").value().contains("warning"));
+  for (const SlotIndex slot : {0, 1}) nodes[slot]->Start();
+  run.world.RunFor(10s);
+  EXPECT_EQ(CountNodes(run, "spare"), 4);
 }
 
 }  // namespace

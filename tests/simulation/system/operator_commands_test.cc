@@ -224,5 +224,40 @@ TEST(AbortedRequestTest, ARequestWithoutANumberOrVersionIsDroppedOnceItsClientHa
   EXPECT_FALSE(run.cluster.GetGroupConfig(1).is_draining());
 }
 
+// The parameter is whether the command starts a drain or cancels it.
+using UnreachedDrainTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(StartAndCancel, UnreachedDrainTest, testing::Bool());
+
+TEST_P(UnreachedDrainTest, SurvivesALossOfEtcd) {
+  for (const bool restores_snapshot : {false, true}) {
+    CatalogCluster run;
+    ASSERT_TRUE(run.CallApi(GetParam() ? "DELETE" : "PUT", "/v1/groups/1/drain"));
+    run.world.RunFor(2s);
+    const auto nodes = run.cluster.ListSlotHolders(1);
+    run.KillGroup(1);
+    const MemoryDatabase snapshot = run.cluster.database();
+    ASSERT_TRUE(run.CallApi(GetParam() ? "PUT" : "DELETE", "/v1/groups/1/drain"));
+    run.RestartHeadends();
+    run.cluster.EraseMetadata();
+    if (restores_snapshot) run.cluster.database() = snapshot;
+    std::ranges::for_each(nodes, &SimulatedServer::Start);
+    const auto is_draining = [&run] {
+      run.world.RunFor(15s);
+      return run.CallApi("GET", "/v1/status").value().at("groups").at(1).at("is_draining").get<bool>();
+    };
+    EXPECT_EQ(is_draining(), GetParam());
+    ASSERT_TRUE(run.CallApi(GetParam() ? "DELETE" : "PUT", "/v1/groups/1/drain"));
+    EXPECT_EQ(is_draining(), !GetParam());
+  }
+}
+
+TEST_P(UnreachedDrainTest, IsNotAcknowledgedIfNoNodeStoresIt) {
+  CatalogCluster run(/*group_count=*/1);
+  run.KillGroup(0);
+  const ApiResult result = run.CallApi(GetParam() ? "PUT" : "DELETE", "/v1/groups/0/drain");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace stripecast
