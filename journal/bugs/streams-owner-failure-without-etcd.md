@@ -33,8 +33,15 @@ before it lets a removal go to etcd. A holder that reads no mark under its own f
 
 **Left.** A head-end that starts during the outage has no catalog, so it claims nothing, and neither does one that missed
 the last change before it (`known/headend_restart_without_etcd_blocks_group.py`). It would have to restore the groups and the catalog from the nodes' markers
-into memory, and keep that copy from ever being written over etcd's. That was not attempted: it is a second source for the catalog, whose mistakes give wrong answers, while
+into memory, and keep that copy from ever being written over etcd's.
+
+A prototype in the simulator gave such a head-end an empty store of its own, so that the recovery from a wiped etcd ran unchanged. A single head-end then admitted viewers within 10 s.
+With two, each had its own owners and catalog, and lookups failed for the whole minute. If one head-end had etcd and the other did not, they adopted a group from each other over twice a second, and its term reached 154,155 in a minute.
+A head-end cannot tell an outage of etcd from its own isolation, so this was not kept. A safe version needs a second, read-only recovery of the groups and the catalog, whose mistakes would give wrong answers, while
 the present answer is `unavailable`.
+
+The removal mark is never erased. If a removal has stored it and the drain is then cancelled, a claimant does not serve the group during a later drain (`GroupClaimsTest.ExpectedFailure*`).
+Naming the drain's command in the mark was rejected by design: a repeated `groups drain` changes that number while a removal may be on its way to etcd, and a claimant would then accept positions that the removal loses.
 
 **Cost.** One more call a second for each owned group, and for each group during an outage of etcd. Replicas of a group
 whose nodes do not answer polls are not reclaimed until they do. A field in the position log.
