@@ -29,5 +29,21 @@ TEST(AllocationLimitTest, ASmallFileCannotDeclareALargeTable) {
   av_free(table);
 }
 
+// LeakSanitizer makes the check that matters.
+TEST(HeaderMuxerTest, LeaksNothingForAMissingConfiguration) {
+  for (const AVCodecID codec_id : {AV_CODEC_ID_FLAC, AV_CODEC_ID_OPUS}) {
+    const std::unique_ptr<AVFormatContext, decltype(&avformat_free_context)> context(avformat_alloc_context(),
+                                                                                     avformat_free_context);
+    AVStream& stream = *avformat_new_stream(context.get(), nullptr);
+    stream.time_base = {1, 48'000};
+    stream.codecpar->codec_type = AVMEDIA_TYPE_AUDIO;
+    stream.codecpar->codec_id = codec_id;
+    stream.codecpar->sample_rate = 48'000;
+    av_channel_layout_default(&stream.codecpar->ch_layout, 2);
+    const HeaderTrack track{&stream, CopyToPacket(AsBytes("frame"))};
+    EXPECT_FALSE(MuxMovieHeader({&track, 1}));
+  }
+}
+
 }  // namespace
 }  // namespace stripecast

@@ -73,7 +73,7 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
     packet->flags = AV_PKT_FLAG_KEY;
     has_failed |= av_write_frame(muxer, packet.get()) < 0;
   }
-  if (av_write_trailer(muxer) < 0 || has_failed) return std::nullopt;
+  if (has_failed || av_write_trailer(muxer) < 0) return std::nullopt;
 
   uint8_t* output = nullptr;
   const size_t output_size = avio_get_dyn_buf(muxer->pb, &output);
@@ -99,6 +99,19 @@ bool HasQuickTimeEntry(const HeaderTrack& track) {
   return av_codec_get_tag(tags, codec.codec_id) != 0;
 }
 
+// libavformat leaks a buffer when it finds that it cannot write one of these configurations in MP4.
+bool HasWritableConfiguration(const HeaderTrack& track) {
+  constexpr int kFlacStreamInfoSize = 34;
+  constexpr int kOpusHeaderSize = 19;
+  constexpr int kMaxAc3BitstreamId = 8;
+  const AVCodecParameters& codec = *track.stream->codecpar;
+  const AVPacket& packet = *track.first_packet;
+  if (codec.codec_id == AV_CODEC_ID_FLAC) return codec.extradata_size == kFlacStreamInfoSize;
+  if (codec.codec_id == AV_CODEC_ID_OPUS) return codec.extradata_size >= kOpusHeaderSize;
+  if (codec.codec_id != AV_CODEC_ID_AC3) return true;
+  return ByteReader(ByteSpan(packet.data, packet.size)).SkipBytes(5).ReadInteger(1) >> 3 <= kMaxAc3BitstreamId;
+}
+
 }  // namespace
 
 bool CanStartTrack(const AVCodecParameters& codec, const AVPacket& packet) {
@@ -112,7 +125,8 @@ bool CanStartTrack(const AVCodecParameters& codec, const AVPacket& packet) {
 }
 
 std::optional<std::string> MuxMovieHeader(std::span<const HeaderTrack> tracks) {
-  std::optional<std::string> header = MuxHeaderInFormat("mp4", tracks);
+  std::optional<std::string> header =
+      std::ranges::all_of(tracks, HasWritableConfiguration) ? MuxHeaderInFormat("mp4", tracks) : std::nullopt;
   return header || !std::ranges::all_of(tracks, HasQuickTimeEntry) ? header : MuxHeaderInFormat("mov", tracks);
 }
 
