@@ -101,6 +101,14 @@ std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::p
     }
     result.sources.push_back(std::move(source));
   }
+  // The caller names the other files of a directory, and adds those that are arguments.
+  std::set<fs::path> other_paths;
+  for (const fs::path& file : other_files) other_paths.insert(fs::absolute(file).lexically_normal());
+  for (const fs::path& file : root.empty() ? sidecar_finder.misnamed_files() : std::vector<fs::path>()) {
+    if (other_paths.contains(fs::absolute(file).lexically_normal()) || packages.IsMember(file)) continue;
+    result.skipped_files.push_back(
+        {file, "subtitles need a dot after the video's stem; rename the file, or pass it too with --title NAME"});
+  }
   std::erase_if(other_files, [&](const fs::path& file) { return sidecar_paths.contains(file.lexically_normal()); });
   return other_files;
 }

@@ -15,6 +15,13 @@ std::string NormalizeStem(const fs::path& path) {
   return absl::AsciiStrToLower(NormalizeTitleName(path.stem().string()));
 }
 
+bool StartsWithStem(const std::string& name, const std::map<std::string, std::vector<TrackInput>>& stems) {
+  for (size_t size = 1; size < name.size(); ++size) {
+    if (!absl::ascii_isalnum(name[size]) && stems.contains(name.substr(0, size))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 SidecarFinder::SidecarFinder(std::span<const fs::path> videos, const PackageSet& packages) : packages_(packages) {
@@ -27,7 +34,8 @@ std::vector<TrackInput> SidecarFinder::ListSidecars(const fs::path& video) {
   return sidecars[NormalizeStem(video)];
 }
 
-void SidecarFinder::IndexDirectory(const fs::path& directory, SidecarsByStem& sidecars) const {
+void SidecarFinder::IndexDirectory(const fs::path& directory, SidecarsByStem& sidecars) {
+  const SidecarsByStem given_videos = sidecars;
   std::set<std::string> subtitle_names;
   std::error_code error;  // Opening the video reports a missing directory.
   for (fs::directory_iterator entry(directory / ".", error); entry != fs::end(entry); entry.increment(error)) {
@@ -42,7 +50,10 @@ void SidecarFinder::IndexDirectory(const fs::path& directory, SidecarsByStem& si
   for (const fs::path name : subtitle_names) {
     fs::path stem = NormalizeStem(name);
     while (!sidecars.contains(stem) && stem.has_extension()) stem = stem.stem();
-    if (!sidecars.contains(stem)) continue;
+    if (!sidecars.contains(stem)) {
+      if (StartsWithStem(NormalizeStem(name), given_videos)) misnamed_files_.push_back(directory / name);
+      continue;
+    }
     TrackInput& input = sidecars[stem].emplace_back(TrackInput::ForFile(directory / name));
     input.label = ParseSidecarLabel(NormalizeTitleName(name.stem().string()).substr(stem.string().size()));
   }

@@ -16,14 +16,19 @@ class SidecarFinder {
 
   std::vector<TrackInput> ListSidecars(const std::filesystem::path& video);
 
+  // The subtitle files in the directories of those calls that belong to no video, although their names start with the
+  // stem of one of `videos` and a separator other than a dot.
+  [[nodiscard]] const std::vector<std::filesystem::path>& misnamed_files() const { return misnamed_files_; }
+
  private:
   using SidecarsByStem = std::map<std::string, std::vector<TrackInput>>;
 
-  void IndexDirectory(const std::filesystem::path& directory, SidecarsByStem& sidecars) const;
+  void IndexDirectory(const std::filesystem::path& directory, SidecarsByStem& sidecars);
 
   const PackageSet& packages_;
   std::map<std::filesystem::path, SidecarsByStem> sidecars_;  // By directory.
   std::set<std::filesystem::path> indexed_directories_;
+  std::vector<std::filesystem::path> misnamed_files_;
 };
 
 }  // namespace stripecast

@@ -12,7 +12,7 @@ bool HasVideoExtension(const std::filesystem::path& path) {
 }
 
 bool HasSubtitleExtension(const std::filesystem::path& path) {
-  return HasExtension(path, ".ass .dfxp .scc .smi .srt .ssa .sub .sup .ttml .vtt .webvtt");
+  return HasExtension(path, ".ass .dfxp .sbv .scc .smi .srt .ssa .sub .sup .ttml .vtt .webvtt");
 }
 
 bool HasManifestExtension(const std::filesystem::path& path) { return HasExtension(path, ".m3u .m3u8 .mpd"); }
