@@ -1,4 +1,5 @@
 import type * as DashModule from "dashjs";
+import { extendBufferAtGaps } from "./buffer_target.js";
 import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import {
@@ -12,6 +13,10 @@ import {
 } from "./menus.js";
 
 declare const dashjs: typeof DashModule; // index.html loads the library as a classic script.
+
+/** Less than this remains of the video when it has run out together with the audio. */
+const MIN_VIDEO_LEAD_SECONDS = 0.25;
+const FAST_PRUNING_INTERVAL_SECONDS = 0.2;
 
 function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
   return describeTrack(track.labels.at(0)?.text ?? String(track.id), track.lang ?? "");
@@ -69,15 +74,20 @@ function setInitialChoices(player: DashModule.MediaPlayerClass, manifest: Parsed
   player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false }, initialBitrate } } });
 }
 
-export const attachDash: Engine = ({
-  video,
-  playbackUrl,
-  startSeconds,
-  backBufferSeconds,
-  choices,
-  signal,
-  onError,
-}) => {
+function describeBufferTarget(seconds: number): Record<string, number> {
+  return { bufferTimeDefault: seconds, bufferTimeAtTopQuality: seconds, bufferTimeAtTopQualityLongForm: seconds };
+}
+
+/** dash.js counts the next segment when it compares this with the target. The audio's target follows the video's buffer. */
+function measureVideoBuffer(player: DashModule.MediaPlayerClass): number {
+  const seconds = player.getDashMetrics().getCurrentBufferLevel("video");
+  return seconds > MIN_VIDEO_LEAD_SECONDS
+    ? seconds + (player.getCurrentRepresentationForType("video")?.segmentDuration ?? 0)
+    : 0;
+}
+
+export const attachDash: Engine = (options) => {
+  const { video, playbackUrl, startSeconds, backBufferSeconds, choices, signal, onError } = options;
   const player = dashjs.MediaPlayer().create();
   player.updateSettings({
     streaming: {
@@ -85,9 +95,7 @@ export const attachDash: Engine = ({
         bufferToKeep: backBufferSeconds,
         // With B-frames, a frame after a still picture has that picture's duration, and can seem to outlast the film.
         useAppendWindow: false,
-        bufferTimeDefault: BUFFER_TARGET_SECONDS,
-        bufferTimeAtTopQuality: BUFFER_TARGET_SECONDS,
-        bufferTimeAtTopQualityLongForm: BUFFER_TARGET_SECONDS,
+        ...describeBufferTarget(BUFFER_TARGET_SECONDS),
       },
       lastMediaSettingsCachingInfo: { enabled: false },
       text: { defaultEnabled: false },
@@ -97,6 +105,17 @@ export const attachDash: Engine = ({
   player.on("manifestLoaded", ({ data }: DashModule.ManifestLoadedEvent) => {
     setInitialChoices(player, data as ParsedManifest, choices);
   });
+  extendBufferAtGaps(
+    options,
+    () => [measureVideoBuffer(player)],
+    (seconds) => player.updateSettings({ streaming: { buffer: describeBufferTarget(seconds) } }),
+  );
+  // At each pruning, dash.js adds the cues of twice that interval divided by the rate, which at a high rate are too few.
+  const shortenPruningInterval = (): void => {
+    if (video.playbackRate < Math.SQRT2) return;
+    player.updateSettings({ streaming: { buffer: { bufferPruningInterval: FAST_PRUNING_INTERVAL_SECONDS } } });
+  };
+  for (const type of ["loadedmetadata", "ratechange"]) video.addEventListener(type, shortenPruningInterval, { signal });
   // dash.js does not follow the browser's own subtitle menu.
   const selectShowingTrack = (): void => {
     const label = [...video.textTracks].find((track) => track.mode === "showing")?.label;

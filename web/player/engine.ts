@@ -12,6 +12,8 @@ export interface EngineOptions {
   choices: Choices;
   /** Detaches the engine. */
   signal: AbortSignal;
+  /** Called when media has arrived that the element cannot play yet. */
+  onProgress: () => void;
   /** Called when the library has given up. */
   onError: (error: Error) => void;
 }

@@ -1,4 +1,5 @@
 import type HlsClass from "hls.js";
+import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
 import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import { applyChoice, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
@@ -63,6 +64,13 @@ export const attachHls: Engine = (options) => {
     if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;
     hls.startLoad(options.startSeconds);
   });
+  let trackRanges: TimeRanges[] = [];
+  hls.on(Hls.Events.BUFFER_APPENDED, (_event, data) => (trackRanges = Object.values(data.timeRanges)));
+  extendBufferAtGaps(
+    options,
+    () => trackRanges.map((ranges) => measureForwardBuffer(ranges, video.currentTime)),
+    (seconds) => (hls.config.maxBufferLength = hls.config.maxMaxBufferLength = seconds),
+  );
   const startVideo = (): void => {
     // hls.js skips to a late first keyframe only while playing. If the browser refuses, the viewer presses Play.
     if (video.autoplay) video.play().catch(() => undefined);

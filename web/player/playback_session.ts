@@ -1,4 +1,5 @@
 import { checkPlayback, hasStatus, type Playback, type PlayerState, reportPosition, startPlayback } from "./api.js";
+import { measureForwardBuffer } from "./buffer_target.js";
 import { attachDash } from "./dash_engine.js";
 import { getElement } from "./dom.js";
 import type { MenuSource } from "./engine.js";
@@ -17,6 +18,7 @@ const MIN_BACK_BUFFER_SECONDS = 30;
 /** At one position. A single failure can be the loss of a hardware decoder. */
 const MAX_DECODE_FAILURE_COUNT = 3;
 const END_MARGIN_SECONDS = 0.5;
+const PRE_ROLL_DELAY_SECONDS = 0.4;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
 const MIN_UNDERRUN_TIMEOUT_SECONDS = 8;
@@ -43,6 +45,7 @@ export class PlaybackSession {
   private isPaused = false;
   /** The element plays from a keyframe to the viewer's position. */
   private isPreRolling = false;
+  private preRollTimer: number | undefined;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
   private pendingReportCount = 0;
@@ -71,6 +74,7 @@ export class PlaybackSession {
     };
     addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
     addListener(this.video, ["seeking"], () => this.adoptEarlySeek());
+    addListener(this.video, ["seeking"], () => this.schedulePreRoll());
     addListener(this.video, ["waiting"], () => {
       if (this.getState() !== this.reportedState) this.reportState();
     });
@@ -147,6 +151,7 @@ export class PlaybackSession {
       ),
       choices: this.choices,
       signal,
+      onProgress: () => (this.underrunSeconds = 0),
       onError: (error) => void this.recoverFrom(error),
     });
     this.attachSeconds = this.video.currentTime;
@@ -180,6 +185,18 @@ export class PlaybackSession {
     this.pendingSeekSeconds = 0;
     this.reportState();
     this.restartEngine(); // It would return to its start position.
+  }
+
+  /** The engine cannot decode a long GOP from its middle. The delay lets the viewer drag the seek bar across one. */
+  private schedulePreRoll(): void {
+    clearTimeout(this.preRollTimer);
+    const { buffered, currentTime } = this.video;
+    if (this.getMenus === null || findDecodeStart(this.playback, currentTime) === currentTime) return;
+    if (measureForwardBuffer(buffered, currentTime) > 0) return;
+    const { signal } = this.engineLifetime;
+    this.preRollTimer = setTimeout(() => {
+      if (!signal.aborted && !this.isRecovering && this.video.seeking) this.restartEngine();
+    }, 1000 * PRE_ROLL_DELAY_SECONDS);
   }
 
   private handleTick(): void {
