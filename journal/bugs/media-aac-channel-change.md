@@ -23,13 +23,17 @@ format would leave a viewer without sound in the other parts. Encoding in the ga
 format, and that runs of up to eight frames passed as reception errors, which stopped Chromium. MP4 is now measured too, by one more read of its
 audio, and only a single frame passes. `audio/mp4_film_takes_aac_format_of_intro.py` and `audio/short_first_aac_format_stops_browser.py` show those.
 
-**Still open.** MPEG-TS with over 8 MiB of new frames is not stored unchanged, as 0.2.0 stored it. Storing those frames outside the description is
-untried. `test_transport_stream_with_much_other_audio_is_stored_unchanged` is expected to fail, with constant and with changing PIDs.
+**A broken promise.** MPEG-TS with over 8 MiB of new frames was first remuxed, or refused if its PIDs changed too, although 0.2.0 stored it
+unchanged (CAT-9). It is stored unchanged again: the bitrate falls until the frames fit, down to a third.
+
+**Still open.** Past that, about 17 minutes of stereo, nothing is encoded. The header declares the longest format, and the other frames are served
+as 0.2.0 served them, with a warning. `test_too_much_other_audio_is_served_in_one_format` is expected to fail. Rejected after reading the code: new frames inside the
+units would change what `play` and the library deliver; encoding in the gateway would block its event loop for each viewer's unit; a larger description does not fit one
+message beside 16 MiB of cues; and silent frames need a description that grows without a bound.
 
 **Cost.** Those parts lose one generation of quality, and the channels that the main format lacks. A part's first frame
 fades in, because the encoder's priming frame is dropped. A main format with a PCE is encoded again too, since libavcodec
-cannot write arbitrary layouts. MPEG-TS that needs over 8 MiB of new frames is remuxed, so its export differs from the
-source; with changing PIDs it is refused. A package with AAC in MPEG-TS or in several parts is read once more. The build needs
+cannot write arbitrary layouts. A package with AAC in MPEG-TS or in several parts is read once more. The build needs
 libswresample. An upmixed stereo frame grows by 17 bytes. A title that 0.2.0 saved needs `--replace`.
 
 **Tests.** `test_aac_changes.py`, whose cases fail before the fix, except that for a PCE's comment; `test_aac_that_changes_its_channels_is_served_losslessly`;

@@ -17,8 +17,8 @@ class Container {
 
   virtual ~Container() = default;
 
-  // Call it once, first. It may read the whole source. Returns why the source must be remuxed instead, if it must.
-  virtual Result<std::string> PrepareReading() { return {}; }
+  // Call it once, first. It may read the whole source.
+  virtual Result<> PrepareReading() { return {}; }
   // Returns the header and the tracks, without times.
   [[nodiscard]] virtual const proto::MediaDescription& GetDescription() const = 0;
   // Returns the next cut point, or nullopt after the last.

@@ -103,11 +103,9 @@ class MediaSource : public UnitSource {
         checked ? timeline_->PlaceRendition(rendition_) : ForwardError(checked);
     if (!placement) return ForwardError(placement);
     std::ranges::copy(placement->placed.warnings, std::back_inserter(warnings_));
-    const Result<std::string> remux_reason =
-        container_ && !placement->placed.is_clipped ? container_->PrepareReading() : "";
-    if (!remux_reason) return ForwardError(remux_reason);
-    if (!remux_reason->empty()) warnings_.push_back("the file is remuxed, not stored unchanged: " + *remux_reason);
-    if (!container_ || placement->placed.is_clipped || !remux_reason->empty()) {
+    if (container_ && !placement->placed.is_clipped) {
+      if (Result<> prepared = container_->PrepareReading(); !prepared) return prepared;
+    } else {
       auto container =
           container_ ? OpenUnchangedContainer(file_, input_.streams.front().parts.front(), /*is_whole_input=*/false)
                      : nullptr;

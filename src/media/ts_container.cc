@@ -14,6 +14,31 @@ uint32_t ClampDuration(int64_t duration) { return std::clamp<int64_t>(duration, 
 
 // Gateways hold the description in memory, and it travels in one message.
 constexpr double kMaxEncodedAacSize = 8 << 20;
+constexpr double kMinAacBitrateFraction = 1.0 / 3;
+
+// Changes `plans` so that the frames to encode fit in kMaxEncodedAacSize. Returns whether any remain.
+bool LimitEncodedAac(std::map<int, AacPlan>& plans, std::vector<std::string>& warnings) {
+  double encoded_size = 0;
+  for (const auto& [track, plan] : plans)
+    encoded_size += ToSeconds(plan.encoded_duration) * static_cast<double>(AacTranscoder::GetBitrate(plan.format)) / 8;
+  if (encoded_size <= kMaxEncodedAacSize) return encoded_size > 0;
+  const double fraction = kMaxEncodedAacSize / encoded_size;
+  for (auto& [track, plan] : plans) {
+    if (plan.encoded_duration == 0s) continue;
+    plan.bitrate_fraction = fraction;
+    warnings.push_back(fmt::format(
+        "audio track {} changes its configuration, and {:.0f} s of it would need over {} MiB when encoded again, so "
+        "{}; "
+        "to avoid that, encode the file's audio in one format",
+        track + 1, ToSeconds(plan.encoded_duration), kMaxEncodedAacSize / (1 << 20),
+        fraction >= kMinAacBitrateFraction
+            ? fmt::format("they get {:.0f}% of the usual bitrate", 100 * fraction)
+            : "over HLS and DASH only its longest format plays correctly, and a browser can stop at another"));
+    if (fraction >= kMinAacBitrateFraction) continue;
+    plan = plan.IsLossless(plan.longest_format) ? AacPlan{plan.format, plan.is_upmixed} : AacPlan{plan.longest_format};
+  }
+  return fraction >= kMinAacBitrateFraction;
+}
 
 // Indexes the file in PrepareReading, so that opening it stays cheap.
 class TsContainer : public Container {
@@ -30,19 +55,14 @@ class TsContainer : public Container {
   const proto::MediaDescription& GetDescription() const override { return tracks_.selection.description; }
   uint64_t GetEndOffset() const override { return file_.size(); }
 
-  Result<std::string> PrepareReading() override {
+  Result<> PrepareReading() override {
     Result<TsIndex> index = IndexTsFile(file_, tracks_, {});
     if (!index) return ForwardError(index);
-    const std::map<int, AacPlan> plans = index->aac_plans;
-    double encoded_size = 0;
-    for (const auto& [track, plan] : plans)
-      encoded_size +=
-          ToSeconds(plan.encoded_duration) * static_cast<double>(AacTranscoder::GetBitrate(plan.format)) / 8;
-    if (encoded_size > kMaxEncodedAacSize) return ExplainRemuxing();
-    Result<> prepared = plans.empty() ? Result<>() : tracks_.DeclareAacPlans(plans);
-    if (prepared && encoded_size > 0) index = IndexTsFile(file_, tracks_, plans);
-    if (prepared) prepared = index ? AdoptIndex(std::move(*index)) : ForwardError(index);
-    return prepared ? Result<std::string>() : ForwardError(prepared);
+    std::map<int, AacPlan> plans = index->aac_plans;
+    const bool needs_encoding = LimitEncodedAac(plans, tracks_.selection.warnings);
+    if (Result<> declared = plans.empty() ? Result<>() : tracks_.DeclareAacPlans(plans); !declared) return declared;
+    if (needs_encoding) index = IndexTsFile(file_, tracks_, plans);
+    return index ? AdoptIndex(std::move(*index)) : ForwardError(index);
   }
 
   Result<std::optional<CutPoint>> ReadCutPoint() override {
@@ -71,21 +91,6 @@ class TsContainer : public Container {
   }
 
  private:
-  // The remuxer would not follow a track to another PID.
-  [[nodiscard]] Result<std::string> ExplainRemuxing() const {
-    const std::string reason =
-        fmt::format("over {} MiB of its AAC must be encoded again", kMaxEncodedAacSize / (1 << 20));
-    for (const proto::MediaTrack& track : GetDescription().tracks()) {
-      if (std::ranges::count(track.pid_ranges(), track.pid_ranges(0).pid(), &proto::PidRange::pid) <
-          track.pid_ranges_size()) {
-        return MakeError(
-            ErrorCode::kInvalidArgument,
-            "the file changes both its PIDs and its audio configuration, and {}; split it at those changes", reason);
-      }
-    }
-    return reason;
-  }
-
   Result<> AdoptIndex(TsIndex index) {
     if (Result<> assigned = AssignTsTimes(GetDescription(), max_gap_, index); !assigned) return assigned;
     const Result<Movie> movie = Movie::Parse(AsBytes(GetDescription().movie_header()));

@@ -30,7 +30,7 @@ class TsIndexer {
     for (const auto& [index, plan] : aac_plans) {
       if (plan.encoded_duration == 0s) continue;
       tracks_[index].aac_plan = plan;
-      tracks_[index].transcoder.emplace(plan.format);
+      tracks_[index].transcoder.emplace(plan);
     }
   }
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_checks import SavedTitle, assert_refused, ingest_title
+from tests.cluster.media_checks import SavedTitle, ingest_title
 from tests.cluster.media_samples import H264
 from tests.cluster.test_joined_clips import read_frame_times, run_ffmpeg
 
@@ -118,31 +118,51 @@ def test_package_gets_its_main_format(cluster: LocalCluster, tmp_path: Path, suf
     assert_tones_accompany_parts(title, len(parts))
 
 
-def join_long_parts(directory: Path, last_arguments: str = "") -> Path:
-    """The description holds 88 s of 7.1, and silence is quick to encode."""
-    for index, (layout, arguments) in enumerate((("octagonal", ""), ("stereo", last_arguments))):
+def join_long_parts(directory: Path, layouts: list[str], last_arguments: str = "") -> Path:
+    """Each part lasts 50 s. The description holds 88 s of 7.1 at the usual bitrate, and silence is quick to encode."""
+    for index, layout in enumerate(layouts):
         inputs = f"-f lavfi -i color=d=50:s=32x32:r=2 -f lavfi -i anullsrc=r=48000:cl={layout}:d=50"
+        arguments = last_arguments if index == len(layouts) - 1 else ""
         run_ffmpeg(f"{inputs} {H264} -g 4 -c:a aac {arguments} {directory}/{index}.ts")
-    return join_files([directory / f"{index}.ts" for index in (0, 0, 1)])
+    return join_files([directory / f"{index}.ts" for index in range(len(layouts))])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is remuxed or refused")
 @pytest.mark.parametrize("last_arguments", ["", "-mpegts_start_pid 0x200"])
 def test_transport_stream_with_much_other_audio_is_stored_unchanged(
     cluster: LocalCluster, tmp_path: Path, last_arguments: str
 ) -> None:
-    source = join_long_parts(tmp_path, last_arguments)
-    cluster.run("ingest", source)
-    is_unchanged = cluster.export_title("film") == source.read_bytes()
-    assert is_unchanged
-
-
-def test_transport_stream_with_too_much_other_audio_is_remuxed(cluster: LocalCluster, tmp_path: Path) -> None:
-    assert_refused(cluster, join_long_parts(tmp_path, "-mpegts_start_pid 0x200"), "changes both its PIDs")
-    title, warnings = ingest_title(cluster, join_long_parts(tmp_path))
-    assert "the file is remuxed" in warnings and title.list_attribute("AUDIO", "CHANNELS") == ["8"]
+    source = join_long_parts(tmp_path, ["octagonal", "octagonal", "stereo"], last_arguments)
+    title, warnings = ingest_title(cluster, source)
+    assert cluster.export_title(source.name) == source.read_bytes()
+    assert "58% of the usual bitrate" in warnings and title.list_attribute("AUDIO", "CHANNELS") == ["8"]
     assert title.count_video_frames() == 300
     assert title.count_audio_frames() == pytest.approx([150 * 48000 / 1024], abs=6)
+
+
+TOO_LONG_LAYOUTS = ["stereo", *["octagonal"] * 5]
+
+
+def list_channel_counts(audio: bytes) -> list[str]:
+    """Returns those of the frames that can be decoded."""
+    probe = "ffprobe -v quiet -show_entries frame=channels -of csv=p=0 -"
+    return subprocess.check_output(probe.split(), input=audio).decode().split()
+
+
+def test_transport_stream_with_too_much_other_audio_keeps_its_longest_format(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    source = join_long_parts(tmp_path, TOO_LONG_LAYOUTS)
+    title, warnings = ingest_title(cluster, source)
+    assert cluster.export_title(source.name) == source.read_bytes()
+    assert "only its longest format plays correctly" in warnings
+    assert title.list_attribute("AUDIO", "CHANNELS") == ["8"]
+    assert list_channel_counts(title.fetch_track("0/1/playlist.m3u8")).count("8") >= 250 * 48000 / 1024
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the other frames are served unchanged")
+def test_too_much_other_audio_is_served_in_one_format(cluster: LocalCluster, tmp_path: Path) -> None:
+    title, _ = ingest_title(cluster, join_long_parts(tmp_path, TOO_LONG_LAYOUTS[::-1], "-ar 44100"))
+    assert title.count_audio_frames() == pytest.approx([300 * 48000 / 1024], abs=20)
 
 
 def test_comment_of_a_program_configuration_is_no_change(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -171,7 +171,7 @@ std::optional<AacPlan> AacFormatCounter::ChoosePlan() const {
   Duration other_duration{};
   for (const auto& [format, duration] : durations_) other_duration += format == longest ? 0s : duration;
   if (!longest.IsEncodable() && other_duration <= kMaxStrayDuration) return AacPlan{longest};
-  AacPlan plan{longest.IsEncodable() ? longest : FindEncodableFormat(longest)};
+  AacPlan plan{.format = longest.IsEncodable() ? longest : FindEncodableFormat(longest), .longest_format = longest};
   plan.is_upmixed = std::ranges::any_of(
       durations_, [&](const auto& entry) { return entry.first != plan.format && CanUpmix(entry.first, plan.format); });
   if (plan.is_upmixed) plan.format = AacFormat::FromAdtsFormat(GetUpmixedAacFormat(*plan.format.GetAdtsFormat()));

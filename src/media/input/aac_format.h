@@ -60,6 +60,8 @@ struct AacPlan {
   AacFormat format;
   bool is_upmixed = false;  // See aac_upmix.h.
   Duration encoded_duration{};
+  AacFormat longest_format = AacFormat();  // Of the source. Set if `encoded_duration` is.
+  double bitrate_fraction = 1;             // Of AacTranscoder::GetBitrate.
 };
 
 // Measures how long a stream has each format.

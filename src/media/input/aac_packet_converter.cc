@@ -75,7 +75,7 @@ Result<std::vector<Packet>> AacPacketConverter::ConvertPacket(Packet packet) {
     return MakeError(ErrorCode::kInvalidArgument, "{} changes its configuration near byte {}; encode it again",
                      DescribeStream(stream_), packet->pos);
   }
-  if (!transcoder_) transcoder_.emplace(plan_->format);
+  if (!transcoder_) transcoder_.emplace(*plan_);
   std::optional<Duration> time;
   if (packet->pts != AV_NOPTS_VALUE)
     time = Duration(std::clamp(av_rescale_q(packet->pts, stream_.time_base, {1, AV_TIME_BASE}), -kMaxTicks, kMaxTicks));

@@ -1,5 +1,7 @@
 #include "media/input/aac_transcoder.h"
 
+#include <cmath>
+
 #include "media/mp4/movie.h"
 #include "media/ts/elementary_stream.h"
 
@@ -30,7 +32,7 @@ void AacTranscoder::StartRun(const AacFormat& source_format) {
   encoder.sample_fmt = AV_SAMPLE_FMT_FLTP;
   encoder.sample_rate = format_.GetSampleRate();
   encoder.time_base = {1, encoder.sample_rate};
-  encoder.bit_rate = GetBitrate(format_);
+  encoder.bit_rate = std::llround(bitrate_fraction_ * static_cast<double>(GetBitrate(format_)));
   encoder.flags |= AV_CODEC_FLAG_BITEXACT;
   av_channel_layout_from_mask(&encoder.ch_layout, kLayouts[format_.GetChannelConfiguration() - 1]);
   CheckAllocation(avcodec_open2(&encoder, nullptr, nullptr));

@@ -17,8 +17,8 @@ class AacTranscoder {
     std::optional<Duration> time;  // Present for the first frame that starts at or after a source frame with a time.
   };
 
-  // Requires `format.IsEncodable()`.
-  explicit AacTranscoder(AacFormat format) : format_(std::move(format)) {}
+  // Requires `plan.format.IsEncodable()`.
+  explicit AacTranscoder(const AacPlan& plan) : format_(plan.format), bitrate_fraction_(plan.bitrate_fraction) {}
 
   static int64_t GetBitrate(const AacFormat& format);
 
@@ -54,6 +54,7 @@ class AacTranscoder {
   void ReceiveFrames(std::vector<Frame>& output);
 
   AacFormat format_;
+  double bitrate_fraction_;
   std::optional<Run> run_;
   size_t encoded_frame_count_ = 0;
   size_t undecodable_frame_count_ = 0;

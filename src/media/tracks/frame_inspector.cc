@@ -63,8 +63,8 @@ std::optional<std::string> FrameInspector::InspectFragment(const TrackFragment& 
   return fmt::format("changes its codec parameters from {} to {}; {}", first_format_, second_format_,
                      fragment.adts_formats.empty()
                          ? "all frames are saved, but not every HLS or DASH player follows such a change"
-                         : "all frames are saved, but over HLS and DASH only those in the first format play correctly; "
-                           "encode the audio again");
+                         : "all frames are saved, but over HLS and DASH only those in the longest format play "
+                           "correctly; encode the audio again");
 }
 
 void FrameInspector::InspectVideoFrame(ByteSpan frame) {
