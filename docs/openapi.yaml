@@ -782,6 +782,8 @@ components:
         rendition_count: {type: integer}
         is_paused: {type: boolean, description: The viewer had paused when it got this grant.}
         has_player_report: {type: boolean, description: The player of a gateway's stream has reported since its start or resume.}
+        has_started_download: {type: boolean, description: That player has fetched a segment and has never reported.}
+        has_finished_download: {type: boolean, description: Its latest video segment was also the last of the title.}
         renditions:
           type: array
           description: The renditions that an adaptive ticket covers, from the highest bitrate down.

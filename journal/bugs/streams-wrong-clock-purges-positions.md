@@ -15,8 +15,10 @@ clock's lead only after 30 days of running without a rise of that lead by a day.
 deleted too. A time that peers confirm would not have covered a wrong time server. Reads still go by the wall clock, so that no
 record outlasts its revocation. A resume of a record that only the retention clock keeps got 404 at first, which a model-run review found; it now gets `unavailable`.
 
-**Left.** Account lists omit such records until the clock is corrected (`WrongClockTest.ExpectedFailure*`). Failing them was rejected: after three days of downtime, which looks the same,
-every account with a position that expired in them could have no list for up to 30 days.
+**Lists.** Account lists at first omitted such records until the clock was corrected. Failing them was rejected: after three days of downtime, which looks the same,
+every account with a position that expired in them could have no list for up to 30 days. Asking the head-end's clock would not cover a wrong time server. A list now has such a
+record unless a read quorum answers without one, which is also when a resume gets 404. Lists promise at least 30 days, so a surplus entry is no wrong answer. The cost: after
+downtime, an expired position stays listed for as long as the downtime lasted, and its resume gets `unavailable`. `WrongClockTest.AListHasThePosition` failed before.
 
 **Regression,** found by an independent model-run reading. A stream that reused an idempotency key after 32 days was merged with the hidden record, and inherited
 its revocation. A ticket that was issued after a record's expiry now replaces it (`PositionStoreTest.AStreamThatReusesTheIdOfAnExpiredOneInheritsNoRevocation`).

@@ -79,6 +79,7 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
     target.set_generation(source.generation());
     target.set_sequence(source.sequence());
     target.set_is_paused(source.is_paused());
+    target.set_download_state(source.download_state());
   }
   SetPositionVersion(position.first, target);
   target.set_position_us(position.second);

@@ -17,6 +17,11 @@ constexpr uint64_t kInitialViewerEpoch = 1;
 
 std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
 
+proto::DownloadState GetDownloadState(const proto::GrantInfo& grant) {
+  if (grant.has_finished_download()) return proto::DOWNLOAD_STATE_FINISHED;
+  return grant.has_started_download() ? proto::DOWNLOAD_STATE_STARTED : proto::DOWNLOAD_STATE_NONE;
+}
+
 AdmissionResult ParseAdmission(const ApiResult& response) {
   if (!response) return std::unexpected(response.error());
   proto::GrantInfo grant;
@@ -33,7 +38,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    grant.rendition_count(),
                    {grant.renditions().begin(), grant.renditions().end()},
                    grant.is_paused(),
-                   grant.has_player_report()};
+                   grant.has_player_report(),
+                   GetDownloadState(grant)};
 }
 
 void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done,

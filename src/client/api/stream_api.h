@@ -7,6 +7,7 @@
 
 #include "client/viewer/stream_grant.h"
 #include "protocol/api_error.h"
+#include "protocol/position.pb.h"
 #include "protocol/stream_api.pb.h"
 #include "protocol/url_claims.pb.h"
 
@@ -53,6 +54,7 @@ struct Admission : StreamGrant {
   std::vector<proto::RenditionGrant> renditions;  // See proto::GrantInfo.
   bool is_paused = false;
   bool has_player_report = false;
+  proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.

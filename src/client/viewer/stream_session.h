@@ -105,6 +105,8 @@ class StreamSession {
   // For a session that downloads ahead of a separate player. Later positions carry `is_paused` in place of the state
   // given to SetPlayback.
   virtual void SetPlayerPaused(bool is_paused) = 0;
+  // For such a session too. Later positions carry `state`.
+  virtual void SetDownloadState(proto::DownloadState state) = 0;
   // Orders the following positions by `version`, across tickets and sessions, instead of by the order of the calls.
   // Epoch 0 loses to every stored position. It may precede OnOpened, and then applies to the granted position.
   virtual void SetPositionVersion(std::optional<PositionVersion> version) = 0;

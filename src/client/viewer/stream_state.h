@@ -40,6 +40,7 @@ class StreamState {
   void Prefetch(UnitIndex end_unit) { schedule_.set_prefetch_end_unit(end_unit); }
   void ClaimPosition(uint32_t term) { position_.set_generation(uint64_t{term} << 32); }
   void SetPlayerPaused(bool is_paused) { position_.set_is_player_paused(is_paused); }
+  void SetDownloadState(proto::DownloadState state) { position_.set_download_state(state); }
   void SetPositionVersion(std::optional<PositionVersion> version);
   void SetPosition(UnitIndex unit, bool is_durable);
   // Returns true if this acknowledgement completes a quorum for the latest durable position.

@@ -106,6 +106,8 @@ void Playback::RequestTakeover(TakeoverOptions options) {
                          kRefusalRetryDelay});
     }
     was_paused_at_takeover_ = admission->is_paused;
+    // The previous gateway has served a segment too recently to have inferred a pause.
+    if (admission->download_state != proto::DOWNLOAD_STATE_NONE && !admission->is_paused) segment_time_ = loop_.Now();
     OpenSessions(std::move(*admission), /*is_takeover=*/true);
   });
   StreamApi(context_.headend)
@@ -135,14 +137,18 @@ void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<Bu
   segment_time_ = use_time_ = loop_.Now();
   OpenFiles([this, request, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
-    InferPause();
     const bool is_video = request.location.track == kVideoTrack;
+    const bool is_last = request.segment.last_unit == (*files)->FindTrack(request.location)->segments.back().last_unit;
+    const bool stays_finished = !is_video && connection_->pool.download_state() == proto::DOWNLOAD_STATE_FINISHED;
+    StoreInferredState(/*is_paused=*/false,
+                       stays_finished ? proto::DOWNLOAD_STATE_FINISHED : proto::DOWNLOAD_STATE_STARTED);
     const Timeline& timeline = (*files)->presentation().renditions[request.location.rendition]->timeline;
     const Duration end_time = timeline.GetStartTime(request.segment.last_unit + 1);
     if (is_video) experience_->RecordVideoRequest(timeline.GetStartTime(request.segment.first_unit));
     connection_->fetcher->FetchSegment(request, [=, this, done = std::move(done)](auto segment) mutable {
       if (NeedsTakeover(segment) && !*request.is_aborted) return FetchSegment(request, std::move(done));
       if (segment && is_video) experience_->RecordVideoResponse(end_time);
+      if (segment && is_video && is_last) StoreInferredState(/*is_paused=*/false, proto::DOWNLOAD_STATE_FINISHED);
       done(std::move(segment));
     });
     RestoreNeededRenditions();
@@ -310,10 +316,15 @@ void Playback::CheckTimeouts(TimePoint now) {
 }
 
 void Playback::InferPause() {
-  if (latest_report_ || connection_->pool.admission().has_player_report || !segment_time_ || !connection_->fetcher)
-    return;
+  const proto::DownloadState download_state = connection_->pool.download_state();
+  if (download_state == proto::DOWNLOAD_STATE_NONE || !segment_time_ || !connection_->fetcher) return;
   if (connection_->fetcher->HasRequests()) segment_time_ = loop_.Now();
-  connection_->pool.StorePause(loop_.Now() - *segment_time_ >= kMinInferredPause);
+  StoreInferredState(/*is_paused=*/loop_.Now() - *segment_time_ >= kMinInferredPause, download_state);
+}
+
+void Playback::StoreInferredState(bool is_paused, proto::DownloadState download_state) {
+  if (latest_report_ || connection_->pool.admission().has_player_report) return;
+  connection_->pool.StoreInferredState(is_paused, download_state);
 }
 
 void Playback::FailOverdueWaiters(TimePoint now) {

@@ -67,6 +67,8 @@ class Playback final : private SessionPool::Observer {
   void DisconnectIfFenced();
   // A player without reports counts as paused from some time after a segment until its next.
   void InferPause();
+  // Does nothing if the player reports.
+  void StoreInferredState(bool is_paused, proto::DownloadState download_state);
   void FailOverdueWaiters(TimePoint now);
   // Takes the stream over again if a request needs a rendition that a renewal has dropped.
   void RestoreNeededRenditions();

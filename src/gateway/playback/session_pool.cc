@@ -116,6 +116,7 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
   if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
   // The schedule of one download says nothing about the player. Only the group with the position stores a pause.
   session.stream->SetPlayerPaused(is_player_paused_ && session.group == admission_.group.group());
+  if (session.group == admission_.group.group()) session.stream->SetDownloadState(download_state_);
   return &session;
 }
 
@@ -142,6 +143,7 @@ void SessionPool::StorePosition(Duration presentation_time, std::optional<Positi
   position_version_ = version;
   unwritten_position_ = presentation_time;
   is_player_paused_ = is_paused;
+  download_state_ = proto::DOWNLOAD_STATE_NONE;
   is_position_durable_ = is_durable;
   WritePosition();
 }
@@ -151,10 +153,15 @@ UnitIndex SessionPool::FindUnit(Duration presentation_time) const {
   return rendition.timeline.FindUnit(rendition.ConvertToMediaTime(presentation_time) + 1ms);
 }
 
-void SessionPool::StorePause(bool is_paused) {
-  const bool is_change = is_paused != is_player_paused_;
-  const bool is_first_write = position_term_ == 0 && !unwritten_position_;
-  if (is_change || is_first_write) StorePosition({}, PositionVersion{}, is_paused, /*is_durable=*/is_change);
+void SessionPool::StoreInferredState(bool is_paused, proto::DownloadState download_state) {
+  if (is_paused == is_player_paused_ && download_state == download_state_) return;
+  // The write at the first segment spares the start a sync and the connections to the remaining nodes.
+  is_position_durable_ = is_paused != is_player_paused_ || download_state_ != proto::DOWNLOAD_STATE_NONE;
+  position_version_ = PositionVersion{};
+  unwritten_position_ = Duration();
+  is_player_paused_ = is_paused;
+  download_state_ = download_state;
+  WritePosition();
 }
 
 // The latest session writes, so that older ones can be closed.
@@ -168,6 +175,7 @@ void SessionPool::WritePosition() {
   // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
   const Duration media_time = presentation_.renditions[rendition]->ConvertToMediaTime(*unwritten_position_) + 1ms;
   session->stream->SetPlayerPaused(is_player_paused_);
+  session->stream->SetDownloadState(download_state_);
   session->stream->SetPositionVersion(position_version_);
   session->stream->SetPosition(session->stream->GetTimeline().FindUnit(media_time), is_position_durable_);
   unwritten_position_.reset();

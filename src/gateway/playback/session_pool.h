@@ -62,6 +62,7 @@ class SessionPool {
   // Returns false if a renewal has dropped `rendition`, which then gets no session.
   [[nodiscard]] bool CoversRendition(RenditionIndex rendition) const;
   [[nodiscard]] bool is_takeover() const { return is_takeover_; }
+  [[nodiscard]] proto::DownloadState download_state() const { return download_state_; }
 
   // Returns a session of `rendition` that no request needs, other than `excluded`. It may be new and not yet open.
   // Returns null if the group's limit of sessions prevents that.
@@ -73,9 +74,8 @@ class SessionPool {
                      bool is_durable);
   // Returns the index of the unit that would be stored for `presentation_time`. Requires a presentation.
   [[nodiscard]] UnitIndex FindUnit(Duration presentation_time) const;
-  // Stores the state of a player without reports, and keeps the stored position. The first call always writes, which
-  // tells the owner that the player has fetched a segment. Requires a presentation.
-  void StorePause(bool is_paused);
+  // Stores the state of a player without reports, and keeps the stored position. Requires a presentation.
+  void StoreInferredState(bool is_paused, proto::DownloadState download_state);
   // `admission` has the same resume epoch as the present one. Closes the sessions of the renditions that it lacks.
   void CompleteRenewal(const Result<Admission>& admission);
   // Ends the reservations.
@@ -104,6 +104,7 @@ class SessionPool {
   std::optional<Duration> unwritten_position_;
   std::optional<PositionVersion> position_version_;
   bool is_player_paused_ = false;
+  proto::DownloadState download_state_ = admission_.download_state;
   bool is_position_durable_ = false;
   Session* position_writer_ = nullptr;  // It stays open.
   uint32_t position_term_ = 0;

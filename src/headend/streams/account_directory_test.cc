@@ -37,6 +37,13 @@ class AccountTest : public StreamServiceTest {
     AttachViewer(admission).value();
     return admission;
   }
+  void ReportDownload(const Admission& admission, proto::DownloadState state) {
+    ReportPosition(admission, {.generation = 1, .version = PositionVersion{}, .download_state = state});
+  }
+  Result<Admission> TakeOverStream(const Admission& admission) {
+    return world.Await<Admission>(
+        [&](auto done) { api.TakeOverStream(admission.stream_id, ReadTicket(admission).resume_epoch(), {}, done); });
+  }
   Result<Json> RevokeAccount(const std::string& query = "") {
     return SendRequest({"DELETE", "/v1/accounts/customer/streams" + query});
   }
@@ -260,13 +267,54 @@ TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) 
 
 TEST_F(AccountTest, APlayerWithoutReportsKeepsItsReservationForOnePauseWithoutConnections) {
   ReportPosition(AdmitWithLink(SignLink()).value(), {});  // It has fetched only playlists.
-  ReportPosition(AdmitWithLink(SignLink()).value(), {.generation = 1, .version = PositionVersion{}});
+  ReportPosition(AdmitWithLink(SignLink()).value(),
+                 {.generation = 1, .version = PositionVersion{}, .download_state = proto::DOWNLOAD_STATE_STARTED});
   world.RunFor(35s);
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(28min + 25s);
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(3min);
   EXPECT_EQ(CountReservations(), 0);
+}
+
+TEST_F(AccountTest, ALimitRevokesAFinishedDownloadBeforeAnOlderStream) {
+  const Admission oldest = StartViewer(3);
+  const Admission finished = StartViewer(3);
+  const Admission rewound = StartViewer(3);
+  for (const Admission& admission : {finished, rewound}) ReportDownload(admission, proto::DOWNLOAD_STATE_FINISHED);
+  ReportDownload(rewound, proto::DOWNLOAD_STATE_STARTED);
+  RestartNodes(kAllSlots);
+  world.RunFor(2s);
+  StartViewer(3);
+  EXPECT_EQ(GetState(finished), "revoked");
+  EXPECT_EQ(GetState(oldest), "playing");
+  StartViewer(3);
+  EXPECT_EQ(GetState(oldest), "revoked");
+  EXPECT_EQ(GetState(rewound), "playing");
+}
+
+TEST_F(AccountTest, ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished) {
+  const Admission older = StartViewer(1);
+  ReportPosition(older, {.is_closed = true});
+  const Admission newest = StartViewer(1);
+  ReportDownload(newest, proto::DOWNLOAD_STATE_FINISHED);
+  ASSERT_TRUE(RenewTicket(older));
+  world.RunFor(2s);
+  EXPECT_EQ(GetState(older), "revoked");
+  EXPECT_EQ(GetState(newest), "playing");
+}
+
+TEST_F(AccountTest, ADownloadStateOutlastsTakeoversButNoResumeOrRelease) {
+  const Admission admission = AdmitWithLink(SignLink()).value();
+  ReportDownload(admission, proto::DOWNLOAD_STATE_FINISHED);
+  EXPECT_EQ(TakeOverStream(admission).value().download_state, proto::DOWNLOAD_STATE_FINISHED);
+  world.RunFor(5min);
+  EXPECT_EQ(CountReservations(), 1);
+  world.RunFor(30min);
+  const Admission readmitted = TakeOverStream(admission).value();
+  EXPECT_EQ(readmitted.download_state, proto::DOWNLOAD_STATE_NONE);
+  ReportDownload(readmitted, proto::DOWNLOAD_STATE_FINISHED);
+  EXPECT_EQ(ResumeStream(admission).value().download_state, proto::DOWNLOAD_STATE_NONE);
 }
 
 TEST_F(AccountTest, ARenewalThatOnlyStopsCountsTowardNoLimit) {

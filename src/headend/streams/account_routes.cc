@@ -75,6 +75,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
   auto request = ParseAccount(call);
   if (!request) co_return ForwardError(request);
   request->set_includes_archive(true);
+  request->set_includes_hidden_records(true);
   auto records = co_await directory_.FindStreams(*request);
   if (!records) co_return ForwardError(records);
   const auto find_title = [this](const auto& record) {

@@ -46,8 +46,13 @@ RecordList SelectExcessStreams(RecordList records) {
   }
   RemoveDuplicateAdmissions(records);
   std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.ticket().is_stopping(); });
+  if (records.empty()) return {};
+  const size_t max_streams = records.front().ticket().max_streams();
+  // Such a player has left or needs no further segment, unless it seeks.
+  std::stable_partition(records.begin() + 1, records.end(), [](const proto::StreamRecord& record) {
+    return record.download_state() != proto::DOWNLOAD_STATE_FINISHED;
+  });
   RecordList excess_streams;
-  const size_t max_streams = records.empty() ? 0 : records.front().ticket().max_streams();
   std::set<uint64_t> counted_admission_ids;
   size_t viewer_count = 0;
   for (const proto::StreamRecord& record : records) {

@@ -25,7 +25,8 @@ bool MayBeDuplicate(const proto::StreamRecord& record);
 // attempt gives all their start. Sorts the result by SortByLatestStart.
 void RemoveDuplicateAdmissions(RecordList& records);
 
-// Returns the active streams beyond the max_streams of the one that started last.
+// Returns the active streams beyond the max_streams of the one that started last. Of the others, it selects finished
+// downloads first, and then the oldest.
 RecordList SelectExcessStreams(RecordList records);
 
 }  // namespace stripecast

@@ -114,6 +114,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     for (const proto::StreamRecord& record : page.records()) {
       if (record.may_be_stale()) {
         stale_slots_[GetStreamId(record)] |= GetSlotBit(slot);
+        if constexpr (kIsSearch) MergeStreamRecord(record, hidden_records_[GetStreamId(record)]);
       } else {
         MergeStreamRecord(record, result_.records[GetStreamId(record)]);
       }
@@ -124,9 +125,24 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     return std::cmp_greater_equal(std::popcount<SlotMask>(answered_slots_ & ~slots), quorum_);
   }
 
-  // Sets may_be_stale in each record for which less than a quorum is current.
+  // A record has expired if a quorum does not hide it. Otherwise the clocks of the nodes that do may be wrong.
+  void AddHiddenRecords() {
+    for (const auto& [id, hidden] : hidden_records_) {
+      // The record to which a pointer leads may have been deleted.
+      if (HasQuorumWithout(stale_slots_.at(id)) || hidden.is_pointer()) continue;
+      proto::StreamRecord& record = result_.records[id];
+      // A later stream may have reused the id, and inherits no revocation.
+      if (hidden.ticket().resume_epoch() >= record.ticket().resume_epoch()) MergeStreamRecord(hidden, record);
+    }
+  }
+
+  // A read sets may_be_stale in each record for which less than a quorum is current.
   QuorumRead TakeResult() {
-    for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
+    if constexpr (kIsSearch) {
+      AddHiddenRecords();
+    } else {
+      for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
+    }
     result_.is_current = HasQuorumWithout(catching_up_slots_);
     return std::move(result_);
   }
@@ -141,6 +157,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   SlotMask answered_slots_ = 0;
   SlotMask catching_up_slots_ = 0;
   std::map<StreamId, SlotMask> stale_slots_;
+  StreamRecordMap hidden_records_;
 };
 
 template <typename Request>

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "headend/streams/stream_test_fixture.h"
 
 namespace stripecast {
@@ -22,6 +20,8 @@ class WrongClockTest : public GroupOfThreeTest {
     for (SlotIndex slot = 0; slot < group_size; ++slot) nodes[0][slot]->process.loop().ShiftWallClock(shift);
   }
 
+  Json ListPositions() { return SendRequest({"GET", "/v1/accounts/customer/positions"}).value().at("streams"); }
+
   std::optional<Admission> admission;
 };
 
@@ -32,13 +32,19 @@ TEST_F(WrongClockTest, AResumeIsUnavailableUntilTheClocksAreCorrected) {
   EXPECT_EQ(ResumeStream(*admission).value().start_time, 10s);
 }
 
-TEST_F(WrongClockTest, ExpectedFailureAListHasThePositionOrIsUnavailable) {
-  const ApiRequest request{"GET", "/v1/accounts/customer/positions"};
-  const Result<Json> list = SendRequest(request);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(list ? list->at("streams").size() == 1 : list.error().code == ErrorCode::kUnavailable), "list");
+TEST_F(WrongClockTest, AListHasThePosition) {
+  const Json streams = ListPositions();
+  ASSERT_EQ(streams.size(), 1);
+  EXPECT_EQ(streams[0].at("position_s"), 10);
   ShiftClocks(-std::chrono::days(40));
-  EXPECT_EQ(SendRequest(request).value().at("streams").size(), 1);
+  EXPECT_EQ(ListPositions(), streams);
+}
+
+TEST_F(WrongClockTest, AListOmitsAPositionThatAReadQuorumDoesNotHave) {
+  // A new disk copies no hidden record.
+  RestartNodes(0b011, [](SlotIndex) { return SimulatedFileSystem(); });
+  world.RunFor(10s);
+  EXPECT_EQ(ListPositions().size(), 0);
 }
 
 }  // namespace

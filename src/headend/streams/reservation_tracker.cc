@@ -201,10 +201,9 @@ Task<> ReservationTracker::ReadPauseState(StreamId id) {
   if (!record) co_return {};
   const uint64_t epoch = record->ticket().resume_epoch();
   const GroupIndex holder = record->ticket().group();
-  // A player without reports may have paused at any time since its gateway last saw a request. The gateway raises the
-  // generation at the first segment, so a client that has fetched only playlists is not such a player.
+  // A player without reports may have paused at any time since its gateway last saw a request.
   const auto may_be_paused = [](const proto::StreamRecord& stream) {
-    return stream.is_paused() || (stream.generation() > 0 && !HasPlayerReport(stream));
+    return stream.is_paused() || stream.download_state() != proto::DOWNLOAD_STATE_NONE;
   };
   bool is_paused = may_be_paused(*record) && HasReservation(*record, group_);
   // A player reports only to the group that keeps its position.

@@ -346,6 +346,7 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   // A pause outlasts a takeover, which any request for a playlist can cause.
   if (is_new_resume || is_new_admission || reservation == nullptr || !PausesWithoutConnection(ticket))
     record.clear_is_paused();
+  if (is_new_resume || is_new_admission || reservation == nullptr) record.clear_download_state();
   ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || is_new_admission, std::move(done));
 }
 

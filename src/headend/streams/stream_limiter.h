@@ -7,8 +7,8 @@
 
 namespace stripecast {
 
-// Revokes an account's oldest active streams beyond the max_streams of the one that started last. The stored records
-// decide, so a late or repeated check is harmless.
+// Revokes an account's active streams beyond the max_streams of the one that started last (see SelectExcessStreams).
+// The stored records decide, so a late or repeated check is harmless.
 //
 // A search asks every node, so one round searches for all accounts that were admitted during the previous one. The
 // number of requests is therefore independent of the rate of admissions. Not thread-safe.

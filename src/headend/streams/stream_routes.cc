@@ -278,6 +278,8 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_bits_per_second(GetMeanBitrate(*rendition));
     grant.set_is_paused(record->is_paused());
     grant.set_has_player_report(ticket.link_id() != 0 && HasPlayerReport(*record));
+    grant.set_has_started_download(record->download_state() != proto::DOWNLOAD_STATE_NONE);
+    grant.set_has_finished_download(record->download_state() == proto::DOWNLOAD_STATE_FINISHED);
     grant.set_rendition_count(version.renditions_size());
     Json response = ConvertMessageToJson(grant);
     response["group"] = DescribeGroup(view->config);

@@ -783,6 +783,35 @@ TEST_F(StreamServiceTest, OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAP
   EXPECT_EQ(resume_stream(1).value().start_time, 10s);
 }
 
+TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition) {
+  proto::WriteStreams request;  // As 0.2.0 left a split playback's copy in group 0, and its record from group 1.
+  request.mutable_fence()->set_term(configs[0].owner().term());
+  const proto::Ticket ticket = ReadTicket(AdmitStream().value());
+  for (const bool has_report : {false, true}) {
+    proto::StreamRecord& record = *request.add_records();
+    *record.mutable_ticket() = ticket;
+    record.mutable_ticket()->set_stream_id((has_report ? 2 : 1) << 20);
+    record.mutable_ticket()->set_group(1);
+    record.mutable_ticket()->add_lower_renditions()->set_group(0);
+    record.mutable_ticket()->clear_start_epoch();
+    record.set_viewer_epoch(1);
+    record.set_sequence(2);
+    record.set_released_epoch(ticket.resume_epoch());
+    if (has_report) record.set_generation(uint64_t{1} << 32);
+    if (has_report) record.set_position_us(10'000'000);
+    SetUpdateTime(client_process.loop().GetWallTime(), record);
+  }
+  ASSERT_TRUE(
+      world.Await<void>([&](auto done) { CallWriteQuorum(*headends[0]->rpc_client, configs[0], request, 1s, done); }));
+  RemoveGroup(1);
+  const auto resume_stream = [&](int index) {
+    return world.Await<Admission>([&](auto done) { api.ResumeStream(GetStreamId(request.records(index)), done); });
+  };
+  const Result<Admission> copy = resume_stream(0);
+  EXPECT_TRUE(!copy && copy.error().code == ErrorCode::kNotFound);
+  EXPECT_EQ(resume_stream(1).value().start_time, 10s);
+}
+
 TEST_F(StreamServiceTest, AResumeOfAnArchivedStreamGetsAReplicaIfAReservationArrivesDuringItsRead) {
   const Admission admission = AdmitStream().value();
   ReportPosition(admission, {.media_time = 10s, .is_closed = true});

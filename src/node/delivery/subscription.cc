@@ -238,6 +238,7 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                      .version = version,
                                      .is_paused = is_paused,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
+                                     .download_state = position.download_state(),
                                      .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
                                      .uses_look_ahead = IsLookAheadEnabled(schedule),
                                      .new_phase = new_phase},

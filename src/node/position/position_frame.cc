@@ -29,6 +29,7 @@ void CopyPosition(const auto& source, auto& target) {
     target.clear_position_version();
   }
   target.set_is_paused(source.is_paused());
+  target.set_download_state(source.download_state());
   target.set_update_unix_ms(source.update_unix_ms());
 }
 

@@ -35,6 +35,7 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
   if (version >= stored_version) record.set_position_us(report.media_time.count());
   SetPositionVersion(std::max(version, stored_version), record);
   record.set_is_paused(report.is_paused);
+  record.set_download_state(report.download_state);
   return true;
 }
 

@@ -19,6 +19,7 @@ struct PositionReport {
   std::optional<PositionVersion> version;  // Of `media_time`; see proto::ViewerPosition.
   bool is_paused = false;                  // By the user; a stall or a seek is no pause.
   bool is_closed = false;                  // The viewer has left, so its reservation ends.
+  proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
   bool uses_look_ahead = false;

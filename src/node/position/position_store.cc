@@ -85,18 +85,24 @@ void PositionStore::ReadRecords(const std::vector<StreamId>& ids, Completion<pro
   }
   const auto is_requested = [archived_ids](const EncodedRecord& record) { return archived_ids->contains(record.id); };
   if (!marks_hidden_records) return ReadFiles(std::move(files), is_requested, std::move(page), std::move(done));
-  const auto hidden_ids = std::make_shared<std::set<StreamId>>();
-  auto add_marks = [hidden_ids, done = std::move(done)](Result<proto::StreamPage> found) mutable {
-    if (!found) return done(std::move(found));
-    for (const proto::StreamRecord& record : found->records()) hidden_ids->erase(GetStreamId(record));
-    for (const StreamId id : *hidden_ids) {
-      proto::StreamRecord& mark = *found->add_records();
-      mark.mutable_ticket()->set_stream_id(std::to_underlying(id));
+  auto add_marks = [done = std::move(done)](const Result<proto::StreamPage>& found) mutable {
+    if (!found) return done(found);
+    proto::StreamPage marked;
+    std::set<StreamId> listed_ids;
+    for (const proto::StreamRecord& record : found->records()) {
+      if (record.may_be_stale()) continue;
+      *marked.add_records() = record;
+      listed_ids.insert(GetStreamId(record));
+    }
+    for (const proto::StreamRecord& record : found->records()) {
+      if (!listed_ids.insert(GetStreamId(record)).second) continue;
+      proto::StreamRecord& mark = *marked.add_records();
+      mark.mutable_ticket()->set_stream_id(record.ticket().stream_id());
       mark.set_may_be_stale(true);
     }
-    done(std::move(found));
+    done(std::move(marked));
   };
-  ReadFiles(std::move(files), is_requested, std::move(page), std::move(add_marks), hidden_ids);
+  ReadFiles(std::move(files), is_requested, std::move(page), std::move(add_marks), /*includes_hidden_records=*/true);
 }
 
 // A cursor is a bucket. The first bucket of a recent file also stands for that file and for its range in memory.
@@ -149,7 +155,7 @@ void PositionStore::FindRecords(const proto::FindStreams& request, Completion<pr
   const auto is_match = [shared_request = std::make_shared<proto::FindStreams>(request)](const EncodedRecord& record) {
     return MatchesAccountOrLink(*shared_request, record.account, record.link_ids);
   };
-  ReadFiles(std::move(files), is_match, std::move(page), std::move(done));
+  ReadFiles(std::move(files), is_match, std::move(page), std::move(done), request.includes_hidden_records());
 }
 
 uint32_t PositionStore::FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const {
@@ -231,25 +237,23 @@ bool PositionStore::IsIdle(const proto::StreamRecord& record) {
 }
 
 void PositionStore::ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                              Completion<proto::StreamPage> done,
-                              const std::shared_ptr<std::set<StreamId>>& hidden_ids) {
+                              Completion<proto::StreamPage> done, bool includes_hidden_records) {
   if (files.empty()) {
     return PostResult(loop_, Completion<proto::StreamPage>(lifetime_.Bind(std::move(done))),
                       Result<proto::StreamPage>(std::move(page)));
   }
   const PositionArchive::FileId file = files.extract(files.begin()).value();
   archive_.ReadFile(file, filter,
-                    [this, files = std::move(files), filter, hidden_ids, page = std::move(page),
+                    [this, files = std::move(files), filter, includes_hidden_records, page = std::move(page),
                      done = std::move(done)](const Result<StreamRecordMap>& records) mutable {
                       if (!records) return done(ForwardError(records));
                       for (const auto& [id, record] : *records) {
-                        if (GetAge(record) <= kPositionRetention) {
-                          *page.add_records() = record;
-                        } else if (hidden_ids) {
-                          hidden_ids->insert(id);
-                        }
+                        const bool is_hidden = GetAge(record) > kPositionRetention;
+                        if (is_hidden && !includes_hidden_records) continue;
+                        (*page.add_records() = record).set_may_be_stale(is_hidden);
                       }
-                      ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done), hidden_ids);
+                      ReadFiles(std::move(files), std::move(filter), std::move(page), std::move(done),
+                                includes_hidden_records);
                     });
 }
 

@@ -55,10 +55,10 @@ class PositionStore {
 
   // Adds the matches in memory from request.cursor() on to `page`. Returns the next cursor.
   uint32_t FindResidentRecords(const proto::FindStreams& request, proto::StreamPage& page) const;
-  // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it. The ids of
-  // hidden records go to `hidden_ids` instead, if that is set.
+  // Adds the records of `files` that pass `filter` to `page`, in the order of the files, and returns it. It omits
+  // hidden records, unless `includes_hidden_records` is set, which returns them with may_be_stale.
   void ReadFiles(FileSet files, PositionArchive::RecordFilter filter, proto::StreamPage page,
-                 Completion<proto::StreamPage> done, const std::shared_ptr<std::set<StreamId>>& hidden_ids = nullptr);
+                 Completion<proto::StreamPage> done, bool includes_hidden_records = false);
   // Calls PositionArchive::UpdateFile, and logs the number of files.
   void UpdateFile(PositionArchive::FileId file, PositionArchive::Update update, PositionArchive::FileCompletion done);
   // Merges each entry into the archive, in order.
