@@ -13,6 +13,7 @@ SCRIPT_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 600
 SECOND_TRIGGERS = [
     "players/open_page_continues_in_new_film.py --shorter",
+    "record/repeated_resume_drops_positions.py --same-grant",
     "storage/corrupt_disk_counts_as_rebuilt.py --restart",
     "storage/reinstatement_discards_newer_titles.py --kill",
     "storage/verify_misses_lost_data.py --overwrite",

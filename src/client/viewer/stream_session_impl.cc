@@ -194,6 +194,10 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
 }
 
 void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
+  if (state_.RaisePositionGeneration(subscribed.min_position_generation())) {
+    links_.OpenDeferredLinks();
+    reporter_.QueueForAll();
+  }
   if (GetTimeline().unit_count() > 0 || !subscribed.has_timeline()) return;
   auto timeline = Timeline::FromProto(subscribed.timeline());
   if (!timeline) return Fail(timeline.error());

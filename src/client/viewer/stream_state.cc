@@ -99,6 +99,13 @@ void StreamState::SetPosition(UnitIndex unit, bool is_durable) {
   acknowledging_slots_ = 0;
 }
 
+bool StreamState::RaisePositionGeneration(uint64_t generation) {
+  if (generation <= position_.generation()) return false;
+  position_.set_generation(generation);
+  acknowledging_slots_ = 0;
+  return true;
+}
+
 bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   if (!position_.needs_acknowledgement() || generation != position_.generation()) return false;
   acknowledging_slots_ |= GetSlotBit(slot);

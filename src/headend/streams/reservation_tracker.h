@@ -10,8 +10,11 @@ namespace stripecast {
 // Returns the rendition that `ticket` names, or null if the catalog no longer has it.
 const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket);
 
-// See Reservation::pauses_without_connection. Only a gateway's viewer has a link.
-inline bool PausesWithoutConnection(const proto::Ticket& ticket) { return ticket.link_id() != 0; }
+// See Reservation::pauses_without_connection. Only a gateway's viewer has a link. Another holder's ticket disconnects a
+// paused viewer, which renews its own only to continue.
+inline bool PausesWithoutConnection(const proto::Ticket& ticket) {
+  return ticket.link_id() != 0 || ticket.has_several_holders();
+}
 
 // Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,

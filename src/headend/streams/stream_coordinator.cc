@@ -145,41 +145,45 @@ void StreamCoordinator::StartOperation(StreamId id) {
   });
 }
 
-void StreamCoordinator::DispatchOperation(StreamId id, proto::StreamRecord record) {
+void StreamCoordinator::DispatchOperation(StreamId id, proto::StreamRecord record, bool has_searched) {
   const Operation operation = queues_.at(id).front().operation;
   const bool is_unknown = record.ticket().resume_epoch() == 0;
   const bool is_lost = !is_unknown && IsPositionLost(context_.cluster, record);
   if (!is_unknown && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_) {
     return FollowPointer(record, PopOperation(id));
   }
+  const bool is_admission = operation.kind() == Operation::ADMIT_ONCE;
+  // An abandoned group took its pointers with it. Most keys are new, so admissions search for no other cause.
+  const bool may_be_elsewhere = is_admission
+                                    ? IsGroupAbandoned(context_.cluster, GetHomeGroup(id))
+                                    : operation.hop_count() > 0 || context_.cluster.IsGroupRemoved(GetHomeGroup(id));
+  const bool needs_search = is_lost ? !is_admission || !record.is_revoked() : is_unknown && may_be_elsewhere;
+  if (needs_search && !has_searched) return tasks_.AddTask(SearchOtherGroups(id, std::move(record)));
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{record.ticket().title_id()});
   const bool has_no_film = !is_unknown && title != nullptr && IsOfDeletedFilm(*title, record.ticket());
-  if (operation.kind() == Operation::ADMIT_ONCE && (is_lost || has_no_film) && !record.is_revoked()) {
+  if (is_admission && (is_lost || has_no_film) && !record.is_revoked()) {
     record.set_forwarded_epoch(std::max(record.forwarded_epoch(), record.ticket().resume_epoch()));
     record.clear_ticket();
-  } else if (operation.kind() != Operation::ADMIT_ONCE &&
-             (is_lost ||
-              (is_unknown && (operation.hop_count() > 0 || context_.cluster.IsGroupRemoved(GetHomeGroup(id)))))) {
-    return tasks_.AddTask(SearchOtherGroups(id));
   }
   if (!is_unknown) ReleaseIfGroupIsRemoved(context_.cluster, record);
   revocations_.set().ApplyToRecord(record);
   ApplyOperation(operation, std::move(record), MakeOperationCompletion(id));
 }
 
-Task<> StreamCoordinator::SearchOtherGroups(StreamId id) {
+Task<> StreamCoordinator::SearchOtherGroups(StreamId id, proto::StreamRecord local_record) {
   proto::FindStreams request;
   request.add_stream_ids(std::to_underlying(id));
   request.set_includes_archive(true);
   const auto found = co_await SearchGroups(context_, request);
-  PendingOperation pending = PopOperation(id);
   const auto is_elsewhere = [this](const proto::StreamRecord& record) {
     return !record.is_pointer() && ResolveGroup(context_.cluster, record.ticket().group())->config.group() != group_;
   };
   if (std::ranges::any_of(found->streams, is_elsewhere)) {
-    FollowPointer(found->streams.front(), std::move(pending));
+    FollowPointer(found->streams.front(), PopOperation(id));
+  } else if (found->completeness && queues_.at(id).front().operation.kind() == Operation::ADMIT_ONCE) {
+    DispatchOperation(id, std::move(local_record), /*has_searched=*/true);
   } else {
-    pending.done(found->completeness ? MakeUnknownStreamError(id) : ForwardError(found->completeness));
+    PopOperation(id).done(found->completeness ? MakeUnknownStreamError(id) : ForwardError(found->completeness));
   }
   co_return {};
 }

@@ -30,9 +30,10 @@ class StreamCoordinator {
   void AcceptReservation(proto::StreamOperation operation, RecordCompletion done);
   void StartOperation(StreamId id);
   // Continues the stream's current operation with this group's copy of its record.
-  void DispatchOperation(StreamId id, proto::StreamRecord record);
+  void DispatchOperation(StreamId id, proto::StreamRecord record, bool has_searched = false);
   // Finds a stream whose record or pointer was lost with an abandoned group, and sends its current operation there.
-  Task<> SearchOtherGroups(StreamId id);
+  // An admission that finds none continues with `local_record`.
+  Task<> SearchOtherGroups(StreamId id, proto::StreamRecord local_record);
   // Returns a completion that ends the stream's current operation.
   RecordCompletion MakeOperationCompletion(StreamId id);
   // Returns a completion that revokes a granted stream instead, if its link or account was revoked during its write.

@@ -41,11 +41,16 @@ const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group) {
   return view != nullptr ? view : FindSuccessorGroup(cluster.GetGroups(), group);
 }
 
+bool IsGroupAbandoned(const ClusterView& cluster, GroupIndex group) {
+  const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), group);
+  return cluster.IsGroupRemoved(group) && entry != nullptr && entry->is_abandoned();
+}
+
 bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record) {
   if (!cluster.IsGroupRemoved(record.ticket().group())) return false;
   // The pointers of 0.2.0 lack is_pointer.
   const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
-  if (record.is_pointer() || (entry != nullptr && entry->is_abandoned())) return true;
+  if (record.is_pointer() || IsGroupAbandoned(cluster, record.ticket().group())) return true;
   if (record.ticket().start_epoch() != 0 || (entry != nullptr && entry->removal_command() != 0)) return false;
   // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation. A secondary
   // group's copy is released too, but only a player's report raised the generation, and those went to ticket.group.

@@ -30,6 +30,8 @@ bool IsGroupKnown(const ClusterView& cluster, GroupIndex group);
 // Returns `group`, or its successor if it was removed.
 const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group);
 
+bool IsGroupAbandoned(const ClusterView& cluster, GroupIndex group);
+
 // Returns true if `record` only points to a group that was abandoned with the stream's position.
 bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record);
 

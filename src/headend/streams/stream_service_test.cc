@@ -783,6 +783,17 @@ TEST_F(StreamServiceTest, OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAP
   EXPECT_EQ(resume_stream(1).value().start_time, 10s);
 }
 
+TEST_F(StreamServiceTest, RepeatedKeysKeepThePauseOfAViewerThatTheyDisconnect) {
+  ReportPosition(AdmitStream("order").value(), {.media_time = 10s, .is_paused = true});
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    ASSERT_TRUE(AdmitStream("order"));
+    world.RunFor(5min);
+    EXPECT_EQ(CountReservations(), 1);
+  }
+  world.RunFor(31min);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
 TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition) {
   proto::WriteStreams request;  // As 0.2.0 left a split playback's copy in group 0, and its record from group 1.
   request.mutable_fence()->set_term(configs[0].owner().term());

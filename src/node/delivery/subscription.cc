@@ -168,6 +168,11 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
   subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
+  // The sessions of an adaptive ticket order their positions themselves.
+  if (const proto::ViewerPosition& position = deferred_message_.position(); !ticket_.is_adaptive()) {
+    subscribed.set_min_position_generation(
+        context_.positions.GetMinGeneration(*attachment_id_, position.generation(), position.sequence()));
+  }
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());

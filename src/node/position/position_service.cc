@@ -17,9 +17,12 @@ constexpr Duration kUnreportedCloseRetention = 30s;
 // A revocation of a younger ticket is still in memory, or else in a recent file.
 constexpr Duration kMaxYoungTicketAge = 30min;
 
+// The owner writes sequence 0.
+uint64_t GetStoredSequence(uint64_t report_sequence) { return report_sequence + 1; }
+
 // Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
 bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
-  const uint64_t sequence = report.sequence + 1;  // The owner writes sequence 0.
+  const uint64_t sequence = GetStoredSequence(report.sequence);
   const uint32_t mirror_level = std::max(ticket.mirror_level(), report.mirror_level);
   if (std::tuple(report.generation, sequence, mirror_level) <=
       std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
@@ -93,6 +96,16 @@ class PositionServiceImpl final : public PositionService {
   void DetachViewer(AttachmentId id) override {
     ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
     free_ids_.push_back(id);
+  }
+
+  [[nodiscard]] uint64_t GetMinGeneration(AttachmentId id, uint64_t generation, uint64_t sequence) const override {
+    const Attachment& attachment = attachments_[std::to_underlying(id)];
+    const PositionLog::EntryHandle entry = log_.FindEntry(attachment.stream_id);
+    if (!entry || entry->record.ticket().resume_epoch() != attachment.resume_epoch) return 0;
+    const proto::StreamRecord& record = entry->record;
+    return std::pair(record.generation(), record.sequence()) > std::pair(generation, GetStoredSequence(sequence))
+               ? record.generation() + 1
+               : 0;
   }
 
   void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,

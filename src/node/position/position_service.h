@@ -54,6 +54,9 @@ class PositionService {
   // Called once for each successful AttachViewer.
   virtual void DetachViewer(AttachmentId id) = 0;
 
+  // Returns the lowest generation that outranks the stored report of the attachment's ticket, or 0 if that report is
+  // not after the one with `generation` and `sequence`.
+  [[nodiscard]] virtual uint64_t GetMinGeneration(AttachmentId id, uint64_t generation, uint64_t sequence) const = 0;
   // Logs `report` within 500 ms. With `on_durable`, which may be empty, it syncs at once and then completes.
   // `ticket` is that of the attachment.
   virtual void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
