@@ -13,4 +13,5 @@ timed out is closed. The report gets 503.
 
 **Cost.** None.
 
-**Tests.** `gateway/request_waits_behind_stop_report.py` shows the 409 before the fix. No test reaches the new deadline.
+**Tests.** `gateway/request_waits_behind_stop_report.py` shows the 409 before the fix. `RequestBehindStopTest` reaches the deadline on a simulated clock, and fails without it. It also showed that a request could
+begin a takeover at its deadline and fail a second later, so that deadline is now checked first.

@@ -27,8 +27,8 @@ void SendManifest(std::string_view file_name, const PlayerCall& call, Playback& 
 }
 
 void SendTrackFile(const PlayerCall& call, Playback& playback) {
-  playback.OpenFiles(call.ContinueWith([call, &playback](PresentationFiles* files) {
-    const TrackLocation location{ParseIndex(call.GetParameter("rendition")), ParseIndex(call.GetParameter("track"))};
+  const TrackLocation location{ParseIndex(call.GetParameter("rendition")), ParseIndex(call.GetParameter("track"))};
+  auto send_file = call.ContinueWith([call, location, &playback](PresentationFiles* files) {
     const SegmentList* track = files->FindTrack(location);
     if (track == nullptr) return SendNotFound(call);
     const std::string& file_name = call.GetParameter("file");
@@ -43,7 +43,10 @@ void SendTrackFile(const PlayerCall& call, Playback& playback) {
     if (segment >= track->segments.size()) return SendNotFound(call);
     playback.FetchSegment({location, track->segments[segment], call.GetAbortFlag()},
                           call.ContinueWith(std::bind_front(&PlayerCall::Reply, call, media_type)));
-  }));
+  });
+  // A media playlist depends on the other renditions too.
+  if (call.GetParameter("file") == "playlist.m3u8") return playback.OpenFiles(std::move(send_file));
+  playback.OpenRendition(location.rendition, std::move(send_file));
 }
 
 void SendSubtitleFile(const PlayerCall& call, Playback& playback) {

@@ -32,6 +32,12 @@ uint64_t GetResumeEpoch(const Admission& admission) {
   return ReadUnverifiedTicket(admission.ticket).value_or(proto::Ticket()).resume_epoch();
 }
 
+ApiError MakeUncoveredRenditionError() {
+  return {
+      {ErrorCode::kResourceExhausted, "a rendition of the playback has no capacity or no available group; retry later"},
+      kRefusalRetryDelay};
+}
+
 template <typename T>
 bool NeedsTakeover(const Retryable<T>& result) {
   return !result && result.error().code == ErrorCode::kFailedPrecondition;
@@ -65,7 +71,25 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
   OpenSessions(std::move(admission), /*is_takeover=*/false);
 }
 
-void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) { OpenFilesFor({}, std::move(done)); }
+void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
+  OpenRenditions(claims_.renditions(), std::move(done));
+}
+
+void Playback::OpenRendition(RenditionIndex rendition, Callback<Retryable<PresentationFiles*>> done) {
+  const bool is_valid = std::cmp_less(rendition, std::numeric_limits<RenditionMask>::digits);
+  OpenRenditions(is_valid ? claims_.renditions() & GetRenditionBit(rendition) : 0, std::move(done));
+}
+
+void Playback::OpenRenditions(RenditionMask renditions, Callback<Retryable<PresentationFiles*>> done) {
+  const auto lacks_rendition = [this, renditions] { return (renditions & ~connection_->loaded_renditions) != 0; };
+  if (connection_ && connection_->files && lacks_rendition() && !is_stopping_ &&
+      loop_.Now() >= connection_->restore_time) {
+    Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}});
+  }
+  OpenFilesFor({}, [lacks_rendition, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+    files&& lacks_rendition() ? done(std::unexpected(MakeUncoveredRenditionError())) : done(files);
+  });
+}
 
 void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done) {
   if (is_stopping_ && !options.is_stopping) {
@@ -99,11 +123,11 @@ void Playback::RequestTakeover(TakeoverOptions options) {
       return RequestTakeover({.is_stopping = options.is_stopping, .report_sequence = waiting_report_sequence_});
     }
     if (!admission) return Disconnect(admission.error());
-    if ((claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0) {
+    if (!CoversAllRenditions(*admission)) {
       // Another replica may have capacity, and otherwise each retry would keep the incomplete reservation.
       if (!options.needs_new_replicas) return RequestTakeover({options.is_stopping, /*needs_new_replicas=*/true});
-      return Disconnect({{ErrorCode::kResourceExhausted, "no capacity for all renditions of the playback; retry later"},
-                         kRefusalRetryDelay});
+      if ((claims_.renditions() & GetCoveredRenditions(*admission)) == 0)
+        return Disconnect(MakeUncoveredRenditionError());
     }
     was_paused_at_takeover_ = admission->is_paused;
     // The previous gateway has served a segment too recently to have inferred a pause.
@@ -125,7 +149,12 @@ void Playback::OnSessionOpened() {
   if (connection.fetcher) return connection.fetcher->DispatchRequests();
   const Presentation* presentation = connection.pool.GetPresentation();
   if (presentation == nullptr) return;
-  auto& cached_files = context_.media.presentations[{GetTitleVersion(), claims_.renditions()}];
+  for (const RenditionIndex index : presentation->ListRenditions())
+    connection.loaded_renditions |= GetRenditionBit(index);
+  if (!CoversAllRenditions(connection.pool.admission())) {
+    connection.restore_time = loop_.Now() + kRefusalRetryDelay;
+  }
+  auto& cached_files = context_.media.presentations[{GetTitleVersion(), connection.loaded_renditions}];
   connection.files = cached_files.lock();
   if (!connection.files) cached_files = connection.files = std::make_shared<PresentationFiles>(*presentation);
   connection.fetcher = std::make_unique<SegmentFetcher>(
@@ -135,7 +164,8 @@ void Playback::OnSessionOpened() {
 
 void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done) {
   segment_time_ = use_time_ = loop_.Now();
-  OpenFiles([this, request, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+  OpenRendition(request.location.rendition, [this, request, done = std::move(done)](
+                                                const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
     const bool is_video = request.location.track == kVideoTrack;
     const bool is_last = request.segment.last_unit == (*files)->FindTrack(request.location)->segments.back().last_unit;
@@ -262,7 +292,7 @@ void Playback::HandleRenewal(const AdmissionResult& admission) {
         code == ErrorCode::kPermissionDenied || code == ErrorCode::kNotFound || code == ErrorCode::kResourceExhausted;
     if (is_final) return Disconnect(admission.error());
   } else if (GetResumeEpoch(*admission) != GetResumeEpoch(pool.admission()) ||
-             (!connection_->fetcher && (claims_.renditions() & ~GetCoveredRenditions(*admission)) != 0)) {
+             (!connection_->fetcher && !CoversAllRenditions(*admission))) {
     // Another gateway may hold the new ticket too.
     return Disconnect({{ErrorCode::kFailedPrecondition, "the stream has another ticket"}});
   }
@@ -274,6 +304,8 @@ void Playback::HandleRenewal(const AdmissionResult& admission) {
 
 void Playback::RestoreNeededRenditions() {
   if (!connection_->fetcher->NeedsUncoveredRendition()) return;
+  if (loop_.Now() < connection_->restore_time)
+    return connection_->fetcher->FailUncoveredRequests(MakeUncoveredRenditionError());
   loop_.Post(lifetime_.Bind(
       [this] { Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}}); }));
 }
@@ -332,13 +364,13 @@ void Playback::FailOverdueWaiters(TimePoint now) {
     return MakeRetryable(MakeError(ErrorCode::kUnavailable, "the stream's nodes have not answered within {} s",
                                    ToSeconds(kWaiterTimeout)));
   };
+  if (!waiters_after_stop_.empty() && now >= stop_wait_start_time_ + kWaiterTimeout) {
+    for (auto& waiter : std::exchange(waiters_after_stop_, {})) waiter(make_error());
+  }
   if (!open_waiters_.empty() && now >= open_wait_start_time_ + kWaiterTimeout) {
     for (auto& waiter : std::exchange(open_waiters_, {})) waiter(make_error());
     // No report remains that would end this ticket.
     if (is_stopping_) CloseStream();
-  }
-  if (!waiters_after_stop_.empty() && now >= stop_wait_start_time_ + kWaiterTimeout) {
-    for (auto& waiter : std::exchange(waiters_after_stop_, {})) waiter(make_error());
   }
   if (!connection_ || connection_->position_waiters.empty()) return;
   if (now < connection_->position_deadline - kPositionTimeout + kWaiterTimeout) return;
@@ -355,6 +387,9 @@ void Playback::Disconnect(const ApiError& error) {
   lifetime_.Reset();
   reservation_.reset();
   const std::unique_ptr<Connection> connection = std::move(connection_);
+  if (connection && connection->files && !CoversAllRenditions(connection->pool.admission())) {
+    previous_files_ = connection->files;
+  }
   is_stopping_ = false;
   auto later_waiters = std::exchange(waiters_after_stop_, {});
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(std::unexpected(error));
@@ -363,7 +398,7 @@ void Playback::Disconnect(const ApiError& error) {
     for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
   }
   const TimePoint wait_start_time = stop_wait_start_time_;
-  for (auto& waiter : later_waiters) OpenFiles(std::move(waiter));
+  for (auto& waiter : later_waiters) OpenFilesFor({}, std::move(waiter));
   if (!later_waiters.empty()) open_wait_start_time_ = stop_wait_start_time_ = wait_start_time;
 }
 

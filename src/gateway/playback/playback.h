@@ -42,6 +42,8 @@ class Playback final : private SessionPool::Observer {
   void AdoptAdmission(Admission admission, GatewayReservation reservation);
   // The result is valid until the end of `done`.
   void OpenFiles(Callback<Retryable<PresentationFiles*>> done);
+  // As OpenFiles, but the presentation may lack the playback's other renditions while their group is down or full.
+  void OpenRendition(RenditionIndex rendition, Callback<Retryable<PresentationFiles*>> done);
   void FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk. A report that
   // arrives after a later one stands for that one.
@@ -55,6 +57,7 @@ class Playback final : private SessionPool::Observer {
   void Disconnect(const ApiError& error);
 
  private:
+  void OpenRenditions(RenditionMask renditions, Callback<Retryable<PresentationFiles*>> done);
   // With `is_stopping`, a takeover serves only a `stopped` report.
   void OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done);
   void TakeOverStream(TakeoverOptions options);
@@ -70,13 +73,17 @@ class Playback final : private SessionPool::Observer {
   // Does nothing if the player reports.
   void StoreInferredState(bool is_paused, proto::DownloadState download_state);
   void FailOverdueWaiters(TimePoint now);
-  // Takes the stream over again if a request needs a rendition that a renewal has dropped.
+  // Takes the stream over again if a request needs a rendition that the ticket does not cover. Soon after a takeover,
+  // it fails that request instead.
   void RestoreNeededRenditions();
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
   void StorePosition(Callback<Retryable<>> done);
   [[nodiscard]] bool HasState(PlayerState state) const {
     return latest_report_ ? latest_report_->state == state : was_paused_at_takeover_ && state == PlayerState::kPaused;
+  }
+  [[nodiscard]] bool CoversAllRenditions(const Admission& admission) const {
+    return (claims_.renditions() & ~GetCoveredRenditions(admission)) == 0;
   }
   [[nodiscard]] Duration GetIdleTimeout() const;
   [[nodiscard]] TitleVersion GetTitleVersion() const { return {claims_.title_id(), claims_.title_version()}; }
@@ -97,6 +104,8 @@ class Playback final : private SessionPool::Observer {
     SessionPool pool;
     std::shared_ptr<PresentationFiles> files;  // Set with `fetcher` when the renditions are loaded.
     std::unique_ptr<SegmentFetcher> fetcher;
+    RenditionMask loaded_renditions = 0;
+    TimePoint restore_time;  // The earliest time of a takeover for a rendition that the last one did not get.
     ProgressDetector progress;
     UnitIndex reported_unit = 0;
     std::vector<Callback<Retryable<>>> position_waiters;
@@ -112,6 +121,8 @@ class Playback final : private SessionPool::Observer {
   Reserver reserve_gateway_;
   std::optional<GatewayReservation> reservation_;
   std::unique_ptr<Connection> connection_;
+  // Keeps the renditions cached that the next ticket may not cover either.
+  std::shared_ptr<PresentationFiles> previous_files_;
   std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
   TimePoint open_wait_start_time_;
   std::optional<PlayerReport> latest_report_;

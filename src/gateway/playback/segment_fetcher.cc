@@ -73,6 +73,14 @@ bool SegmentFetcher::NeedsUncoveredRendition() {
       requests_, [this](const PendingRequest& request) { return !pool_.CoversRendition(ChooseSource(request)); });
 }
 
+void SegmentFetcher::FailUncoveredRequests(const ApiError& error) {
+  requests_.remove_if([&](PendingRequest& request) {
+    if (pool_.CoversRendition(ChooseSource(request))) return false;
+    request.done(std::unexpected(error));
+    return true;
+  });
+}
+
 void SegmentFetcher::DispatchRequests() {
   requests_.remove_if([this](PendingRequest& request) { return TryComplete(request); });
   requests_.sort([](const auto& first, const auto& second) { return first.next_unit < second.next_unit; });
@@ -128,13 +136,20 @@ TimePoint SegmentFetcher::UpdateFeedSchedules() {
 
 // A unit holds all tracks, so audio comes from the units that the player's video is about to need, if they have it.
 RenditionIndex SegmentFetcher::ChooseSource(const PendingRequest& request) {
-  if (!latest_video_request_) return request.location.rendition;
-  const RenditionIndex video_rendition = latest_video_request_->location.rendition;
-  const UnitIndex video_unit = latest_video_request_->segment.first_unit;
-  const bool is_near = request.next_unit >= video_unit && request.next_unit < video_unit + kMaxAudioLead;
-  const bool prefers_video = is_near || !pool_.CoversRendition(request.location.rendition);
-  return prefers_video && files_.HasSameAudio(request.location, video_rendition) ? video_rendition
-                                                                                 : request.location.rendition;
+  const auto can_supply = [&](RenditionIndex rendition) {
+    return pool_.CoversRendition(rendition) && files_.HasSameAudio(request.location, rendition);
+  };
+  const bool is_covered = pool_.CoversRendition(request.location.rendition);
+  if (latest_video_request_) {
+    const RenditionIndex video_rendition = latest_video_request_->location.rendition;
+    const UnitIndex video_unit = latest_video_request_->segment.first_unit;
+    const bool is_near = request.next_unit >= video_unit && request.next_unit < video_unit + kMaxAudioLead;
+    if ((is_near || !is_covered) && can_supply(video_rendition)) return video_rendition;
+  }
+  if (is_covered) return request.location.rendition;
+  const std::vector<RenditionIndex> renditions = files_.presentation().ListRenditions();
+  const auto source = std::ranges::find_if(renditions, can_supply);
+  return source != renditions.end() ? *source : request.location.rendition;
 }
 
 SegmentFetcher::RecentUnit* SegmentFetcher::FindUnit(TrackLocation location, UnitIndex index) {

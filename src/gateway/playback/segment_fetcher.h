@@ -37,6 +37,7 @@ class SegmentFetcher {
   [[nodiscard]] bool HasRequests() const { return !requests_.empty(); }
   // Returns true if a request waits for a rendition that the pool no longer covers.
   bool NeedsUncoveredRendition();
+  void FailUncoveredRequests(const ApiError& error);
 
  private:
   struct PendingRequest : SegmentRequest {

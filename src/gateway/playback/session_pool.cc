@@ -34,7 +34,7 @@ void SessionPool::LoadRenditions() {
   for (RenditionIndex index = 0; index < presentation_.renditions.size(); ++index) {
     if ((unloaded_ & GetRenditionBit(index)) == 0) continue;
     presentation_.renditions[index] = context_.media.renditions[{title_, index}].lock();
-    if (presentation_.renditions[index]) {
+    if (presentation_.renditions[index] || !CoversRendition(index)) {
       unloaded_ &= ~GetRenditionBit(index);
     } else if (std::ranges::count(sessions_, index, &Session::rendition) == 0) {
       OpenSession(index, nullptr);

@@ -50,7 +50,8 @@ class SessionPool {
     virtual void OnError(const Error& error) = 0;
   };
 
-  // Starts to load `renditions`, which `admission` covers. `observer` must outlive the pool.
+  // Starts to load `renditions`, of which `admission` covers at least one. The presentation has an uncovered one only
+  // if it is cached. `observer` must outlive the pool.
   // After a takeover, the granted position may be outdated, so the sessions do not store it again.
   SessionPool(PlaybackContext context, TitleVersion title, RenditionMask renditions, Admission admission,
               bool is_takeover, Observer& observer);

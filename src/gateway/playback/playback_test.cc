@@ -1,0 +1,69 @@
+#include "gateway/playback/playback.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/runtime/simulated_process.h"
+
+namespace stripecast {
+namespace {
+
+// Answers no call by itself.
+struct SilentHeadend final : HeadendClient {
+  void Call(ApiRequest /*request*/, Callback<ApiResult> done) override { calls.push_back(std::move(done)); }
+  proto::RequestId GenerateRequestId() override { return {}; }
+  [[nodiscard]] TimePoint GetMonotonicTime() const override { return {}; }
+  void SetToken(std::string /*token*/) override {}
+
+  std::vector<Callback<ApiResult>> calls;
+};
+
+// At 0 s, a `stopped` report begins a takeover. At 5 s, a request for a playlist waits behind it.
+class RequestBehindStopTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ReportStop([this](const Retryable<>& /*stored*/) {
+      if (repeats_report) ReportStop([](const Retryable<>& /*stored*/) {});
+    });
+    world.RunFor(5s);
+    playback.OpenFiles([this](const Retryable<PresentationFiles*>& files) { error_code = files.error().code; });
+  }
+
+  void ReportStop(Callback<Retryable<>> done) {
+    playback.ReportPosition({.state = PlayerState::kStopped,
+                             .receive_time = process.loop().Now(),
+                             .is_aborted = std::make_shared<std::atomic<bool>>(false)},
+                            std::move(done));
+  }
+
+  void ExpectFailureAtDeadline() {
+    world.RunFor(10s);
+    std::exchange(headend.calls, {}).at(0)(MakeRetryable(MakeError(ErrorCode::kUnavailable, "no head-end answers")));
+    world.RunFor(14s);
+    playback.CheckTimeouts(process.loop().Now());
+    EXPECT_EQ(error_code, std::nullopt);
+    world.RunFor(1s);
+    playback.CheckTimeouts(process.loop().Now());
+    EXPECT_EQ(error_code, ErrorCode::kUnavailable);
+  }
+
+  SimulatedWorld world;
+  SimulatedProcess process{world, "gateway"};
+  SilentHeadend headend;
+  LinkBudget link_budget{/*link_mbit=*/1000, /*takeover_reserve_mbit=*/0};
+  MediaCache media;
+  bool repeats_report = false;
+  std::optional<ErrorCode> error_code;
+  Playback playback{{process.runtime(), headend, link_budget, media}, {}, [](const proto::PlaybackClaims& /*claims*/) {
+                      return GatewayReservation();
+                    }};
+};
+
+TEST_F(RequestBehindStopTest, KeepsItsDeadlineDuringItsOwnTakeover) { ExpectFailureAtDeadline(); }
+
+TEST_F(RequestBehindStopTest, KeepsItsDeadlineBehindARepeatedReport) {
+  repeats_report = true;
+  ExpectFailureAtDeadline();
+}
+
+}  // namespace
+}  // namespace stripecast
