@@ -161,7 +161,7 @@ paths:
       description: It can be refused only if the stream's reservation has ended.
       security: [{backend: []}]
       requestBody:
-        description: With it, a repetition gets the same grant, and a request that is delayed past another resume fails with 409.
+        description: With it, a repetition gets the same grant, and a request that is delayed past another resume or its own viewer's stop fails with 409.
         content:
           application/json:
             schema:

@@ -307,6 +307,13 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
 
   const bool is_other_admission = operation.kind() == Operation::ADMIT_ONCE &&
                                   (request.admission_id() == 0 || request.admission_id() != ticket.admission_id());
+  // A delayed attempt of a request whose viewer has come and gone must not start the stream again.
+  const bool is_repetition = operation.kind() != Operation::RENEW && !is_new_resume && !is_other_admission;
+  if (is_repetition && record.sequence() > 0 && !IsStreamActive(record)) {
+    return done(MakeError(ErrorCode::kFailedPrecondition,
+                          "stream {} has played and stopped since an earlier attempt of this request; send a new {}",
+                          FormatId(id), operation.kind() == Operation::RESUME ? "sequence" : "admission_id"));
+  }
   const bool needs_other_rendition =
       is_other_admission && (request.is_adaptive() ? !ticket.is_adaptive() : request.rendition() != ticket.rendition());
   // A stopping ticket's reservation may exceed the group's capacity.

@@ -24,6 +24,11 @@ constexpr Duration kMaxRestoreDuration = 10s;
 constexpr Duration kOutageSampleInterval = 500ms;
 constexpr Duration kSynchronizationTimeout = 6s;
 constexpr Duration kSynchronizationRetryDelay = 100ms;
+// The owner that chooses the replicas reads a change of the catalog within these attempts.
+constexpr int kMaxReplicaChangeCount = 4;
+constexpr Duration kReplicaChangeInterval = 250ms;
+// A ticket whose resume epoch is later than its reservation by more than this continues an earlier viewer's.
+constexpr Duration kMaxReservationDuration = 5s;
 
 // `title` must have a current version.
 bool LacksRendition(const proto::TitleRecord& title) {
@@ -35,6 +40,19 @@ bool IsCurrentVersion(const CatalogView& catalog, const proto::Ticket& ticket) {
   const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
   return title != nullptr && FindCurrentVersion(*title) != nullptr &&
          title->current_version() == ticket.title_version();
+}
+
+// Returns whether `granted` lacks a rendition of the new reservation `reserved` that has moved to another replica.
+bool LacksMovedRendition(const CatalogView& catalog, const proto::Ticket& reserved, const proto::Ticket& granted) {
+  const bool is_new =
+      Duration(reserved.resume_epoch()) - Duration(reserved.admission_unix_us()) < kMaxReservationDuration;
+  if (!reserved.is_adaptive() || !is_new || !IsCurrentVersion(catalog, reserved)) return false;
+  const proto::TitleRecord& title = *catalog.FindById(TitleId{reserved.title_id()});
+  return std::ranges::any_of(reserved.lower_renditions(), [&](const proto::CoveredRendition& covered) {
+    return !SelectRendition(granted, covered.rendition()) &&
+           !IsReplicaServing(catalog, ReplicaId{covered.replica_id()}) &&
+           !ListServingReplicas(title, covered.rendition()).empty();
+  });
 }
 
 }  // namespace
@@ -277,6 +295,34 @@ Task<> StreamRouter::RunSynchronization(proto::StreamRecord record, RecordComple
     renditions.erase(std::remove_if(renditions.begin(), renditions.end(), is_in_group), renditions.end());
   }
   done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
+  co_return {};
+}
+
+void StreamRouter::SynchronizeStart(const proto::StreamRecord& record, RecordCompletion done) {
+  if (ListSecondaryGroups(record.ticket()).empty()) return done(record);
+  synchronizations_.AddTask(RunStartSynchronization(record, std::move(done)));
+}
+
+Task<> StreamRouter::RunStartSynchronization(proto::StreamRecord record, RecordCompletion done) {
+  Result<proto::StreamRecord> result;
+  for (int change_count = 0;; ++change_count) {
+    result = co_await CallAsync<proto::StreamRecord>(&StreamRouter::SynchronizeGroups, this, record);
+    if (!result || record.sequence() > 0 || change_count == kMaxReplicaChangeCount ||
+        !LacksMovedRendition(context_.catalog, record.ticket(), result->ticket())) {
+      break;
+    }
+    if (change_count > 0) co_await SleepFor(context_.loop, kReplicaChangeInterval);
+    proto::StreamOperation operation;
+    operation.set_kind(proto::StreamOperation::RENEW);
+    operation.set_needs_new_replicas(true);
+    operation.mutable_record()->mutable_ticket()->set_stream_id(record.ticket().stream_id());
+    operation.mutable_record()->mutable_ticket()->set_resume_epoch(record.ticket().resume_epoch());
+    const GroupIndex home_group = GetHomeGroup(GetStreamId(record));
+    result = co_await CallAsync<proto::StreamRecord>(&StreamRouter::SendOperation, this, home_group, operation);
+    if (!result) break;
+    record = *result;
+  }
+  done(std::move(result));
   co_return {};
 }
 

@@ -37,6 +37,9 @@ class StreamRouter {
   // for it, or are down. It waits for any other group, such as one whose owner is changing, and fails if that takes too
   // long. For a revoked `record`, it fails unless every group has stored that.
   void SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done);
+  // As SynchronizeGroups, for a start or resume. If `record` has just been reserved with a replica that a move has
+  // withdrawn, it is reserved again, so that it keeps all its renditions.
+  void SynchronizeStart(const proto::StreamRecord& record, RecordCompletion done);
 
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
   // their absence proves nothing. It must precede kNotFound, which ends a stream.
@@ -58,6 +61,7 @@ class StreamRouter {
   // Returns whether `group` has a reservation for `record` afterwards.
   Task<bool> SynchronizeGroup(GroupIndex group, proto::StreamRecord record);
   Task<> RunSynchronization(proto::StreamRecord record, RecordCompletion done);
+  Task<> RunStartSynchronization(proto::StreamRecord record, RecordCompletion done);
   // Tries the first of the remaining candidates, and then the others.
   void TryCandidates(std::unique_ptr<ReplicaSearch> search);
   void SendReservation(std::unique_ptr<ReplicaSearch> search);

@@ -241,15 +241,15 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
   router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));
 }
 
-RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done) {
-  return [this, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
+RecordCompletion StreamRoutes::SynchronizeGroups(RecordCompletion done, bool is_start) {
+  return [this, is_start, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
     if (!record) return done(record);
-    router_.SynchronizeGroups(*record, std::move(done));
+    is_start ? router_.SynchronizeStart(*record, std::move(done)) : router_.SynchronizeGroups(*record, std::move(done));
   };
 }
 
 RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count) {
-  return SynchronizeGroups([this, call, &success_count](Result<proto::StreamRecord> record) {
+  auto reply = [this, call, &success_count](Result<proto::StreamRecord> record) {
     if (const auto refusal = record ? std::nullopt : record.error().refusal) {
       GetRefusalCounter(metrics_, std::string(GetResourceName(refusal->resource))).Increment();
       return call.Fail(ForwardError(record), refusal->retry_delay);
@@ -286,7 +286,8 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     if (ticket.is_adaptive()) response["renditions"] = DescribeRenditions(context_.cluster, version, ticket);
     success_count.Increment();
     call.Reply(std::move(response));
-  });
+  };
+  return SynchronizeGroups(std::move(reply), /*is_start=*/&success_count != &renewal_count_);
 }
 
 RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call, bool needs_title) {

@@ -20,7 +20,7 @@ class StreamRoutes {
   void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done);
 
   // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
-  RecordCompletion SynchronizeGroups(RecordCompletion done);
+  RecordCompletion SynchronizeGroups(RecordCompletion done, bool is_start = false);
   RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
   // With `needs_title`, it fails while the title's name may be missing from the catalog.
   RecordCompletion ReplyWithInfo(const ApiCall& call, bool needs_title);

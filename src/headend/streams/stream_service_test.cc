@@ -794,6 +794,42 @@ TEST_F(StreamServiceTest, RepeatedKeysKeepThePauseOfAViewerThatTheyDisconnect) {
   EXPECT_EQ(CountReservations(), 0);
 }
 
+TEST_F(StreamServiceTest, ADelayedAttemptDoesNotRestartAStreamThatHasPlayedAndStopped) {
+  const ApiRequest admission_request{
+      "POST", "/v1/streams", {{"title", "film"}, {"idempotency_key", "order"}, {"admission_id", "0000000000000007"}}};
+  for (const ApiRequest& request : {admission_request, MakeResumeRequest(AdmitStream().value())}) {
+    ASSERT_TRUE(SendRequest(request));
+    world.RunFor(1min);
+    StreamGrant grant;
+    grant.ticket = SendRequest(request).value().at("ticket");  // No viewer has used the first grant.
+    ReportPosition(grant, {.is_closed = true});
+    const Result<Json> delayed = SendRequest(request);
+    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kFailedPrecondition);
+    world.RunFor(2s);
+    EXPECT_EQ(CountReservations(), 0);
+  }
+}
+
+TEST_F(StreamServiceTest, AStartKeepsALowerRenditionThatMovesDuringItsAdmission) {
+  proto::TitleInfo& version = *catalog.title.mutable_versions(0);
+  (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
+  catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
+  catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
+  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(true);
+  std::optional<AdmissionResult> result;
+  api.AdmitStream({.title = "film", .adaptivity = {.is_adaptive = true}},
+                  [&](AdmissionResult granted) { result = std::move(granted); });
+  ASSERT_TRUE(world.RunUntil([&] { return CountReservations() == 1; }));
+  proto::ReplicaInfo& successor = *(*catalog.title.add_replicas() = catalog.title.replicas(1)).mutable_info();
+  successor.set_group(0);
+  successor.set_replica_id(3);
+  catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_RETIRING);
+  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(false);
+  ASSERT_TRUE(world.RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(result->value().renditions.size(), 2);
+  EXPECT_EQ(CountReservations(), 1);
+}
+
 TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition) {
   proto::WriteStreams request;  // As 0.2.0 left a split playback's copy in group 0, and its record from group 1.
   request.mutable_fence()->set_term(configs[0].owner().term());
