@@ -205,6 +205,11 @@ paths:
                   description: >-
                     That of the player's report for which a gateway takes the stream over. If a later one is stored, the
                     request fails with 409 and changes nothing.
+                stopped_epoch:
+                  type: integer
+                  description: >-
+                    Keeps a delayed request from restarting a stream. If the stream has stopped with another
+                    `resume_epoch`, the request fails with 409. Send 0, and after a 409 the value from a lookup.
                 is_stopping:
                   type: boolean
                   default: false

@@ -86,6 +86,24 @@ void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint6
   RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result), kResumeAttemptTimeout);
 }
 
+// The request restarts a stream that has stopped only at `stopped_epoch`, which its success raises. A delayed attempt
+// thus cannot undo a later stop.
+void AttemptRenewal(HeadendClient& client, StreamId id, Json body, uint64_t stopped_epoch, int attempt_count,
+                    Callback<AdmissionResult> done) {
+  body["stopped_epoch"] = stopped_epoch;
+  auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
+    if (result || result.error().code != ErrorCode::kFailedPrecondition) return done(std::move(result));
+    if (attempt_count == kMaxResumeAttemptCount) {
+      return done(std::unexpected(ApiError{{ErrorCode::kUnavailable, result.error().message}}));
+    }
+    StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
+      if (!info) return done(std::unexpected(ApiError{info.error()}));
+      AttemptRenewal(client, id, body, info->resume_epoch(), attempt_count + 1, std::move(done));
+    });
+  };
+  RequestGrant(client, GetStreamPath(id) + "/renew", std::move(body), std::move(handle_result));
+}
+
 }  // namespace
 
 void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done) {
@@ -129,8 +147,8 @@ void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptiv
 }
 
 void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
-  RequestGrant(client_, GetStreamPath(id) + "/renew", {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}},
-               std::move(done));
+  AttemptRenewal(client_, id, {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}}, /*stopped_epoch=*/0,
+                 /*attempt_count=*/1, std::move(done));
 }
 
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
@@ -141,7 +159,7 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
                {"needs_new_replicas", options.needs_new_replicas},
                {"link_signed_unix_ms", options.link_signed_unix_ms}};
   if (options.report_sequence) body["report_sequence"] = *options.report_sequence;
-  RequestGrant(client_, GetStreamPath(id) + "/renew", body, std::move(done));
+  AttemptRenewal(client_, id, std::move(body), /*stopped_epoch=*/0, /*attempt_count=*/1, std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

@@ -314,6 +314,11 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
                           "stream {} has played and stopped since an earlier attempt of this request; send a new {}",
                           FormatId(id), operation.kind() == Operation::RESUME ? "sequence" : "admission_id"));
   }
+  if (operation.has_stopped_epoch() && operation.stopped_epoch() != ticket.resume_epoch() && !IsStreamActive(record)) {
+    return done(MakeError(ErrorCode::kFailedPrecondition,
+                          "stream {} has stopped with resume_epoch {}, not stopped_epoch {}", FormatId(id),
+                          ticket.resume_epoch(), operation.stopped_epoch()));
+  }
   const bool needs_other_rendition =
       is_other_admission && (request.is_adaptive() ? !ticket.is_adaptive() : request.rendition() != ticket.rendition());
   // A stopping ticket's reservation may exceed the group's capacity.

@@ -145,12 +145,13 @@ StreamRoutes::StreamRoutes(HeadendContext headend, StreamContext context, Stream
   api.AddRoute("DELETE", "/v1/streams/{stream_id}", Role::kBackend, [this](const ApiCall& call) {
     SendForPath(call, Operation::REVOKE, SynchronizeGroups(ReplyWithInfo(call, /*needs_title=*/false)));
   });
-  api.AddRoute(
-      "POST",
-      {"/v1/streams/{stream_id}/renew",
-       {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas", "report_sequence", "link_signed_unix_ms"}},
-      Role::kBackend,
-      [this](const ApiCall& call) { SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_)); });
+  api.AddRoute("POST",
+               {"/v1/streams/{stream_id}/renew",
+                {"resume_epoch", "is_takeover", "is_stopping", "needs_new_replicas", "report_sequence", "stopped_epoch",
+                 "link_signed_unix_ms"}},
+               Role::kBackend, [this](const ApiCall& call) {
+                 SendForPath(call, Operation::RENEW, ReplyWithGrant(call, renewal_count_));
+               });
 }
 
 void StreamRoutes::HandleAdmission(const ApiCall& call) {
@@ -218,6 +219,11 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto link_signed_unix_ms = call.GetField<uint64_t>("link_signed_unix_ms", 0);
     if (!link_signed_unix_ms) return call.Fail(ForwardError(link_signed_unix_ms));
     record.mutable_ticket()->set_issue_unix_ms(static_cast<int64_t>(*link_signed_unix_ms));
+    if (call.body().contains("stopped_epoch")) {
+      const auto stopped_epoch = call.GetField<uint64_t>("stopped_epoch");
+      if (!stopped_epoch) return call.Fail(ForwardError(stopped_epoch));
+      operation.set_stopped_epoch(*stopped_epoch);
+    }
     if (call.body().contains("report_sequence")) {
       const auto sequence = call.GetField<uint64_t>("report_sequence");
       if (!sequence) return call.Fail(ForwardError(sequence));

@@ -810,6 +810,21 @@ TEST_F(StreamServiceTest, ADelayedAttemptDoesNotRestartAStreamThatHasPlayedAndSt
   }
 }
 
+TEST_F(StreamServiceTest, ADelayedRenewalDoesNotRestartAStoppedStream) {
+  const Admission admission = AdmitStream().value();
+  const uint64_t epoch = ReadTicket(admission).resume_epoch();
+  ReportPosition(admission, {.is_closed = true});
+  ReportPosition(RenewTicket(admission).value(), {.is_closed = true});
+  for (const uint64_t stopped_epoch : {uint64_t{0}, epoch}) {  // Both requests of that renewal.
+    const Result<Json> delayed = SendRequest({"POST",
+                                              fmt::format("/v1/streams/{}/renew", FormatId(admission.stream_id)),
+                                              {{"resume_epoch", epoch}, {"stopped_epoch", stopped_epoch}}});
+    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kFailedPrecondition);
+  }
+  world.RunFor(2s);
+  EXPECT_EQ(CountReservations(), 0);
+}
+
 TEST_F(StreamServiceTest, AStartKeepsALowerRenditionThatMovesDuringItsAdmission) {
   proto::TitleInfo& version = *catalog.title.mutable_versions(0);
   (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
