@@ -47,6 +47,7 @@ with LocalCluster("--groups", 3, "--group-size", 3, "--headends", 3, "--spares",
     for player in players:
         player.start()
     for move_count in range(1, MAX_MOVE_COUNT + 1):
+        wait_until(lambda: len(get_rendition_groups()) == 2, 30, "one replica of each rendition")
         (_, low_group), (_, high_group) = get_rendition_groups()
         check_setup(low_group != high_group, "both renditions are in one group")
         if not IS_CONTROL:
@@ -55,7 +56,7 @@ with LocalCluster("--groups", 3, "--group-size", 3, "--headends", 3, "--spares",
             cluster.run_cli("groups", "drain", low_group, "--cancel", check=True)
         time.sleep(1)
         log_message(
-            f"move_count={move_count} start_count={len(variant_counts)} one_variant_count={variant_counts.count(1)} incomplete_count={len(incomplete_paths)}"
+            f"move_count={move_count} start_count={len(variant_counts)} incomplete_count={len(incomplete_paths)}"
         )
         if incomplete_paths:
             break
