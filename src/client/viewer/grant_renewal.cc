@@ -9,6 +9,8 @@ constexpr Duration kUrgentInterval = 1s;
 constexpr Duration kNormalInterval = 15s;
 // Half of a ticket's lifetime. The viewer's wall clock may be wrong, so the ticket's expiry is of no use.
 constexpr Duration kRefreshDelay = 6h;
+// The monotonic clock misses a suspension of the host and a step of the cluster's clocks, which age the ticket too.
+constexpr Duration kWallClockCheckInterval = 10s;
 // Spreads the renewals of all viewers after the activation of a key.
 constexpr Duration kMaxRotationDelay = 8s;
 
@@ -22,12 +24,13 @@ GrantRenewal::GrantRenewal(EventLoop& loop, std::string ticket, GrantRenewer ren
       is_active_(std::move(is_active)),
       timer_(loop.CreateTimer([this] { RenewIfOutdated(); })) {
   SetTicket(std::move(ticket));
-  timer_->StartAt(refresh_time_);
+  timer_->StartAfter(kWallClockCheckInterval);
 }
 
 void GrantRenewal::SetTicket(std::string ticket) {
   ticket_ = std::move(ticket);
   refresh_time_ = loop_.Now() + kRefreshDelay;
+  refresh_wall_time_ = loop_.GetWallTime() + kRefreshDelay;
 }
 
 void GrantRenewal::SetActiveKey(std::optional<uint32_t> key_id) {
@@ -37,7 +40,8 @@ void GrantRenewal::SetActiveKey(std::optional<uint32_t> key_id) {
 
 void GrantRenewal::RenewIfOutdated() {
   const bool has_old_key = active_key_id_ && active_key_id_ != KeyRing::ReadKeyId(ticket_);
-  if (!has_old_key && loop_.Now() < refresh_time_) return timer_->StartAt(refresh_time_);
+  const bool is_old = loop_.Now() >= refresh_time_ || loop_.GetWallTime() >= refresh_wall_time_;
+  if (!has_old_key && !is_old) return timer_->StartAfter(kWallClockCheckInterval);
   timer_->StartAfter(kUrgentInterval);
   if (is_active_()) StartRenewal(kNormalInterval);
 }

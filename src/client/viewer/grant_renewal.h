@@ -39,7 +39,8 @@ class GrantRenewal {
   Callback<Result<StreamGrant>> on_result_;
   std::function<bool()> is_active_;
   std::optional<uint32_t> active_key_id_;
-  TimePoint refresh_time_;  // When half of the ticket's lifetime has passed.
+  TimePoint refresh_time_;      // When half of the ticket's lifetime has passed.
+  WallTime refresh_wall_time_;  // The same by the wall clock.
   std::unique_ptr<Timer> timer_;
   std::shared_ptr<Completion<StreamGrant>> completion_;  // Of the running renewal.
   TimePoint completion_time_ = TimePoint::min();
