@@ -341,7 +341,8 @@ paths:
       summary: Give the node's slot to a spare now
       description: |
         Fails with 409 while another slot of its group is faulty or in maintenance. `force` overrides that, for disks
-        that will never return; stripes with two lost units then stay damaged. Without a suitable spare, the slot goes to
+        that will never return; stripes with two lost units then stay damaged. Even `force` keeps a healthy node that may have
+        the last copy of a position: beside three slots that are down or rebuilding, or two in a group of three. Without a suitable spare, the slot goes to
         the node's own new disk, if it has one.
       requestBody:
         content: {application/json: {schema: {type: object, properties: {force: {type: boolean, default: false}}}}}

@@ -1,6 +1,9 @@
 #include "headend/cluster/operator_requests.h"
 
+#include <bit>
+
 #include "headend/cluster/spare_policy.h"
+#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {
@@ -19,6 +22,19 @@ Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wa
                      group.config.slots(other).node_name(), state);
   }
   return {};
+}
+
+// A spare copies positions and revocations only from the present holders, so a running one must stay until then.
+Result<> CheckRecordsRemain(const GroupView& group, int slot) {
+  const uint32_t group_size = group.config.slots_size();
+  // In a group with hints, every running node has each record.
+  const uint32_t copy_count = UsesPositionHints(group_size) ? group_size : GetPositionWriteQuorum(group_size);
+  const int faulty_count = std::popcount(group.GetFaultySlots());
+  if (HasSlot(group.GetFaultySlots(), slot) || std::cmp_less(faulty_count + 1, copy_count)) return {};
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   "cannot replace {}: {} slots of group {} are down or rebuilding, so it may have the last copy of a "
+                   "position or revocation; retry after their rebuild",
+                   group.config.slots(slot).node_name(), faulty_count, group.config.group());
 }
 
 }  // namespace
@@ -59,6 +75,7 @@ Result<GroupChange> PlanReplacement(const ClusterState& state, const GroupView& 
                                     bool is_forced) {
   if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, state.get_wall_time()); !healthy && !is_forced)
     return ForwardError(healthy);
+  if (const auto checked = CheckRecordsRemain(group, slot); !checked) return ForwardError(checked);
   const std::vector<Spare> spares = state.GetSpares(now);
   const Spare* spare = FindSpare(group, slot, spares);
   if (spare == nullptr) {

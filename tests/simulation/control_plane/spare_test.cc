@@ -54,6 +54,19 @@ TEST(SpareTest, ANodeThatOnlyTheHeadendCanReachIsReplacedAndNotReinstated) {
   EXPECT_FALSE(WaitForHolder(plane, 25s, 3, "node-0-3"));
 }
 
+TEST(SpareTest, ForceKeepsAHealthyNodeThatMayHaveTheLastCopyOfAPosition) {
+  ControlPlane plane({.spare_count = 4});
+  const auto replace_node = [&plane](int slot) {
+    return plane.CallApi("POST", fmt::format("/v1/nodes/node-0-{}/replace", slot), {{"force", true}});
+  };
+  for (const int slot : {0, 1, 2}) ASSERT_TRUE(replace_node(slot));
+  const auto refused = replace_node(3);
+  EXPECT_TRUE(!refused && refused.error().code == ErrorCode::kFailedPrecondition);
+  plane.KillProcess("node-0-3");
+  plane.world.RunFor(10s);
+  EXPECT_TRUE(replace_node(3));
+}
+
 TEST(SpareTest, ASecondSlotWaitsForTheRebuildUnlessForced) {
   ControlPlane plane({.spare_count = 2});
   ReplaceHolder(plane, 3);
