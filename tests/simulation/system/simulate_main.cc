@@ -23,14 +23,15 @@ struct Options {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
+  int viewer_count = 4;
   bool is_verbose = false;
 };
 
 int RunSeed(uint64_t seed, const Options& options) {
   setrlimit(RLIMIT_CPU, &kCpuSecondsLimit);
-  Result<uint64_t> trace_hash = RunSimulation(options.workload, seed, options.is_verbose);
+  Result<uint64_t> trace_hash = RunSimulation(options.workload, seed, options.viewer_count, options.is_verbose);
   if (trace_hash && seed % kDeterminismCheckInterval == 0 &&
-      RunSimulation(options.workload, seed, options.is_verbose).value_or(0) != *trace_hash) {
+      RunSimulation(options.workload, seed, options.viewer_count, options.is_verbose).value_or(0) != *trace_hash) {
     trace_hash = MakeError(ErrorCode::kInternal, "Determinism: a second run has another trace");
   }
   if (!trace_hash) fmt::print("seed {}: {}\n", seed, trace_hash.error().message);
@@ -68,6 +69,9 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates clusters under random faults and checks the promises.");
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", options.seed_count, "The number of seeds")->capture_default_str();
+  app.add_option("--viewers", options.viewer_count, "The number of viewers")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   app.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   app.add_flag_callback(
       "--rollbacks", [&options] { options.workload = stripecast::Workload::kRollback; },

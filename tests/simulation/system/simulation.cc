@@ -15,14 +15,13 @@
 namespace stripecast {
 namespace {
 
-constexpr int kViewerCount = 4;
 constexpr Duration kFaultPeriod = 50s;
 constexpr Duration kMaxRecoveryTime = 4min;
 
-std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWorkload& library) {
+std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWorkload& library, int viewer_count) {
   Random& random = cluster.world().random();
   std::list<ViewerWorkload> viewers;
-  for (int i = 0; i < kViewerCount; ++i) {
+  for (int i = 0; i < viewer_count; ++i) {
     SimulatedHost& host = cluster.world().GetHost(fmt::format("viewer-{}", i));
     host.DrawClockError(random);
     host.link_mbit = static_cast<double>(random.DrawInteger(1, 20));
@@ -33,11 +32,11 @@ std::list<ViewerWorkload> StartViewers(SimulatedCluster& cluster, const IngestWo
   return viewers;
 }
 
-void RunPhases(SimulatedWorld& world) {
+void RunPhases(SimulatedWorld& world, int viewer_count) {
   SimulatedCluster cluster(world);
   const HolderCheck holder_check(cluster);
   IngestWorkload library(cluster);
-  std::list<ViewerWorkload> viewers = StartViewers(cluster, library);
+  std::list<ViewerWorkload> viewers = StartViewers(cluster, library, viewer_count);
 
   std::optional<MisbehavingViewer> misbehaving_viewer;
   if (world.random().DrawBoolean(0.2)) misbehaving_viewer.emplace(cluster, library.saved_titles().front()->name);
@@ -66,12 +65,13 @@ void RunPhases(SimulatedWorld& world) {
 
 }  // namespace
 
-Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, bool is_verbose) {
+Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_count, bool is_verbose) {
   SimulatedWorld world(seed);
   ConfigureSimulationLog(world, is_verbose);
   try {
-    constexpr std::array kWorkloads{RunPhases, RunRollbackPhases, RunDiskPhases};
-    kWorkloads.at(std::to_underlying(workload))(world);
+    if (workload == Workload::kPlayback) RunPhases(world, viewer_count);
+    if (workload == Workload::kRollback) RunRollbackPhases(world);
+    if (workload == Workload::kDisks) RunDiskPhases(world);
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInternal, "{} (at {} s {})", error.what(), ToSeconds(world.Now().time_since_epoch()),
                      world.running_host_name);

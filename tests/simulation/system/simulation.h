@@ -11,7 +11,8 @@ enum class Workload : uint8_t {
 };
 
 // Simulates a cluster under load and random faults, and checks the promises. Returns the trace hash, or the first
-// violation. With `is_verbose`, prints the logs of all processes with the simulated time.
-Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, bool is_verbose);
+// violation. Only kPlayback uses `viewer_count`. With `is_verbose`, prints the logs of all processes with the simulated
+// time.
+Result<uint64_t> RunSimulation(Workload workload, uint64_t seed, int viewer_count, bool is_verbose);
 
 }  // namespace stripecast
