@@ -21,4 +21,8 @@ have confirmed. It also waits until it has heard a majority of the slots: the id
 
 **Cost.** Up to one window can be fetched from both sources. A former holder that is busy with its successor's reads passes its probe later.
 
-**Tests.** `SlotRecoveryTest.BatchesThatWaitForASlowFormerHolderReturnToTheChain` and both `ReplacedNodeTest` cases failed before the fix.
+**Tests.** `SlotRecoveryTest.BatchesThatWaitForASlowFormerHolderReturnToTheChain` failed before the fix, and each `ReplacedNodeTest` case fails without its half of the probe's fix.
+Their first version stored no file, so every probe passed; one of them was committed failing.
+
+**Runs.** The unchanged scenario passed 64 of 64 runs with this fix, but [the positions](delivery-position-import-delays-rebuild.md) left no margin on a busy disk. With both fixes it passed
+64 of 64 again, 8 to 11 at once on four cores, and the group was whole at 30.4 to 39.0 s (median 32.8) of 45. The other files of `scenarios/ci` passed 12 of 12 each with the first fix.

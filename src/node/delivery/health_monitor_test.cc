@@ -70,8 +70,11 @@ TEST_F(HealthMonitorTest, ASlowLinkLagsAlthoughItsQueueDropsSilently) {
 class ReplacedNodeTest : public HealthMonitorTest {
  protected:
   void SetUp() override {
+    const auto creation = directory_.CreateDirectory();
+    ASSERT_TRUE(world_.RunUntil([&] { return creation.IsDone(); }, 1s));
     const auto write = directory_.ReplaceFile(GetLayerFile({ReplicaId{1}, 0, 0}, 0), Buffer::AllocateZeroed(1 << 20));
     ASSERT_TRUE(world_.RunUntil([&] { return write.IsDone(); }, 1s));
+    ASSERT_EQ(store_.ListLayerFiles().size(), 1);  // Without a file, each probe passes.
     for (int slot = 0; slot < 8; ++slot) membership_.config.add_slots()->set_internal_address("absent:1");
     for (proto::NodeLoad& load : membership_.peer_loads) load.set_egress_bytes_per_second(1e6);
     StartTraffic();
@@ -83,10 +86,9 @@ class ReplacedNodeTest : public HealthMonitorTest {
 };
 
 TEST_F(ReplacedNodeTest, UnconfirmedBytesDoNotPassItsProbe) {
-  world_.RunFor(30s);
-  data_path_.egress().SendPaced(4 << 20, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
-  world_.RunFor(5s);
-  EXPECT_TRUE(membership_.is_lagging);
+  // Fills the link for over a minute.
+  data_path_.egress().SendPaced(1 << 30, {WorkClass::kRebuild, world_.Now()}, [](size_t, size_t) {}, [] {});
+  EXPECT_FALSE(world_.RunUntil([&] { return !membership_.is_lagging; }, 1min));
 }
 
 TEST_F(ReplacedNodeTest, TheLoadOfTheIdleSpareAloneDoesNotSetTheProbeRate) {
