@@ -9,6 +9,8 @@ constexpr double kMaxMessageBurst = 500;
 constexpr double kMessagesPerSubscription = 4;
 constexpr double kMaxDescriptionBytesPerSecond = 100e3;
 constexpr double kMaxDescriptionBurst = 4e6;
+constexpr size_t kMinLongDescriptionLength = 4 << 20;
+constexpr double kLongDescriptionLinkShare = 0.1;
 constexpr double kMaxSeeksPerSecond = 0.25;
 constexpr double kMaxSeekBurst = 5;
 constexpr Duration kSeekLoopDemotion = 2s;
@@ -67,6 +69,14 @@ std::shared_ptr<SessionBudget> SessionBudgets::GetBudget(const Key& key, TimePoi
   std::shared_ptr<SessionBudget>& budget = budgets_[key];
   if (!budget) budget = std::make_shared<SessionBudget>(now);
   return budget;
+}
+
+bool SessionBudgets::TryAcquireDescription(size_t length, double link_bytes_per_second, TimePoint now) {
+  if (length < kMinLongDescriptionLength) return true;
+  if (now < next_long_description_time_) return false;
+  next_long_description_time_ =
+      now + FromSeconds(static_cast<double>(length) / (kLongDescriptionLinkShare * link_bytes_per_second));
+  return true;
 }
 
 }  // namespace stripecast

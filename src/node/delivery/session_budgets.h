@@ -44,10 +44,14 @@ class SessionBudgets {
   using Key = std::tuple<StreamId, uint64_t, uint32_t>;
 
   std::shared_ptr<SessionBudget> GetBudget(const Key& key, TimePoint now);
+  // Returns whether the node may send a media description of `length` now. Descriptions are not scheduled like units,
+  // so the very long ones of all sessions together get only a small share of the link.
+  bool TryAcquireDescription(size_t length, double link_bytes_per_second, TimePoint now);
 
  private:
   absl::flat_hash_map<Key, std::shared_ptr<SessionBudget>> budgets_;
   TimePoint next_cleanup_time_;
+  TimePoint next_long_description_time_;
 };
 
 }  // namespace stripecast

@@ -52,6 +52,17 @@ TEST(SessionBudgetsTest, ALoopOverAllRenditionsGetsBoundedBytes) {
   EXPECT_LE(byte_count, kRenditionCount * (4'000'000 + (30 * 100'000) + kLength));
 }
 
+TEST(SessionBudgetsTest, LongDescriptionsOfAllSessionsGetATenthOfTheLink) {
+  constexpr double kLinkBytesPerSecond = 80e6;
+  SessionBudgets budgets;
+  int sent_count = 0;
+  for (TimePoint now = kStart; now < kStart + 10s; now += 10ms) {
+    sent_count += budgets.TryAcquireDescription(8'000'000, kLinkBytesPerSecond, now) ? 1 : 0;
+    ASSERT_TRUE(budgets.TryAcquireDescription(2'000'000, kLinkBytesPerSecond, now));
+  }
+  EXPECT_EQ(sent_count, 10);
+}
+
 TEST(SessionBudgetsTest, DemotesOnlyALoopOfSeeks) {
   SessionBudget budget(kStart);
   for (int index = 0; index < 5; ++index) EXPECT_EQ(budget.ChargeSeek(kStart), 0s);

@@ -155,6 +155,13 @@ void Subscription::SendNotice() {
 }
 
 void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
+  if (request_.needs_media_description() &&
+      !context_.session_budgets.TryAcquireDescription(replica->manifest.media_description.size(),
+                                                      context_.data_path.egress().max_bytes_per_second(),
+                                                      context_.node.runtime.loop.Now())) {
+    SendNotice();
+    return activation_timer_->StartAfter(kLoadingNoticeInterval);
+  }
   activation_timer_.reset();
   proto::NodeMessage message;
   proto::Subscribed& subscribed = *message.mutable_subscribed();
