@@ -14,6 +14,13 @@ the gap. That frame seemed to outlast the film, so dash.js's append window dropp
 would need the previous unit when a keyframe follows the still picture. Other pages with dash.js keep the second cause, for a
 still picture that is longer than the rest of its film; it is in the source's own sample durations.
 
+**A keyframe after the still picture.** Another independent model-run test found that the page's HLS clock then jumped 8 s ahead, and that this position was stored (P3).
+Without B-frames the page froze for 10 s. There were three causes. The keyframe is decoded before the still picture, so its segment was listed that much too early; it now joins the
+previous segment. That alone only postponed the jump, also inside a GOP: hls.js lengthens a segment by the misplaced duration above, and shifts all later ones. The page
+now limits a segment's end to its listed duration; other pages with hls.js keep this cause. And a segment that ended with the still picture left the decoder waiting; the
+page now extends its buffer after 1 s. Joining that segment with the next was rejected, since one request would need every unit of the still picture.
+`players/slow/page_fails_at_keyframe_after_still_picture.py`, also with `--no-b-frames`, and `RenditionTest` show these.
+
 **Cost.** Such titles have other segment boundaries than before, without a new ingest.
 
 **Tests.** `connectors/still_picture_stops_player_page.py` fails before the fix, also with `--dash`.

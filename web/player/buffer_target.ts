@@ -13,6 +13,12 @@ export function measureForwardBuffer(ranges: TimeRanges, seconds: number): numbe
   return 0;
 }
 
+/** A decoder holds its last frames until it gets more, also if the last is a long still picture that fills the buffer. */
+function isWaitingForDecoder(video: HTMLVideoElement): boolean {
+  const isPlaying = video.played.length > 0 && !video.paused && !video.seeking;
+  return isPlaying && video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+}
+
 /**
  * A gap in one track is skipped only when the other is buffered beyond it, and the end of one track is passed only when
  * the other is buffered to its end. So while only one track has media at the playhead, the target follows its buffer.
@@ -28,8 +34,9 @@ export function extendBufferAtGaps(
   const timer = setInterval(() => {
     const previousSeconds = targetSeconds;
     const isStarved =
-      video.readyState > HTMLMediaElement.HAVE_NOTHING &&
-      measureForwardBuffer(video.buffered, video.currentTime) < TOLERANCE_SECONDS;
+      (video.readyState > HTMLMediaElement.HAVE_NOTHING &&
+        measureForwardBuffer(video.buffered, video.currentTime) < TOLERANCE_SECONDS) ||
+      isWaitingForDecoder(video);
     const lengthSeconds = isStarved ? Math.max(0, ...listBufferLengths()) : 0;
     if (lengthSeconds < BUFFER_TARGET_SECONDS - TOLERANCE_SECONDS) {
       waitSeconds = 0;

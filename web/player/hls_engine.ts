@@ -6,6 +6,8 @@ import { applyChoice, describeQualities, describeTrack, type Menu, OFF_ITEM } fr
 
 declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
 
+const MAX_DURATION_ERROR_SECONDS = 1;
+
 /** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
 function getSubtitleMenu(video: HTMLVideoElement): Menu {
   // hls.js adds track elements. Any other track is left over from dash.js, which cannot remove it.
@@ -63,6 +65,12 @@ export const attachHls: Engine = (options) => {
     applyChoice(getMenus(hls, options).quality, choices.quality);
     if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;
     hls.startLoad(options.startSeconds);
+  });
+  // With B-frames, a frame after a still picture has that picture's duration, by which hls.js would shift its clock.
+  hls.on(Hls.Events.BUFFER_APPENDING, (_event, { frag }) => {
+    const times = frag.elementaryStreams.video;
+    if (times === null || times.endPTS - times.startPTS < frag.duration + MAX_DURATION_ERROR_SECONDS) return;
+    times.endPTS = times.startPTS + frag.duration;
   });
   let trackRanges: TimeRanges[] = [];
   hls.on(Hls.Events.BUFFER_APPENDED, (_event, data) => (trackRanges = Object.values(data.timeRanges)));

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kMinSegmentDuration = 1s;
 constexpr Duration kMaxSegmentDuration = 12s;
 constexpr uint64_t kUnitOverhead = kMovieFragmentOverhead + kMaxTrackFragmentOverhead;
+constexpr Duration kMaxDenseUnitDuration = 3100ms;
+constexpr int kMaxPostponementCount = 4;
+constexpr int64_t kMaxDecoderDelay = 24;  // In frames: H.264's reordering, and a decoder's threads.
 
 // Returns, for each unit, whether a segment starts with it.
 std::vector<bool> FindSegmentStarts(const Timeline& timeline) {
@@ -41,15 +44,25 @@ uint64_t EstimateUncountedSize(const proto::MediaDescription& description, const
   return std::clamp<int64_t>(header_size, 0, int64_t{kMaxTrackFragmentOverhead} * (track.sample_counts(unit) - 1));
 }
 
+// With B-frames, the last frames that are decoded before a still picture are presented after it. A segment that started
+// with one would be listed too early by the picture's duration, and hls.js would shift its clock.
+bool MayStartAfterStillPicture(const proto::MediaTrack& video, uint32_t timescale, int unit) {
+  constexpr uint32_t kMaxReorderCount = 4;
+  if (video.edit_media_time() + video.presentation_offset() <= 0 || video.sample_counts(unit) > kMaxReorderCount)
+    return false;
+  int next_unit = unit + 1;
+  while (next_unit < video.sample_counts_size() && video.sample_counts(next_unit) == 0) ++next_unit;
+  return next_unit < video.sample_counts_size() && video.sample_counts(next_unit) > kMaxReorderCount &&
+         ConvertTicksToDuration(video.decode_times(next_unit) - video.decode_times(unit), timescale) >
+             kMaxDenseUnitDuration;
+}
+
 // A decoder returns a frame only after it has had a few more, and a player that has buffered a long frame requests
 // nothing. So inside a GOP, a video segment does not end with a still picture, unless many follow each other.
 std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const proto::MediaTrack& video,
                                              uint32_t timescale, std::vector<bool> starts) {
-  constexpr Duration kMaxDenseUnitDuration = 3100ms;
-  constexpr int kMaxPostponementCount = 4;
-  constexpr int64_t kMaxDecoderDelay = 24;  // In frames: H.264's reordering, and a decoder's threads.
-  std::optional<int64_t> previous_ticks;    // Of the last unit with video.
-  int64_t frame_count = kMaxDecoderDelay;   // Since the last still picture.
+  std::optional<int64_t> previous_ticks;   // Of the last unit with video.
+  int64_t frame_count = kMaxDecoderDelay;  // Since the last still picture.
   int postponement_count = 0;
   for (int unit = 0; unit + 1 < std::ssize(starts); ++unit) {
     const bool has_frames = video.sample_counts(unit) > 0;
@@ -64,6 +77,8 @@ std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const pro
     if (!has_frames || (follows_still_picture && ++postponement_count <= kMaxPostponementCount)) {
       starts[unit] = false;
       starts[unit + 1] = true;
+    } else if (timeline.StartsOnKeyframe(unit) && MayStartAfterStillPicture(video, timescale, unit)) {
+      starts[unit] = false;
     } else {
       postponement_count = 0;
     }

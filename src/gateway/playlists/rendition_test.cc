@@ -47,5 +47,26 @@ TEST(RenditionTest, BoundsSegmentsOfTheFirstFormatWithOneFragmentForEachFrame) {
   }
 }
 
+TEST(RenditionTest, StartsNoSegmentWithAKeyframeThatIsDecodedBeforeAStillPicture) {
+  proto::MediaDescription description;
+  description.set_movie_header(WriteMovieHeader());
+  proto::MediaTrack& track = *description.add_tracks();
+  track.set_track_id(1);
+  track.set_edit_media_time(1);
+  track.set_end_decode_time(10);
+  Timeline timeline;
+  for (int64_t unit = 0; const uint32_t sample_count : {50, 2, 0, 48, 50}) {
+    timeline.AddUnit(2s, /*starts_on_keyframe=*/unit != 2 && unit != 3);
+    description.add_unit_offsets(unit);
+    track.add_decode_times(2 * unit++);
+    track.add_sample_counts(sample_count);
+    track.add_byte_counts(sample_count);
+  }
+  const auto rendition = Rendition::Create(timeline, description.SerializeAsString());
+  ASSERT_TRUE(rendition);
+  ASSERT_EQ((*rendition)->tracks[kVideoTrack].segments.size(), 2);
+  EXPECT_EQ((*rendition)->tracks[kVideoTrack].segments[1].first_unit, 4);
+}
+
 }  // namespace
 }  // namespace stripecast
