@@ -11,7 +11,7 @@ reservation. 0.2.0 has it too.
 cannot decode it". The first two are retried, since a hardware decoder can be lost.
 
 **Failed attempts and rejected options.** Declaring the standard 5.1 layout would not decode: FFmpeg codes those channels in another order.
-Encoding such a track again at ingest is untried; it would cost every other player a generation. `known/chromium_cannot_play_custom_aac_layout.py` is expected to fail.
+[That bug](page-custom-aac-layout.md) is still open.
 
 **Cost.** None.
 
