@@ -41,3 +41,4 @@ The prototypes did not tell the planner of delayed starts. In the run with 120 s
 part of the lower mean; an earlier copy would not have removed the refusals, by the figures above.
 
 **Test.** `DemandPolicyTest.CopiesTheTitleOfARefusedCrowdBeforeItBuildsLayers` fails without the fix. The scenario still fails its bound of no refusal.
+`test_crowd_for_an_unprepared_title_is_not_refused` simulates the first 10 s of its crowd as an expected failure: 162 refusals, and no stall.

@@ -30,6 +30,8 @@ both cores for 7 of every 10 s, and the load process's own timers are up to 1 s 
 
 No unit missed its deadline in those four. Slower pacing only moves the last first frames towards the checker's limit of 10 s, and would lengthen every burst on hosts that the viewers do not share.
 Forms of it that take under 50 s on one core stalled viewers in only 2 of 11 runs, so CI has no test of it.
+The simulator cannot replace them. The cause is the CPU time of the viewers' TLS handshakes, and the kernel's division of two cores between them and the nodes. The simulator has neither TLS nor a cost for a
+connection, so a failure there would show only the constants chosen for them.
 
 **Gateways** were exempt at first, because a playback opens further sessions with its ticket, and each would have waited again. The delay now counts from the grant's arrival, so their resumes are paced too.
 A takeover joins the queue but does not wait: its player is playing, so a delay would only move the stall to it.

@@ -20,8 +20,16 @@ live heap, because a node keeps what it frees after a peak.
 | After the first fixes | 1.0 | -1.2 | **153** | **6** |
 | With [smaller records](streams-archived-record-size.md), and idle HTTP connections that each expire | **3.4** | -1.2 | 108 | 0.5 |
 
-**Open.** A node's resident memory thus misses its bound in some runs. Returning freed memory was not tried, because the node [keeps it on purpose](../buffer-allocation.md): the next buffer would take a page fault for every 4 KiB.
-The figure needs 20 minutes of samples, so no test in CI shows it.
+**Open.** A node's resident memory thus misses its bound in some runs. The figure needs 20 minutes of samples, so no test in CI shows it.
+
+**Not kept:** `malloc_trim` every 10 s. One soak with TLS then gave 0.8 MiB and met the other bounds on growth, but failed with 722 stalled viewers, most of them in one interval of 75 s. It had two cores of a host with a load average
+of about 200, and the viewers' own timers were up to 1 s late, so the stalls are probably the host's. The run shows little, since one without the call gave 1.0 MiB. The call also has costs:
+
+- It holds the lock of the node's only arena, so there is no thread or moment in which it cannot delay a unit. For nodes of 33 MiB, 3,048 calls took 1.0 ms of CPU time at the median, 4.4 ms at p99 and 20 ms at most; the longest lasted 162 ms.
+- It discards every free page, also those that the node [reserves on purpose](../buffer-allocation.md), whose page faults once stalled thousands of viewers. The attempt protected them with `mlock`, which needs a larger
+  `RLIMIT_MEMLOCK` than the default above 130 Mbit/s. It was not measured at full size.
+
+That is a risk of stalls, against a few MiB that are no leak.
 
 **K53,** judged by a reviewer who had not set the bounds. No check of a promise was lost, but the criticism holds: resident memory cannot show a slow leak, and restarts hide growth.
 `scenarios/soak_with_short_sessions.json` is the first run above, with the soak's bounds on memory and disks. Its largest processes are never restarted. It now also bounds the live heap, which the runner samples

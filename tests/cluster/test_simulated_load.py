@@ -6,7 +6,7 @@ import pytest
 
 from tests.cluster.programs import PROGRAM_DIRECTORY, REPOSITORY
 from tools.checker.playback_check import BUFFER_S
-from tools.scenario_file import load_scenario
+from tools.scenario_file import load_scenario, parse_scenario
 from tools.simulate_scenario import NetworkConditions, choose_scale, simulate_scenario
 
 RUNS = {
@@ -36,3 +36,15 @@ def test_stalls_end_within_one_buffer_after_a_shortfall(tmp_path: Path) -> None:
     shortfall_end_s = max(event.at_s + event.for_s for event in scenario.events)
     assert shortfall_end_s < report["last_stall_end_s"] < shortfall_end_s + BUFFER_S
     assert report["admissions_during_stalls"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is refused until a copy completes")
+def test_crowd_for_an_unprepared_title_is_not_refused(tmp_path: Path) -> None:
+    """Runs the first 10 s of the file's crowd, with titles of ten minutes."""
+    document = load_scenario(REPOSITORY / "scenarios/open/unprepared_crowd.json").document
+    library = document["library"] | {"duration_s": [590, 610]}
+    scenario = parse_scenario(document | {"duration_s": 40, "library": library})
+    report = simulate_scenario(PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, 20, NetworkConditions())
+    if report["stalled_viewers"] > 0:
+        pytest.fail((tmp_path / "summary.txt").read_text())
+    assert report["refusal_count"] == 0
