@@ -250,6 +250,8 @@ TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
   }
   // Reading ahead for all playbacks of a dead gateway at once would delay the units that are needed first.
   options.read_ahead_unit = request.next_unit + (is_first_feed && is_takeover_ ? 1 : 0);
+  const SessionPool::Session* video_session = FindFeed(video_feed_id_);
+  options.is_quality_change = is_video && video_session != nullptr && video_session->rendition != index;
   session->feed.emplace(*session->stream, rendition, options, loop_.Now());
   session->use_time = loop_.Now();
   return TimePoint::max();

@@ -82,12 +82,22 @@ TimePoint UnitFeed::PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now) {
   return now + std::max<Duration>(timeline.GetEndTime(playing_unit) - clock_.playhead(), 1ms);
 }
 
+bool UnitFeed::AwaitsCrowdStartup(TimePoint now) const {
+  const Timeline& timeline = rendition_.timeline;
+  return options_.is_quality_change && !is_clock_running_ && IsStarting() && now < crowd_expiry_time_ &&
+         timeline.GetEndTime(next_unit_) <= timeline.GetStartTime(options_.first_unit) + kViewerBuffer;
+}
+
 TimePoint UnitFeed::UpdateSchedule(UnitIndex awaited_end_unit, bool is_reserved, ExcessLimiter& limiter,
                                    TimePoint now) {
   if (awaited_end_unit > 0) awaited_end_unit = std::max(awaited_end_unit, options_.startup_end_unit);
   const UnitIndex requested_end_unit = std::max(served_end_unit_, awaited_end_unit);
   if (next_unit_ == options_.first_unit || (!is_clock_running_ && requested_end_unit <= options_.read_ahead_unit)) {
     return TimePoint::max();
+  }
+  if (AwaitsCrowdStartup(now)) {
+    while (session_.ExtendStartup()) continue;
+    return crowd_expiry_time_;
   }
   is_clock_running_ = true;
 

@@ -20,6 +20,8 @@ class UnitFeed {
     UnitIndex startup_end_unit = 0;
     // Only `first_unit` is fetched until the player asks for a unit from this one on.
     UnitIndex read_ahead_unit = 0;
+    // The player's previous video came from another rendition.
+    bool is_quality_change = false;
   };
 
   // Seeks `session`, which is open. The referents must outlive the feed.
@@ -44,6 +46,9 @@ class UnitFeed {
  private:
   // Returns the time for the next call.
   TimePoint PrefetchForCrowd(ExcessLimiter& limiter, TimePoint now);
+  // Returns true while a crowd's change of quality has not filled the buffer. A running clock would give the missing
+  // units such early deadlines that they overtake, and stall, the other viewers of their nodes.
+  [[nodiscard]] bool AwaitsCrowdStartup(TimePoint now) const;
 
   StreamSession& session_;
   const Rendition& rendition_;

@@ -2,26 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "media/mp4/fragment_writer.h"
+#include "gateway/playlists/test_movie_header.h"
 
 namespace stripecast {
 namespace {
 
 constexpr uint32_t kSampleCount = 50;
 constexpr uint32_t kSampleSize = 500;
-
-std::string WriteMovieHeader() {
-  const std::string fields = std::string(15, '\0') + '\1';  // The track id and the timescales are 1.
-  BoxWriter writer;
-  for (const auto& [parent, type] : {std::pair("moov", "mvhd"), {"trak", "tkhd"}, {"mdia", "mdhd"}}) {
-    writer.BeginBox(parent);
-    writer.BeginBox(type);
-    writer.WriteBytes(AsBytes(fields));
-    writer.EndBox();
-  }
-  for (int depth = 0; depth < 3; ++depth) writer.EndBox();
-  return writer.bytes();
-}
 
 TEST(RenditionTest, BoundsSegmentsOfTheFirstFormatWithOneFragmentForEachFrame) {
   const std::string sample(kSampleSize, 'x');

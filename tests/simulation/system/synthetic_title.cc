@@ -13,7 +13,7 @@ class SyntheticSource final : public UnitSource {
     if (next_index_ == title_.units.size()) return std::nullopt;
     return title_.units[next_index_++];
   }
-  SourceSummary GetSummary() override { return {}; }
+  SourceSummary GetSummary() override { return {.media_description = title_.media_description}; }
   [[nodiscard]] uint64_t EstimateLength() const override { return title_.ConcatenateUnits().size(); }
 
  private:

@@ -15,6 +15,7 @@ struct SyntheticTitle {
 
   std::string name;
   std::vector<SourceUnit> units;
+  std::string media_description;
   std::vector<Duration> start_times{0s};  // Of each unit, and then the end of the title.
   bool is_deleted = false;                // Set when its deletion is requested.
 };
