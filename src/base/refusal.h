@@ -21,6 +21,7 @@ inline std::string_view GetResourceName(Resource resource) { return kResourceNam
 struct Refusal {
   Resource resource = Resource::kLink;
   Duration retry_delay{};
+  bool is_of_burst = false;  // The CPUs are busy with other starts, which does not last.
 };
 
 }  // namespace stripecast

@@ -167,7 +167,8 @@ Refusal GroupAdmission::MakeRefusal(Resource resource, ReplicaId replica, const 
   const double paced_rate =
       resource == Resource::kStartRate ? GetGroupRate(resources) / ToSeconds(Audience::kFillTime) : 0;
   const Duration mean_delay = refusals_.ComputeRetryDelay(replica, paced_rate, context_.loop.Now());
-  return {resource, mean_delay / 2 + Duration(context_.loop.GenerateRandom() % mean_delay.count())};
+  return {resource, mean_delay / 2 + Duration(context_.loop.GenerateRandom() % mean_delay.count()),
+          /*is_of_burst=*/resource == Resource::kCpu && !start_queue_.CanStart(context_.loop.Now())};
 }
 
 Task<Manifest> GroupAdmission::FetchManifest(ReplicaId replica_id) {

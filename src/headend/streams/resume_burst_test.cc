@@ -63,6 +63,26 @@ TEST_F(ResumeBurstTest, TakeoversDoNotWaitButDelayResumesAndNewViewers) {
   EXPECT_TRUE(AdmitStream().error().message.contains("resource=cpu"));
 }
 
+TEST_F(ResumeBurstTest, ABurstCostsNoStartItsHighestRendition) {
+  proto::TitleInfo& version = *catalog.title.mutable_versions(0);
+  (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
+  catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
+  catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
+  size_t resume_count = 0;
+  for (const Admission& admission : admissions_) {
+    api.ResumeStream(admission.stream_id, [&](const AdmissionResult& /*result*/) { ++resume_count; });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return resume_count == admissions_.size(); }));
+  const auto admit_playback = [this] {
+    return world.Await<Admission>(
+        [this](auto done) { api.AdmitStream({.title = "film", .adaptivity = {.is_adaptive = true}}, done); });
+  };
+  const Result<Admission> refused = admit_playback();
+  EXPECT_TRUE(!refused && refused.error().code == ErrorCode::kResourceExhausted);
+  world.RunFor(3s);
+  EXPECT_EQ(admit_playback().value().renditions.size(), 2);
+}
+
 TEST_F(ResumeBurstTest, AViewerThatResumesInALoopDelaysNoOther) {
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(ResumeStream(admissions_[0]));
   EXPECT_EQ(GetConnectDelay(ResumeStream(admissions_[1]).value()), 0s);

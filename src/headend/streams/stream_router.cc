@@ -113,7 +113,7 @@ void StreamRouter::CountOutageDurations() {
 
 bool StreamRouter::IsLastingError(GroupIndex group, const Error& error) const {
   if (error.code == ErrorCode::kResourceExhausted)
-    return !error.refusal || error.refusal->resource != Resource::kStartRate;
+    return !error.refusal || (error.refusal->resource != Resource::kStartRate && !error.refusal->is_of_burst);
   const auto outage = outage_durations_.find(group);
   return outage != outage_durations_.end() && outage->second >= kMinOutageDuration;
 }
