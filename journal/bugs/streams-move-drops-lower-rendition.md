@@ -15,3 +15,4 @@ a resume continues is never given up for that.
 
 **Tests.** `StreamServiceTest.AStartKeepsALowerRenditionThatMovesDuringItsAdmission` forces the order and fails without the fix. It replaces the race of
 `runbooks/slow/move_drops_lower_rendition.py`.
+On three loaded cores, that script ended with a setup error in 4 of 4 runs after the fix; in the one that was examined, the title had gained a third replica after two moves without an incomplete playback.
