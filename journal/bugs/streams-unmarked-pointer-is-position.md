@@ -19,7 +19,7 @@ group left without a command number now gets 404. A handed-over record whose rel
 **Secondary copies.** An independent model-run test found that the copy in a stream's secondary group is released too, so after an abandonment by 0.2.0 it counted as the position.
 Telling it by its sequence failed: the copy had sequence 2, because the gateway of 0.2.0 stores the granted position in every group that it reads from. The generation does
 tell it: that gateway raised it only for a player's report, which went only to the group with the position. Such a record with generation 0 and a secondary group now gets 404.
-`hints/slow/abandonment_by_old_version_resets_position.py`, with the programs of 0.2.0, and `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` failed before.
+`hints/slow/abandonment_by_old_version_resets_position.py`, with the programs of 0.2.0, failed before and passes. `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` replaces it in CI.
 
 After an ordinary removal by 0.2.0, a split stream without a report since its last ticket has the same form and gets 404 too. Its position is 0 if its player never
 reported, and otherwise the one that it was resumed or taken over at. An error was preferred to a position that may be wrong.
