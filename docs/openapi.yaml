@@ -653,6 +653,7 @@ components:
         group_id: {type: string}
         is_draining: {type: boolean}
         drain_command: {type: integer, description: The number of the last command that set `is_draining`.}
+        file_retention: {type: [object, "null"], description: Only in the final configuration of an abandoned group.}
         is_adopted: {type: boolean, description: The configuration was restored from the nodes after a loss of etcd.}
         owner:
           type: object

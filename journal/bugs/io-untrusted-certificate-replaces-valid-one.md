@@ -16,3 +16,7 @@ A gateway is exempt, because its players know it by any name and trust public au
 **Test.** `leads/untrusted_certificate_replaces_valid_one.py` has both triggers, and fails without the fix.
 `test_expired_certificate_is_reported_and_replaced_without_a_restart` installed a self-signed certificate without a host; it now has the cluster's
 authority sign it, and keeps all of its assertions.
+
+**An incomplete first fix.** An independent model-run test of that change found that a certificate for TLS clients only, or with the advertised
+IP address as a DNS name, still passed. The check now has the clients' purpose and their rule for addresses.
+`leads/unusable_certificate_replaces_valid_one.py` failed with both triggers before, and passes now.

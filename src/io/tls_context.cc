@@ -50,6 +50,7 @@ TlsContext::Validity FindChainValidity(SSL_CTX* context) {
                                                                                  X509_STORE_CTX_free);
   X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
                       intermediates);
+  X509_STORE_CTX_set_default(verifier.get(), "ssl_server");
   // Builds as much of the chain as is known, also if it is not trusted.
   TlsContext::Validity validity{.is_trusted = X509_verify_cert(verifier.get()) == 1};
   STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
@@ -66,8 +67,10 @@ TlsContext::Validity FindChainValidity(SSL_CTX* context) {
 
 bool MatchesHost(X509* certificate, const std::string& host) {
   const std::string name = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
-  return X509_check_ip_asc(certificate, name.c_str(), 0) == 1 ||
-         X509_check_host(certificate, name.data(), name.size(), 0, nullptr) == 1;
+  constexpr int kNotAnAddress = -2;
+  const int address_result = X509_check_ip_asc(certificate, name.c_str(), 0);
+  if (address_result != kNotAnAddress) return address_result == 1;
+  return X509_check_host(certificate, name.data(), name.size(), 0, nullptr) == 1;
 }
 
 }  // namespace
@@ -103,7 +106,7 @@ Result<> TlsContext::CheckPeersAccept(const TlsContext& loaded, const TlsOptions
   if (options.advertised_hosts.empty() || previous == nullptr || X509_cmp(previous, next) == 0) return {};
   if (validity_.is_trusted && !loaded.validity_.is_trusted) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     R"(tls.certificate_file "{}" is from no authority in tls.ca_file "{}"; add its authority first)",
+                     R"(tls.certificate_file "{}" is no server certificate of an authority in tls.ca_file "{}")",
                      options.certificate_file, options.ca_file);
   }
   for (const std::string& host : options.advertised_hosts) {

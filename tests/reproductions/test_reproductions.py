@@ -12,6 +12,7 @@ from tests.cluster.programs import REPOSITORY
 SCRIPT_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 600
 SECOND_TRIGGERS = [
+    "leads/unusable_certificate_replaces_valid_one.py --dns-address",
     "players/open_page_continues_in_new_film.py --shorter",
     "record/repeated_resume_drops_positions.py --same-grant",
     "storage/corrupt_disk_counts_as_rebuilt.py --restart",
