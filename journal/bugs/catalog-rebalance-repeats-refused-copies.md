@@ -10,3 +10,7 @@ the first refusal had expired when the second arrived, so the plan was never com
 **Cost.** One field in etcd. Space that is freed during a rebalance is used for such a title only by the next one.
 
 **Test.** `PlacementTest.ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused` fails without the new condition.
+
+**The opposite case.** An independent model-run test of that fix freed the space and repeated `groups rebalance --wait` within two minutes. The command
+moved nothing and said that the groups were balanced, because the two minutes also applied to an earlier rebalance's refusal. A rebalance now heeds only its own
+refusals, and its message no longer claims a balance that a full disk has prevented. A new assertion of the same unit test failed before the change.

@@ -87,7 +87,8 @@ struct RebalanceCommand {
     session.Await([&](auto done) { CatalogApi(session.GetHeadends()).StartRebalance(std::move(done)); });
     if (is_waiting) WaitUntilBalanced(session);
     context.PrintResult({{"is_rebalancing", !is_waiting}},
-                        is_waiting ? "The groups are balanced" : "Rebalancing; see `stripecast catalog summary`");
+                        is_waiting ? "The groups are balanced as far as their disks accept titles"
+                                   : "Rebalancing; see `stripecast catalog summary`");
   }
 
   static void WaitUntilBalanced(ClientSession& session) {

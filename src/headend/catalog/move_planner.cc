@@ -111,9 +111,9 @@ class MovePlanner {
                                     GroupIndex target) const {
     const bool is_rebalance_move = rebalance_generation_ != 0 && !groups_.at(replica.info().group()).is_draining;
     return std::ranges::any_of(title.refused_moves(), [&](const proto::RefusedMove& refusal) {
-      return refusal.group() == target &&
-             ((is_rebalance_move && refusal.rebalance_generation() == rebalance_generation_) ||
-              std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration);
+      if (refusal.group() != target) return false;
+      if (is_rebalance_move) return refusal.rebalance_generation() == rebalance_generation_;
+      return std::chrono::abs(now_ - WallTime(refusal.time_unix_ms() * 1ms)) < kRefusalDuration;
     });
   }
 

@@ -135,6 +135,7 @@ TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
   };
   EXPECT_TRUE(plan_moves(1).is_complete);
   EXPECT_FALSE(plan_moves(3).moves.empty());
+  EXPECT_FALSE(PlanMoves(GetGroupSpaces(groups, index), index, true, WallTime(1h + 1s), 3).moves.empty());
   groups[0].config.set_is_draining(true);
   EXPECT_FALSE(plan_moves(1).moves.empty());
 }
