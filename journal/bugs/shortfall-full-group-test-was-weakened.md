@@ -10,3 +10,14 @@ revocations it admitted five in three runs and none in the others. But the chang
 restart, every stream resumes, at most 15% more are admitted, the next is refused, and revoking half makes room. The system passes it unchanged.
 
 **Cost.** None for users: only tests changed.
+
+**That test failed now and then,** in one CI run and in 3 of 36 and 11 of 72 runs of instrumented copies on a loaded host. It had two wrong premises.
+
+- The storage budget does not fix the mirror level, because a refused crowd's layers may exceed it. The level rose to 4 where the test expected 0. So it
+  missed the level that it waited for, or found more than 15% of new capacity.
+- Every second grant is every stream of every second position. The resumes align the streams of a position, so the others kept their peak on the busiest link.
+  Once, new streams were refused for `link` for 20 s. That this peak was the cause is inferred: the forecast refuses while any peak exceeds its bound, and 61 further runs did not repeat it.
+  Admitting a stream that does not raise such a peak was not tried, because the group has then no room left for a failover.
+
+The first guess, a refusal for CPU time after the burst of resumes, was wrong. The test now fixes the level with `mirrors`, at none and at all layers, and revokes half
+of each position's streams. Its bounds and timeouts are unchanged. An instrumented copy passed 48 of 48 runs under the same load, and admitted no stream beyond the full group.

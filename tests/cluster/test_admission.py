@@ -85,12 +85,12 @@ def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_r
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
 
 
-@pytest.mark.parametrize("mirror_level", [0, 1])
+@pytest.mark.parametrize(("mirrors", "mirror_level"), [("off", 0), ("full", 6)])
 def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_restart(
-    start_cluster: StartCluster, make_film: MakeFilm, mirror_level: int
+    start_cluster: StartCluster, make_film: MakeFilm, mirrors: str, mirror_level: int
 ) -> None:
-    # The storage budget fixes the mirror level, since a further layer would add capacity during the test.
-    settings = {"headend.catalog.max_storage_overhead": [1.2, 1.45][mirror_level]}
+    # A further layer would add capacity during the test, and a refused crowd's layers may exceed any storage budget.
+    settings = {"headend.catalog.mirrors": mirrors, "headend.catalog.max_storage_overhead": 2.5}
     cluster = start_cluster(settings, link_mbit=10, headends=2)
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
     backend = Backend(cluster)
@@ -112,7 +112,8 @@ def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_resta
     wait_until(
         lambda: backend.admit(title="film").json.get("error", {}).get("code") == "resource_exhausted", "a refusal", 5
     )
-    for grant in grants[::2]:
+    # The resumes have aligned the streams of each position, so the busiest link is relieved only if all lose some.
+    for grant in sorted(grants, key=lambda grant: grant["start_s"])[::2]:
         assert backend.call("DELETE", grant["stream_id"]).json["state"] == "revoked"
     wait_until(lambda: fill_cluster(backend), "the released capacity admits a stream", 5)
     playback.assert_ends_without_stall()
