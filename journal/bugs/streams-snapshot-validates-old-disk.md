@@ -15,7 +15,8 @@ restored disk. A node that stops after the backup has a later version than the s
 **What remains.** Two disks are a read quorum. If they and etcd come from one backup, they are those of a power loss at that time, and the resume still starts at the old position.
 `DurableHintTest.ExpectedFailureABackupOfEtcdAndOfTwoDisksUndoesASeek` shows it.
 
-**No fix is possible within the promises.** Take run A: a group of three loses power at time T, and node 1 stays dead. Run B is the same until T, when etcd and the disks of nodes 0 and 2
+**No fix is possible within the promises** for a cluster of one group; in a larger one, other groups or spares could witness the later write, which was not built. Preferring A below is a decision, and
+an exception to the rule of answering `unavailable` where an answer may be wrong. Take run A: a group of three loses power at time T, and node 1 stays dead. Run B is the same until T, when etcd and the disks of nodes 0 and 2
 are copied. A seek is then acknowledged, node 1 dies, and the copies are restored. Every surviving byte is equal in both runs, and so is the clock, since a loss of power can last
 any time. A node therefore gives one answer in both. The position at T is required in A (K10) and wrong in B, and `unavailable` is allowed in B and breaks K10 in A. The same holds for
 [disks from the start of an outage](streams-power-loss-with-dead-node.md), where refusing the seek instead would break playback with one dead node. Run A takes one ordinary fault and run B a

@@ -17,12 +17,11 @@ group left without a command number now gets 404. A handed-over record whose rel
 `StreamServiceTest.OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAPosition` shows both kinds.
 
 **Secondary copies.** An independent model-run test found that the copy in a stream's secondary group is released too, so after an abandonment by 0.2.0 it counted as the position.
-Telling it by its sequence failed: the copy had sequence 2, because the gateway of 0.2.0 stores the granted position in every group that it reads from. The generation does
-tell it: that gateway raised it only for a player's report, which went only to the group with the position. Such a record with generation 0 and a secondary group now gets 404.
-`hints/slow/abandonment_by_old_version_resets_position.py`, with the programs of 0.2.0, failed before and passes. `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` replaces it in CI.
-
-After an ordinary removal by 0.2.0, a split stream without a report since its last ticket has the same form and gets 404 too. Its position is 0 if its player never
-reported, and otherwise the one that it was resumed or taken over at. An error was preferred to a position that may be wrong.
+Telling it by its sequence failed: the copy had sequence 2, because the gateway of 0.2.0 stores the granted position in every group that it reads from. Telling it by generation 0
+and a secondary group made `hints/slow/abandonment_by_old_version_resets_position.py` pass, and **was undone.** A model-run review showed that 0.2.0 clears the generation at every ticket but
+keeps the position. So after an ordinary removal, a stream that had been resumed at 41:00 without a later report got 404: a position lost without any fault, to avoid an
+old one after the loss of a group. The two records have the same fields, so **this case is open, and the stored data cannot decide it.**
+`StreamServiceTest.ExpectedFailureASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` shows it, and requires that the handed-over record resumes.
 
 **Cost.** A field in the catalog stamp.
 

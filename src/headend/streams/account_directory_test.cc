@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "headend/streams/account_streams.h"
 #include "headend/streams/revocation_set.h"
 #include "headend/streams/stream_test_fixture.h"
 #include "protocol/rpc.pb.h"
@@ -302,6 +305,22 @@ TEST_F(AccountTest, ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished) 
   world.RunFor(2s);
   EXPECT_EQ(GetState(older), "revoked");
   EXPECT_EQ(GetState(newest), "playing");
+}
+
+// A known issue: each check reads the records before the other's revocation.
+TEST(ExcessStreamsTest, ExpectedFailureConcurrentChecksAgreeIfADownloadFinishesBetweenThem) {
+  RecordList records(3);
+  for (uint64_t id = 0; proto::StreamRecord & record : records) {
+    record.mutable_ticket()->set_stream_id(++id);
+    record.mutable_ticket()->set_resume_epoch(id);
+    record.mutable_ticket()->set_max_streams(2);
+  }
+  const RecordList first_selection = SelectExcessStreams(records);
+  records[1].set_download_state(proto::DOWNLOAD_STATE_FINISHED);
+  const RecordList second_selection = SelectExcessStreams(records);
+  ASSERT_EQ(first_selection.size(), 1);
+  ASSERT_EQ(second_selection.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetStreamId(first_selection[0]), GetStreamId(second_selection[0])), "selection");
 }
 
 TEST_F(AccountTest, ADownloadStateOutlastsTakeoversButNoResumeOrRelease) {

@@ -3,7 +3,6 @@
 #include "base/sha256.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/stream_record.h"
-#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {
@@ -51,11 +50,9 @@ bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& recor
   // The pointers of 0.2.0 lack is_pointer.
   const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
   if (record.is_pointer() || IsGroupAbandoned(cluster, record.ticket().group())) return true;
-  if (record.ticket().start_epoch() != 0 || (entry != nullptr && entry->removal_command() != 0)) return false;
-  // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation. A secondary
-  // group's copy is released too, but only a player's report raised the generation, and those went to ticket.group.
-  const bool may_be_secondary_copy = record.generation() == 0 && !ListSecondaryGroups(record.ticket()).empty();
-  return may_be_secondary_copy || HasReservation(record, record.ticket().group());
+  // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation.
+  return record.ticket().start_epoch() == 0 && (entry == nullptr || entry->removal_command() == 0) &&
+         HasReservation(record, record.ticket().group());
 }
 
 void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record) {

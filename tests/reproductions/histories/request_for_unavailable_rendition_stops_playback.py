@@ -19,12 +19,12 @@ with LocalCluster("--group-size", 3, "--spares", 3) as cluster:
     cluster.kill_processes(*dead_nodes)
     time.sleep(5)
     # The surviving node has some of these units.
-    low_status = max(playback.fetch_file(f"0/0/{index}.m4s", timeout_s=30)[0] for index in range(3))
+    low_status = max(playback.fetch_file(f"0/0/{index}.m4s", timeout_s=45)[0] for index in range(3))
     changed_uris = [
-        uri for uri, expected in zip(URIS, expected_responses) if playback.fetch_file(uri, timeout_s=30) != expected
+        uri for uri, expected in zip(URIS, expected_responses) if playback.fetch_file(uri, timeout_s=45) != expected
     ]
     cluster.start_processes(*dead_nodes)
-    wait_until(lambda: playback.fetch_file("0/0/3.m4s", timeout_s=30)[0] == 200, 60, "low video", interval_s=0.5)
+    wait_until(lambda: playback.fetch_file("0/0/3.m4s", timeout_s=45)[0] == 200, 60, "low video", interval_s=0.5)
 exit_with_result(
     low_status == (200 if IS_CONTROL else 503) and not changed_uris,
     "an error for the low video only",

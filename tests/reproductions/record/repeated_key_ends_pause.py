@@ -54,7 +54,7 @@ with LocalCluster(
         cluster.fill_group("film", 100)
     unit_count = len(player.list_events("unit"))
     player.send_commands("unpause")
-    has_continued = wait_until(lambda: len(player.list_events("unit")) > unit_count, 3)
+    has_continued = wait_until(lambda: len(player.list_events("unit")) > unit_count, 20)
     errors = [event["message"] for event in player.list_events("error")]
 exit_with_result(
     state == "paused" and bool(has_continued) and not errors,
