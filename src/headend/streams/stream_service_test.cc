@@ -48,6 +48,23 @@ TEST_F(StreamServiceTest, OnlyABusyGroupWaitsForItsStalledViewersAfterADoubleFau
   EXPECT_TRUE(AdmitStream());
 }
 
+// A known issue: the takeover releases its reservation first, and then counts as a new stream.
+TEST_F(StreamServiceTest, ExpectedFailureATakeoverForOtherReplicasKeepsItsReservationWhileNewStreamsAreRefused) {
+  const Admission admission = AdmitStream().value();
+  FillGroup();
+  headends[0]->groups[0].suspected_slots = 0b11;
+  world.RunFor(1s);
+  headends[0]->groups[0].suspected_slots = 0;
+  const auto take_over_stream = [&](TakeoverOptions options) {
+    return world.Await<Admission>([&](auto done) {
+      api.TakeOverStream(admission.stream_id, ReadTicket(admission).resume_epoch(), options, done);
+    });
+  };
+  ASSERT_TRUE(take_over_stream({}));
+  const Result<Admission> takeover = take_over_stream({.needs_new_replicas = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(takeover), "takeover");
+}
+
 TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
   const Admission admission = AdmitStream().value();
   RestartNodes(kAllSlots);
