@@ -104,4 +104,7 @@ The final build, in which no node lags while most links are slow, passed one run
 One run of the whole suite with TLS, on c150540 and 32 idle cores, passed 65 of 65 files in 12 minutes. The last stall began at 38.1 s in `dead_and_throttled_node` (bound 40),
 36.8 s in `dead_and_deeply_throttled_node` (39) and 38.8 s in `partitioned_and_throttled_node` (40).
 
+On baf9b94, also idle and with TLS, the suite passed 65 of 65 again. So did one run each of `short_link_shortfall`, `shortfall_films`, `shortfall_with_arrivals`, `link_shortfall`,
+`cpu_shortfall`, `stalls_outlast_shortfall`, both downlink files, `premiere`, `premiere_then_kill` and `premiere_with_skip`.
+
 **Cost.** None: this file only records runs.
