@@ -7,3 +7,5 @@ By reading, the periodic scrub covers those replicas until their tombstone, and 
 
 **etcd grows while a group of three or four is degraded.** With one of three nodes dead and 200 streams that each reported once a second, etcd had one key of 117 bytes for each
 stream. Its file grew to 7.4 MB in 210 s, and only to 7.6 MB in another 180 s, because the head-ends compact its history. A group keeps at most 100,000 hints.
+
+**Cost.** None, as nothing was changed.

@@ -18,3 +18,5 @@ So loss does end connections between nodes, but no viewer stalled. Nothing was c
 
 **What remains.** These groups were lightly loaded, and the kernel had no `netem`, so no run had a real delay. The source of the original loss, a real power loss and
 any result on separate machines need such machines.
+
+**Cost.** None, as nothing was changed.

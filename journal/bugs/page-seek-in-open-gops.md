@@ -16,3 +16,5 @@
 start, or to rewrite the reference commands in the slice headers. That needs a writer for H.264 slices, and would change the frames of every player.
 
 **Tests.** `known/chromium_cannot_seek_in_open_gops.py` is expected to fail.
+
+**Cost.** None, as nothing was changed.
