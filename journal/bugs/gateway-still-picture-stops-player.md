@@ -21,6 +21,11 @@ now limits a segment's end to its listed duration; other pages with hls.js keep 
 page now extends its buffer after 1 s. Joining that segment with the next was rejected, since one request would need every unit of the still picture.
 `players/slow/page_fails_at_keyframe_after_still_picture.py`, also with `--no-b-frames`, and `RenditionTest` show these.
 
+**A regression of that fix.** A further independent model-run test found that a slide show, in which every keyframe follows a still picture, became one segment of 1,191 s, so the page
+did not start at 25 Mbit/s. A segment now joins at most one GOP: that film has segments of 20 s and starts in 2.1 s. `RenditionTest.JoinsAtMostTwoGopsOfASlideShow` failed before, as did
+`players/slow/slide_show_becomes_one_segment.py`. Every second such segment is thus still listed too early (`RenditionTest.ExpectedFailure*`). In one run with three still pictures, the page's
+stored position did not jump, but neither did it before both changes.
+
 **Cost.** Such titles have other segment boundaries than before, without a new ingest.
 
 **Tests.** `connectors/still_picture_stops_player_page.py` fails before the fix, also with `--dash`.

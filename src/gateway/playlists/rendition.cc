@@ -64,6 +64,7 @@ std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const pro
   std::optional<int64_t> previous_ticks;   // Of the last unit with video.
   int64_t frame_count = kMaxDecoderDelay;  // Since the last still picture.
   int postponement_count = 0;
+  bool has_joined_gop = false;  // A segment joins only one, or a slide show would be a single segment.
   for (int unit = 0; unit + 1 < std::ssize(starts); ++unit) {
     const bool has_frames = video.sample_counts(unit) > 0;
     if (has_frames) {
@@ -77,10 +78,13 @@ std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const pro
     if (!has_frames || (follows_still_picture && ++postponement_count <= kMaxPostponementCount)) {
       starts[unit] = false;
       starts[unit + 1] = true;
-    } else if (timeline.StartsOnKeyframe(unit) && MayStartAfterStillPicture(video, timescale, unit)) {
+    } else if (!has_joined_gop && timeline.StartsOnKeyframe(unit) &&
+               MayStartAfterStillPicture(video, timescale, unit)) {
       starts[unit] = false;
+      has_joined_gop = true;
     } else {
       postponement_count = 0;
+      has_joined_gop = false;
     }
   }
   return starts;
