@@ -47,3 +47,8 @@ seeks,** and met the others.
 | `server_gbit_per_cpu_s` | 3.49, 3.47, 3.77 | 3.54, 3.76, 3.77 |
 
 The fixes cost no admissions. Starts and seeks were slower in each pair, by 0.03 to 0.23 s at the 99th percentile.
+
+## The release
+
+One run of ceeaa15 with TLS had no stall, wrong unit or position violation. It **failed two bounds**, with a mean of 11,677 viewers and starts of 0.93 s at the 99th percentile. The hypervisor withheld
+7.6 cores on average and up to 16, most of them during the first 70 s, when nearly all refusals came.

@@ -21,3 +21,6 @@ restart, every stream resumes, at most 15% more are admitted, the next is refuse
 
 The first guess, a refusal for CPU time after the burst of resumes, was wrong. The test now fixes the level with `mirrors`, at none and at all layers, and revokes half
 of each position's streams. Its bounds and timeouts are unchanged. An instrumented copy passed 48 of 48 runs under the same load, and admitted no stream beyond the full group.
+
+**A reviewer did not accept this as equally strict.** The old test was wrong about the mirror level, but a partly mirrored group is no longer covered. The old order of revocations was not shown to be
+wrong, and the refusal for 20 s may be a bug of the forecast, which is now a known issue without a test.
