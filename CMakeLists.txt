@@ -20,8 +20,9 @@ endif()
 include(cmake/targets.cmake)
 include(cmake/web.cmake)
 
-stripecast_add_subdirectories(src/base src/io src/layout src/protocol src/media src/metadata src/node src/headend
-                              src/client src/gateway src/cli tools/load tools/hls_load tools/scenario)
+stripecast_add_subdirectories(src/base src/io src/erasure src/auth src/rpc src/protocol src/media src/packaging
+                              src/metadata src/node src/headend src/client src/ingest src/gateway src/cli
+                              tools/load tools/hls_load tools/scenario)
 if(BUILD_TESTING)
   stripecast_add_subdirectories(tools/bench tests/simulation tests/fuzz tests/reproductions)
 endif()

@@ -19,13 +19,15 @@ install(FILES web/node_modules/dashjs/LICENSE.md TYPE DOC RENAME LICENSE.dash.js
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/stripecast)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Stripecast)
-foreach(library base io layout protocol viewer client_api)
+foreach(library base io erasure auth rpc protocol viewer client_api)
   set_target_properties(stripecast_${library} PROPERTIES EXPORT_NAME ${library})
   target_compile_features(stripecast_${library} INTERFACE cxx_std_23)
   install(TARGETS stripecast_${library} EXPORT StripecastTargets INCLUDES DESTINATION ${header_directory})
 endforeach()
-install(DIRECTORY src/base src/io src/layout src/protocol ${PROJECT_BINARY_DIR}/generated/layout
-                  ${PROJECT_BINARY_DIR}/generated/protocol DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
+set(message_directories erasure auth rpc protocol)
+list(TRANSFORM message_directories PREPEND ${PROJECT_BINARY_DIR}/generated/)
+install(DIRECTORY src/base src/io src/erasure src/auth src/rpc src/protocol ${message_directories}
+        DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 install(DIRECTORY src/client/api src/client/viewer DESTINATION ${header_directory}/client FILES_MATCHING PATTERN *.h)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/stripecast)
 install(EXPORT StripecastTargets NAMESPACE Stripecast:: DESTINATION ${package_directory})

@@ -1,12 +1,24 @@
-# stripecast_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# stripecast_add_library(NAME [DIRECTORIES directory...] [DEPENDS target...] [TEST_DEPENDS target...])
 #
-# Builds the .cc and .proto files of the current directory as the library stripecast_NAME, and its *_test.cc files as
-# the test program NAME_test. Files named *_main.cc are left for add_executable.
+# Builds the .cc and .proto files of DIRECTORIES (by default the current one) as the library stripecast_NAME, and their
+# *_test.cc files as the test program NAME_test. Files named *_main.cc are left for add_executable.
 function(stripecast_add_library name)
-  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+  cmake_parse_arguments(ARG "" "" "DIRECTORIES;DEPENDS;TEST_DEPENDS" ${ARGN})
+  if(NOT ARG_DIRECTORIES)
+    set(ARG_DIRECTORIES .)
+  endif()
+  set(files "")
+  foreach(directory ${ARG_DIRECTORIES})
+    get_filename_component(directory ${directory} ABSOLUTE)
+    file(GLOB directory_files CONFIGURE_DEPENDS ${directory}/*.cc ${directory}/*.proto)
+    list(APPEND files ${directory_files})
+  endforeach()
+  set(sources ${files})
+  set(test_sources ${files})
+  set(proto_files ${files})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER proto_files INCLUDE REGEX "\\.proto$")
+  list(FILTER sources INCLUDE REGEX "\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.programs import REPOSITORY
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.local_cluster import LocalCluster
+from tests.support.programs import REPOSITORY
 
 
 @pytest.fixture(autouse=True)

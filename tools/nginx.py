@@ -5,7 +5,7 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
-from tests.cluster.polling import wait_until
+from tests.support.polling import wait_until
 
 
 def start_nginx(config: str, directory: Path, cleanup: ExitStack) -> tuple[str, int]:

@@ -11,4 +11,4 @@ what players report after a gateway has returned.
 
 **Cost.** Paused players count too during such an outage.
 
-**Tests.** `test_playbacks_count_as_stalled_while_no_gateway_is_up` in `tests/cluster/test_gateway_reports.py`.
+**Tests.** `test_playbacks_count_as_stalled_while_no_gateway_is_up` in `tests/integration/gateway/test_gateway_reports.py`.

@@ -32,5 +32,5 @@ node's record until the player reports.
 **Limit that remains by logic.** A report without `sequence` whose connection is still open has not been given up, so it may
 take effect at any time until it is answered.
 
-**Tests.** `tests/reproductions/gateway/paused_gateway_overwrites_position.py`; `tests/cluster/test_gateway_reports.py` (all
+**Tests.** `tests/reproductions/gateway/paused_gateway_overwrites_position.py`; `tests/integration/gateway/test_gateway_reports.py` (all
 three fail on 0.2.0); `StreamRecordTest.CopyInALaterTicketLosesToAPositionThatWasStoredMeanwhile`.

@@ -13,4 +13,4 @@ can keep them busy.
 
 **Cost.** Three map updates for each authenticated connection.
 
-**Tests.** `tests/reproductions/gateway/revoked_link_holds_all_connections.py`; `src/io/client_connections_test.cc`.
+**Tests.** `tests/reproductions/gateway/revoked_link_holds_all_connections.py`; `src/io/http/client_connections_test.cc`.

@@ -12,4 +12,4 @@ cue that has only markup is counted.
 **Cost.** None.
 
 **Tests.** `tests/reproductions/media/bracketed_cues_are_dropped.py`, which fails on 0.2.0 and now passes with its
-control; `src/media/input/subtitle_parsers_test.cc`.
+control; `src/media/subtitles/subtitle_parsers_test.cc`.

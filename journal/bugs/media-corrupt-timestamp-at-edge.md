@@ -17,5 +17,5 @@ the orders of two clips.
 **Cost.** An error of under 10 s that moves a track's first frame earlier or its last frame later looks like a valid
 gap, and stays.
 
-**Tests.** `src/media/ts_times_test.cc`, whose sweep fails before the fix, and which also covers the wrap of 33 bits;
+**Tests.** `src/media/mpegts/ts_times_test.cc`, whose sweep fails before the fix, and which also covers the wrap of 33 bits;
 `record/corrupt_decode_time_shifts_whole_film.py`.

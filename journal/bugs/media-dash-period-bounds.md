@@ -15,4 +15,4 @@ warning, because packagers round that duration.
 are skipped; they need `--replace`.
 
 **Tests.** `tests/reproductions/media/dash_period_boundaries_are_ignored.py`, which fails on 0.2.0 and now passes with
-its control; `tests/cluster/test_joined_clips.py`.
+its control; `tests/integration/media/test_joined_clips.py`.

@@ -12,4 +12,4 @@ reports a title that was saved with the hole. Empty subtitle segments are counte
 **Cost.** None.
 
 **Tests.** `tests/reproductions/media/empty_segment_is_accepted.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_damaged_media.py`.
+control; `tests/integration/media/test_damaged_media.py`.

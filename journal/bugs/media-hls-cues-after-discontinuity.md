@@ -15,4 +15,4 @@ cues 80 ms late.
 **Cost.** None.
 
 **Tests.** `tests/reproductions/media/hls_discontinuity_shifts_cues.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`.
+control; `tests/integration/media/test_joined_clips.py`.

@@ -16,4 +16,4 @@ cadence, but loses frames, and browsers play audio without regard to small overl
 **Cost.** A package with discontinuities is read once more.
 
 **Tests.** `tests/reproductions/media/hls_discontinuities_desynchronize_audio.py`, which fails on 0.2.0 and now passes
-with its control; `tests/cluster/test_joined_clips.py`.
+with its control; `tests/integration/media/test_joined_clips.py`.

@@ -12,4 +12,4 @@ read. The WebVTT parser counts a block without a timing line.
 **Cost.** None.
 
 **Tests.** `tests/reproductions/media/malformed_cues_are_not_counted.py`, which fails on 0.2.0 and now passes with its
-control; `src/media/input/subtitle_parsers_test.cc`.
+control; `src/media/subtitles/subtitle_parsers_test.cc`.

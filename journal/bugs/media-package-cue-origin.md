@@ -12,5 +12,5 @@ video.
 **Cost.** None.
 
 **Tests.** `tests/reproductions/media/package_start_time_shifts_cues.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`. `test_variants_audio_and_subtitles_of_hls_are_saved` expected cues 21 ms
+control; `tests/integration/media/test_joined_clips.py`. `test_variants_audio_and_subtitles_of_hls_are_saved` expected cues 21 ms
 before their video frame, and was corrected.

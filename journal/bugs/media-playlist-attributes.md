@@ -17,5 +17,5 @@ Chromium played nothing (`manifestIncompatibleCodecsError`), while it plays the 
 
 **Cost.** `BANDWIDTH` of version 1 titles is slightly higher than needed.
 
-**Tests.** `test_codec_string_covers_every_configuration`; `src/gateway/playlists/rendition_test.cc`.
+**Tests.** `test_codec_string_covers_every_configuration`; `src/packaging/segmenter/rendition_test.cc`.
 `test_audio_groups_have_the_same_members` fails before the fix, and its second case is expected to fail.

@@ -13,4 +13,4 @@ meets its first discontinuity.
 **Cost.** A file with a discontinuity is read once more.
 
 **Tests.** `tests/reproductions/media/joined_program_streams_desynchronize_audio.py`, which fails on 0.2.0 and now
-passes with its control; `tests/cluster/test_joined_clips.py`; `timeline_joiner_test.cc`.
+passes with its control; `tests/integration/media/test_joined_clips.py`; `timeline_joiner_test.cc`.

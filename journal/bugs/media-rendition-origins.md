@@ -15,4 +15,4 @@ separately by their different delays.
 **Cost.** Saved titles need `--replace`.
 
 **Tests.** `tests/reproductions/media/renditions_have_different_time_origins.py`, which fails on 0.2.0 and now passes
-with its control; `tests/cluster/test_joined_clips.py`.
+with its control; `tests/integration/media/test_joined_clips.py`.

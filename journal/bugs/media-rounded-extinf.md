@@ -12,4 +12,4 @@ one offset, the smallest at which none overlaps its earlier frames.
 **Cost.** A package with discontinuities is read once more.
 
 **Tests.** `tests/reproductions/media/rounded_extinf_distorts_timeline.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`.
+control; `tests/integration/media/test_joined_clips.py`.

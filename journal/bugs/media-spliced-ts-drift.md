@@ -15,5 +15,5 @@ more.
 of memory for each video frame during the ingest.
 
 **Tests.** `tests/reproductions/media/spliced_ts_desynchronizes_audio.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`; `timeline_joiner_test.cc`, which replaces the mapper's test.
+control; `tests/integration/media/test_joined_clips.py`; `timeline_joiner_test.cc`, which replaces the mapper's test.
 `test_timestamp_discontinuities_become_one_timeline` now expects the exact segment durations, which include the 32 ms.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Tests.** `tests/reproductions/leads/subtitle_language_comes_from_film_name.py`, which fails on 0.2.0 and now passes
-with its control; `src/media/package/sidecar_label_test.cc`.
+with its control; `src/media/demux/package/sidecar_label_test.cc`.

@@ -19,5 +19,5 @@ multiple of 16 packets of each PID still looks like a still picture.
 **Cost.** One more pass over MPEG-TS and packed audio segments, and over the headers of MP4 segments.
 
 **Tests.** `tests/reproductions/leads/truncated_hls_segment_is_accepted.py`, which fails on 0.2.0 and now passes with
-its control; `tests/cluster/test_damaged_media.py`, which also saves packages with still pictures at the segment
+its control; `tests/integration/media/test_damaged_media.py`, which also saves packages with still pictures at the segment
 boundaries.

@@ -12,4 +12,4 @@ lengthens or shortens a frame. The frame that the DTS parser holds at the end of
 **Cost.** Such a title has media description version 3, which a 0.2.0 gateway refuses.
 
 **Tests.** `tests/reproductions/media/ts_audio_ignores_timestamps.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`; the DTS sample of `test_media.py`.
+control; `tests/integration/media/test_joined_clips.py`; the DTS sample of `test_media.py`.

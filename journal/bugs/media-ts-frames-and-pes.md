@@ -19,4 +19,4 @@ each frame, and up to 512 bytes of tail. If a keyframe starts further into its P
 its unit starts inside that packet, and the init segment opens one for `play --from`.
 
 **Tests.** `tests/reproductions/media/ts_frames_not_aligned_with_pes.py`, which fails on 0.2.0 and now passes with its
-control; `tests/cluster/test_joined_clips.py`, with random PES sizes and B-frames.
+control; `tests/integration/media/test_joined_clips.py`, with random PES sizes and B-frames.

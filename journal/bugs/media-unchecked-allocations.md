@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `src/media/input/allocation_test.cc` makes every allocation of libav fail.
+**Tests.** `src/media/demux/allocation_test.cc` makes every allocation of libav fail.

@@ -18,5 +18,5 @@ log nothing, and some messages concern valid files.
 not zeros and lies wholly inside frames is not detected; that needs a decoder.
 
 **Tests.** `tests/reproductions/media/corrupt_matroska_is_saved_with_gap.py`, which fails on 0.2.0 and now passes with
-its control; `tests/cluster/test_damaged_media.py` with ten containers, and five valid files that have long runs of
+its control; `tests/integration/media/test_damaged_media.py` with ten containers, and five valid files that have long runs of
 zeros.

@@ -12,4 +12,4 @@ version 2. The changelog has the steps.
 
 **Cost.** The upgrade from 0.2.0 stops the cluster once.
 
-**Tests.** `src/protocol/protocol_version_test.cc`.
+**Tests.** `src/rpc/protocol_version_test.cc`.

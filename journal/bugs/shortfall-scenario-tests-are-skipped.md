@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of the tests of 0.2.0.
 
-**Cause.** `tests/cluster/test_scenarios.py` skipped itself, so a run without root passed without any test on shaped links.
+**Cause.** `tests/integration/scenarios/test_scenarios.py` skipped itself, so a run without root passed without any test on shaped links.
 
 **Fix.** Nothing is skipped. Without root the tests fail with the runner's message, "cannot create namespaces: ...; run as root", and the testing page says so. A user namespace
 would not do, because the runner also needs control groups.

@@ -1,1 +1,1 @@
-stripecast_add_subdirectories(api ingest viewer)
+stripecast_add_subdirectories(api viewer)

@@ -3,9 +3,9 @@
 #include <memory>
 #include <span>
 
+#include "auth/key_ring.h"
 #include "gateway/gateway_options.h"
 #include "io/runtime.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

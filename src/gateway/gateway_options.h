@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/address_syntax.h"
+#include "io/net/address_syntax.h"
 
 namespace stripecast {
 

@@ -1,7 +1,7 @@
+#include "auth/signed_url.h"
 #include "client/api/catalog_api.h"
 #include "gateway/routes.h"
 #include "protocol/json_fields.h"
-#include "protocol/signed_url.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {

@@ -1,7 +1,7 @@
-#include "gateway/playlists/hls_playlist.h"
+#include "auth/signed_url.h"
 #include "gateway/routes.h"
+#include "packaging/hls/hls_playlist.h"
 #include "protocol/json_fields.h"
-#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "auth/signed_url.h"
 #include "gateway/player_call.h"
 #include "gateway/shard_pool.h"
-#include "protocol/signed_url.h"
 
 namespace stripecast {
 

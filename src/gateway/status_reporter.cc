@@ -1,7 +1,7 @@
 #include "gateway/status_reporter.h"
 
+#include "auth/credentials.h"
 #include "gateway/playback/playback_metrics.h"
-#include "protocol/credentials.h"
 #include "protocol/experience.h"
 #include "protocol/proto_json.h"
 

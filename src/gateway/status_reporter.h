@@ -1,10 +1,10 @@
 #pragma once
 
+#include "auth/key_ring.h"
 #include "base/metrics.h"
 #include "base/recent_counter.h"
 #include "client/api/headend_client.h"
 #include "gateway/gateway_options.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

@@ -1,2 +1,8 @@
-stripecast_add_subdirectories(api cluster catalog streams)
-stripecast_add_library(headend DEPENDS stripecast_headend_catalog stripecast_headend_cluster stripecast_headend_streams)
+stripecast_add_subdirectories(api cluster)
+stripecast_add_library(placement_policy DIRECTORIES placement/policy DEPENDS stripecast_erasure)
+stripecast_add_library(headend_catalog DIRECTORIES catalog placement recovery
+                       DEPENDS stripecast_placement_policy stripecast_headend_cluster absl::btree
+                       TEST_DEPENDS stripecast_simulation)
+stripecast_add_library(headend_streams DIRECTORIES accounts admission streams DEPENDS stripecast_headend_catalog
+                       TEST_DEPENDS stripecast_client_api stripecast_node_push stripecast_simulation)
+stripecast_add_library(headend DEPENDS stripecast_headend_streams)

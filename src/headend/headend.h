@@ -2,10 +2,10 @@
 
 #include <memory>
 
+#include "auth/key_ring.h"
 #include "headend/headend_options.h"
-#include "io/http.h"
+#include "io/http/http.h"
 #include "metadata/key_value_store.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

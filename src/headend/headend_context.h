@@ -1,10 +1,10 @@
 #pragma once
 
+#include "auth/key_ring.h"
 #include "headend/api/json_api.h"
 #include "io/runtime.h"
 #include "metadata/key_value_store.h"
-#include "protocol/key_ring.h"
-#include "protocol/rpc.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 

@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <string>
 
+#include "erasure/stripe_map.h"
+#include "headend/admission/admission_options.h"
 #include "headend/catalog/catalog_options.h"
-#include "headend/streams/admission_options.h"
-#include "io/address_syntax.h"
-#include "layout/stripe_map.h"
+#include "io/net/address_syntax.h"
 #include "metadata/etcd_store.h"
 
 namespace stripecast {

@@ -1,1 +1,2 @@
-stripecast_add_library(io DEPENDS stripecast_base Boost::url ev IPSec_MB nlohmann_json::nlohmann_json OpenSSL::SSL Threads::Threads)
+stripecast_add_library(io DIRECTORIES . disk http net tls
+                       DEPENDS stripecast_base Boost::url ev IPSec_MB nlohmann_json::nlohmann_json OpenSSL::SSL Threads::Threads)

@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "io/deferred_deleter.h"
 #include "io/event_loop.h"
-#include "io/transport.h"
+#include "io/net/transport.h"
 
 namespace stripecast {
 

@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
-#include "io/certificate_watcher.h"
-#include "io/system_disk.h"
+#include "io/disk/system_disk.h"
+#include "io/net/system_transport.h"
 #include "io/system_loop.h"
-#include "io/system_transport.h"
+#include "io/tls/certificate_watcher.h"
 
 namespace stripecast {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "io/cpu_meter.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "io/runtime.h"
 
 namespace stripecast {

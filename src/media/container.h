@@ -1,9 +1,9 @@
 #pragma once
 
-#include "layout/unit_source.h"
-#include "media/input/cue_list.h"
-#include "media/tracks/description_builder.h"
-#include "media/unit_planner.h"
+#include "erasure/unit_source.h"
+#include "media/description_builder.h"
+#include "media/subtitles/cue_list.h"
+#include "media/timeline/unit_planner.h"
 
 namespace stripecast {
 

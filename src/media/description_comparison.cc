@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "media/tracks/rendition_media.h"
+#include "media/rendition_media.h"
 
 namespace stripecast {
 namespace {

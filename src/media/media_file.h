@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "layout/unit_source.h"
-#include "media/title_timeline.h"
+#include "erasure/unit_source.h"
+#include "media/timeline/title_timeline.h"
 
 namespace stripecast {
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/http.h"
+#include "io/http/http.h"
 #include "metadata/etcd_store.h"
 
 namespace stripecast {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/address_syntax.h"
+#include "io/net/address_syntax.h"
 #include "io/runtime.h"
 #include "metadata/key_value_store.h"
 

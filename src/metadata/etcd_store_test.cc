@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/http.h"
+#include "io/http/http.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

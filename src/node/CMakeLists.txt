@@ -1,2 +1,2 @@
-stripecast_add_subdirectories(membership position storage scheduling reconstruction delivery)
-stripecast_add_library(node DEPENDS stripecast_node_delivery)
+stripecast_add_subdirectories(membership positions storage scheduling reconstruction push)
+stripecast_add_library(node DEPENDS stripecast_node_push)

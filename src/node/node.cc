@@ -1,8 +1,8 @@
 #include "node/node.h"
 
-#include "io/http.h"
+#include "io/http/http.h"
 #include "node/cpu_monitor.h"
-#include "node/delivery/viewer_service.h"
+#include "node/push/viewer_service.h"
 #include "node/storage/storage_service.h"
 
 namespace stripecast {

@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "auth/key_ring.h"
 #include "io/cpu_meter.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "io/runtime.h"
 #include "node/node_options.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

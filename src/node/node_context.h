@@ -1,10 +1,10 @@
 #pragma once
 
-#include "io/disk.h"
+#include "auth/key_ring.h"
+#include "io/disk/disk.h"
 #include "io/runtime.h"
 #include "node/node_options.h"
-#include "protocol/key_ring.h"
-#include "protocol/rpc.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 

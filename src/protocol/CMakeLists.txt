@@ -1,2 +1,1 @@
-stripecast_add_library(protocol DEPENDS stripecast_io stripecast_layout nlohmann_json::nlohmann_json ICU::uc
-                       TEST_DEPENDS stripecast_simulation)
+stripecast_add_library(protocol DEPENDS stripecast_rpc nlohmann_json::nlohmann_json ICU::uc TEST_DEPENDS stripecast_simulation)

@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "io/http.h"
+#include "io/http/http.h"
 
 namespace stripecast {
 

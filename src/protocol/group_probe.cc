@@ -1,7 +1,7 @@
 #include "protocol/group_probe.h"
 
 #include "base/ids.h"
-#include "protocol/rpc_tasks.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 

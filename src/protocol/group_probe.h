@@ -2,7 +2,7 @@
 
 #include "base/task.h"
 #include "protocol/membership.pb.h"
-#include "protocol/rpc.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 

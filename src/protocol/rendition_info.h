@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "layout/replica_size.h"
+#include "erasure/replica_size.h"
 #include "protocol/catalog.pb.h"
 
 namespace stripecast {

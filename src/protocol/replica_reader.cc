@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "base/sha256.h"
-#include "layout/piece_info.h"
-#include "protocol/rpc_tasks.h"
+#include "erasure/piece_info.h"
 #include "protocol/slot_target.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

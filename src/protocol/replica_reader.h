@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "base/task.h"
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
+#include "erasure/manifest.h"
+#include "erasure/stripe_map.h"
 #include "protocol/catalog_api.pb.h"
-#include "protocol/rpc.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 

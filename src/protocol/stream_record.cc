@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "auth/ticket_renditions.h"
 #include "base/checksum.h"
-#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {

@@ -1,7 +1,7 @@
 #include "protocol/unit_plan.h"
 
 #include "base/hash.h"
-#include "layout/reconstruction_plan.h"
+#include "erasure/reconstruction_plan.h"
 
 namespace stripecast {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "layout/stripe_map.h"
-#include "layout/timeline.h"
-#include "protocol/ticket.pb.h"
+#include "auth/ticket.pb.h"
+#include "erasure/stripe_map.h"
+#include "erasure/timeline.h"
 #include "protocol/viewer.pb.h"
 
 namespace stripecast {

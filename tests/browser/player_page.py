@@ -6,10 +6,10 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
 from selenium.webdriver.support.select import Select
 
-from tests.cluster.hls_client import issue_url
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_samples import AAC, H264
-from tests.cluster.polling import wait_until
+from tests.support.hls_client import issue_url
+from tests.support.local_cluster import LocalCluster
+from tests.support.media_samples import AAC, H264
+from tests.support.polling import wait_until
 
 TITLE = '<img src=x> "Филм" ../'
 TWO_TONES = (

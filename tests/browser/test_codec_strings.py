@@ -6,8 +6,8 @@ import pytest
 from selenium.webdriver.remote.webdriver import WebDriver
 
 from tests.browser.player_page import TITLE, PlayerPage
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_samples import H264, encode_media
+from tests.support.local_cluster import LocalCluster
+from tests.support.media_samples import H264, encode_media
 
 
 @pytest.mark.parametrize("codec", ["libopus", "flac"])

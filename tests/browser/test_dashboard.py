@@ -12,14 +12,14 @@ import pytest
 from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
-from tests.cluster.backend import Backend
-from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import ingest_film
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.polling import wait_until
-from tests.cluster.programs import compile_preload_library, make_command
-from tests.cluster.stored_files import flip_byte, list_replica_files
-from tests.cluster.stream_records import sum_metric
+from tests.support.backend import Backend
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import ingest_film
+from tests.support.local_cluster import LocalCluster
+from tests.support.polling import wait_until
+from tests.support.programs import compile_preload_library, make_command
+from tests.support.stored_files import flip_byte, list_replica_files
+from tests.support.stream_records import sum_metric
 
 
 def wait_for_text(browser: Chrome, selector: str, expected_text: str) -> None:

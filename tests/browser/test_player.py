@@ -9,11 +9,11 @@ import pytest
 from selenium.webdriver.remote.webdriver import WebDriver
 
 from tests.browser.player_page import TITLE, TWO_TONES, PlayerPage
-from tests.cluster.fixture_types import StartCluster
-from tests.cluster.hls_client import HlsClient, issue_url
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.media_samples import AAC, H264, WITH_SUBTITLES, encode_media
-from tests.cluster.polling import wait_until
+from tests.support.fixture_types import StartCluster
+from tests.support.hls_client import HlsClient, issue_url
+from tests.support.local_cluster import LocalCluster
+from tests.support.media_samples import AAC, H264, WITH_SUBTITLES, encode_media
+from tests.support.polling import wait_until
 
 
 @pytest.mark.parametrize("engine, extension", [("hls", "mp4"), ("dash", "mp4"), ("hls", "ts"), ("dash", "ts")])

@@ -5,9 +5,9 @@ from pathlib import Path
 from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
 
-from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import issue_url
-from tests.cluster.polling import wait_until
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import issue_url
+from tests.support.polling import wait_until
 
 
 def scroll_and_list_titles(browser: WebDriver) -> list[str]:

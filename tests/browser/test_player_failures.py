@@ -4,11 +4,11 @@ import pytest
 from selenium.webdriver.remote.webdriver import WebDriver
 
 from tests.browser.player_page import TITLE, PlayerPage
-from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import HlsClient, issue_url
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.polling import wait_until
-from tests.cluster.stream_records import read_ended_streams, sum_metric
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import HlsClient, issue_url
+from tests.support.local_cluster import LocalCluster
+from tests.support.polling import wait_until
+from tests.support.stream_records import read_ended_streams, sum_metric
 
 
 def get_reserved_bitrate(cluster: LocalCluster) -> float:

@@ -8,10 +8,10 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.remote.webdriver import WebDriver
 
 from tests.browser.player_page import TITLE, TWO_TONES, PlayerPage
-from tests.cluster.fixture_types import MakeFilm, StartCluster
-from tests.cluster.hls_client import look_up_stream
-from tests.cluster.media_samples import encode_media
-from tests.cluster.polling import wait_until
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import look_up_stream
+from tests.support.media_samples import encode_media
+from tests.support.polling import wait_until
 
 GET_STREAM_ID = "JSON.parse(Object.entries(localStorage).find(([key]) => key.includes('stripecast'))[1]).streamId"
 IS_VISIBLE = "video.checkVisibility({visibilityProperty: true})"

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.fixture_types import StartCluster
+from tests.support.fixture_types import StartCluster
 from tools.players.players import DEFAULT_PLAYER_KINDS
 from tools.players.testbed import fill_group_and_inject_faults, ingest_renditions, issue_base_url
 from tools.players.viewing import Step, open_viewing

@@ -1,4 +1,4 @@
-#include "protocol/credentials.h"
+#include "auth/credentials.h"
 #include "tests/fuzz/fuzzer.h"
 
 namespace stripecast {

@@ -1,4 +1,4 @@
-#include "layout/manifest.h"
+#include "erasure/manifest.h"
 #include "tests/fuzz/fuzzer.h"
 
 namespace stripecast {

@@ -1,7 +1,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "layout/manifest.h"
+#include "erasure/manifest.h"
 #include "media/media_file.h"
 #include "tests/fuzz/fuzzer.h"
 

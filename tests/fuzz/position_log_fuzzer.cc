@@ -1,5 +1,5 @@
-#include "node/position/position_frame.h"
-#include "node/position/position_log.h"
+#include "node/positions/position_frame.h"
+#include "node/positions/position_log.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/simulation/runtime/simulated_process.h"
 

@@ -1,11 +1,11 @@
 #include <random>
 
 #include "base/checksum.h"
-#include "io/connection_wrapper.h"
-#include "io/http.h"
-#include "protocol/rpc.h"
-#include "protocol/rpc.pb.h"
-#include "protocol/rpc_limits.h"
+#include "io/http/http.h"
+#include "io/net/connection_wrapper.h"
+#include "rpc/rpc.h"
+#include "rpc/rpc.pb.h"
+#include "rpc/rpc_limits.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/simulation/runtime/simulated_process.h"
 

@@ -62,7 +62,7 @@ def start_with_clock_offset(cluster, offset_s, *names):
     library = cluster.directory / f"wall_clock_offset_{offset_s}.so"
     if not library.exists():
         run_command(
-            "g++", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-o", library, "tests/cluster/wall_clock_offset.cc"
+            "g++", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-o", library, "tests/support/wall_clock_offset.cc"
         )
     os.environ["LD_PRELOAD"] = str(library)
     cluster.start_processes(*names)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.programs import REPOSITORY
+from tests.support.programs import REPOSITORY
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 TIMEOUT_S = 600

@@ -1,4 +1,4 @@
-"""Moves the wall clock of every process that starts after install_wall_clock(), as tests/cluster/wall_clock_offset.cc
+"""Moves the wall clock of every process that starts after install_wall_clock(), as tests/support/wall_clock_offset.cc
 does."""
 import atexit
 import os

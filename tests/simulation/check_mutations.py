@@ -89,7 +89,7 @@ MUTATIONS = [
     Mutation(
         "no fsync before acknowledging a position",
         "Position|Admission",
-        "src/node/position/position_log.cc",
+        "src/node/positions/position_log.cc",
         r"disk_\.SyncFile\(GetLogPath\(file_index\),(?=[^;]*finish)",
         "disk_.SyncDirectory(kPositionDirectory,",
     ),

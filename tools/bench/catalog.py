@@ -11,9 +11,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.polling import wait_until
-from tests.cluster.programs import run_program
+from tests.support.local_cluster import LocalCluster
+from tests.support.polling import wait_until
+from tests.support.programs import run_program
 from tools.scenario.sampler import read_process_usage
 
 ADMISSION_COUNT = 500

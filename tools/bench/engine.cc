@@ -2,7 +2,7 @@
 
 #include <arpa/inet.h>
 
-#include "io/tcp_connection.h"
+#include "io/net/tcp_connection.h"
 
 namespace stripecast {
 

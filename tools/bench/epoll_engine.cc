@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <map>
 
-#include "io/file.h"
+#include "io/disk/file.h"
 #include "tools/bench/engine.h"
 
 namespace stripecast {

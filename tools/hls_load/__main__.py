@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from tests.cluster.local_cluster import LocalCluster, kill_process
-from tests.cluster.programs import REPOSITORY, make_command
+from tests.support.local_cluster import LocalCluster, kill_process
+from tests.support.programs import REPOSITORY, make_command
 from tools.nginx import start_nginx
 from tools.scenario.sampler import read_process_usage
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "layout/timeline.h"
+#include "erasure/timeline.h"
 
 namespace stripecast {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/checksum.h"
-#include "io/http.h"
+#include "io/http/http.h"
 
 namespace stripecast {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "client/api/headend_client.h"
 #include "io/system_runtime.h"
 

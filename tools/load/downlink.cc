@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/token_bucket.h"
-#include "io/connection_wrapper.h"
+#include "io/net/connection_wrapper.h"
 
 namespace stripecast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/channel.h"
 #include "protocol/viewer.pb.h"
+#include "rpc/channel.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

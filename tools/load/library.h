@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "layout/unit_source.h"
+#include "erasure/unit_source.h"
 
 namespace stripecast {
 

@@ -4,8 +4,8 @@
 #include <ranges>
 #include <thread>
 
-#include "cli/config/exceptions.h"
-#include "io/http.h"
+#include "base/exceptions.h"
+#include "io/http/http.h"
 #include "tools/load/threads.h"
 
 namespace stripecast {

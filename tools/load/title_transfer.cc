@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "client/api/catalog_api.h"
-#include "client/ingest/title_client.h"
+#include "ingest/title_client.h"
 #include "tools/load/threads.h"
 
 namespace stripecast {

@@ -17,7 +17,7 @@ from dataclasses import asdict
 from pathlib import Path
 from statistics import median
 
-from tests.cluster.local_cluster import LocalCluster
+from tests.support.local_cluster import LocalCluster
 from tools.nginx import start_nginx
 from tools.players.players import DEFAULT_PLAYER_KINDS, PLAYER_KINDS
 from tools.players.testbed import copy_presentation, fill_group_and_inject_faults, ingest_renditions, issue_base_url

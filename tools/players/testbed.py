@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urljoin
 
-from tests.cluster.hls_client import HlsClient, issue_url
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.playback import Playback
-from tests.cluster.polling import wait_until
-from tests.cluster.programs import REPOSITORY
+from tests.support.hls_client import HlsClient, issue_url
+from tests.support.local_cluster import LocalCluster
+from tests.support.playback import Playback
+from tests.support.polling import wait_until
+from tests.support.programs import REPOSITORY
 from tools.players.players import DASH, HLS
 
 TITLE = "film"

@@ -2,7 +2,7 @@
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "client/api/catalog_api.h"
-#include "client/ingest/title_client.h"
+#include "ingest/title_client.h"
 #include "protocol/proto_json.h"
 
 namespace stripecast {

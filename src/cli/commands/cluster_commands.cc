@@ -2,7 +2,7 @@
 #include "cli/config/files.h"
 #include "cli/local_cluster/lifecycle.h"
 #include "cli/local_cluster/provisioning.h"
-#include "layout/stripe_map.h"
+#include "erasure/stripe_map.h"
 
 namespace stripecast {
 namespace {

@@ -4,10 +4,10 @@
 #include "cli/commands/output_stream.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
-#include "cli/commands/title_backup.h"
 #include "cli/commands/title_format.h"
-#include "client/ingest/title_client.h"
-#include "media/tracks/media_description.pb.h"
+#include "ingest/backup/title_backup.h"
+#include "ingest/title_client.h"
+#include "media/media_description.pb.h"
 
 namespace stripecast {
 namespace {

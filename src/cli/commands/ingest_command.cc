@@ -1,14 +1,14 @@
 #include "cli/commands/commands.h"
-#include "cli/commands/former_sources.h"
-#include "cli/commands/ingest_plan.h"
 #include "cli/commands/progress_bar.h"
 #include "cli/commands/text_format.h"
-#include "cli/commands/title_backup.h"
 #include "cli/commands/title_format.h"
-#include "client/ingest/title_client.h"
+#include "ingest/backup/title_backup.h"
+#include "ingest/planner/former_sources.h"
+#include "ingest/planner/ingest_plan.h"
+#include "ingest/title_client.h"
 #include "media/description_comparison.h"
-#include "media/input/subtitle_file.h"
 #include "media/media_file.h"
+#include "media/subtitles/subtitle_file.h"
 
 namespace stripecast {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/commands/playback.h"
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 
 namespace stripecast {
 

@@ -1,6 +1,6 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
-#include "io/http.h"
+#include "io/http/http.h"
 
 namespace stripecast {
 namespace {

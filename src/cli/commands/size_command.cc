@@ -2,9 +2,9 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/text_format.h"
-#include "headend/streams/admission_options.h"
-#include "headend/streams/capacity_model.h"
-#include "layout/stripe_map.h"
+#include "erasure/stripe_map.h"
+#include "headend/admission/admission_options.h"
+#include "headend/admission/capacity_model.h"
 
 namespace stripecast {
 namespace {

@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "base/buffer.h"
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

@@ -2,7 +2,7 @@
 
 #include <fmt/ostream.h>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

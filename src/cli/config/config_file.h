@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "io/address_syntax.h"
+#include "io/net/address_syntax.h"
 
 namespace stripecast {
 

@@ -10,7 +10,7 @@
 #include <random>
 #include <utility>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 
 namespace stripecast {
 namespace {

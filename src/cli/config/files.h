@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/key_ring.h"
+#include "auth/key_ring.h"
 
 namespace stripecast {
 

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "auth/key_ring.h"
+#include "base/exceptions.h"
 #include "cli/config/config_file.h"
 #include "cli/config/daemon_config.h"
-#include "cli/config/exceptions.h"
 #include "protocol/address.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 
 namespace stripecast {
 namespace {

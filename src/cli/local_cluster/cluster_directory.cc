@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/exceptions.h"
 #include "cli/config/config_file.h"
-#include "cli/config/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <random>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

@@ -9,8 +9,8 @@
 #include <fstream>
 #include <thread>
 
+#include "base/exceptions.h"
 #include "base/time.h"
-#include "cli/config/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

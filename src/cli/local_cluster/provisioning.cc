@@ -5,11 +5,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/exceptions.h"
 #include "base/sha256.h"
 #include "cli/config/certificates.h"
 #include "cli/config/config_file.h"
 #include "cli/config/daemon_config.h"
-#include "cli/config/exceptions.h"
 #include "cli/config/files.h"
 #include "cli/local_cluster/port_registry.h"
 #include "gateway/gateway.h"

@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
+#include "base/exceptions.h"
 #include "cli/config/config_file.h"
-#include "cli/config/exceptions.h"
 #include "cli/config/files.h"
 
 namespace stripecast {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "auth/credentials.h"
 #include "io/system_runtime.h"
-#include "protocol/credentials.h"
 
 namespace stripecast {
 

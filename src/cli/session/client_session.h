@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "cli/session/client_config.h"
 #include "client/api/headend_client.h"
 

@@ -1,7 +1,7 @@
 #include "client/api/catalog_api.h"
 
 #include "client/api/typed_call.h"
-#include "io/http.h"
+#include "io/http/http.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 

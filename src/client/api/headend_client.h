@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "auth/ticket.pb.h"
 #include "io/runtime.h"
 #include "protocol/api_error.h"
-#include "protocol/ticket.pb.h"
 
 namespace stripecast {
 

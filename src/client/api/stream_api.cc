@@ -1,10 +1,10 @@
 #include "client/api/stream_api.h"
 
+#include "auth/credentials.h"
+#include "auth/signed_url.h"
 #include "base/hash.h"
 #include "client/api/typed_call.h"
-#include "protocol/credentials.h"
 #include "protocol/proto_json.h"
-#include "protocol/signed_url.h"
 
 namespace stripecast {
 namespace {

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "auth/url_claims.pb.h"
 #include "client/viewer/stream_grant.h"
 #include "protocol/api_error.h"
 #include "protocol/position.pb.h"
 #include "protocol/stream_api.pb.h"
-#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "client/viewer/hold_down_timer.h"
-#include "layout/stripe_map.h"
+#include "erasure/stripe_map.h"
 
 namespace stripecast {
 

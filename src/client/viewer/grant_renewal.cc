@@ -1,6 +1,6 @@
 #include "client/viewer/grant_renewal.h"
 
-#include "protocol/key_ring.h"
+#include "auth/key_ring.h"
 
 namespace stripecast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "protocol/rpc_limits.h"
+#include "rpc/rpc_limits.h"
 
 namespace stripecast {
 namespace {

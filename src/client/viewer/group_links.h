@@ -7,10 +7,10 @@
 
 #include "base/ids.h"
 #include "client/viewer/retry_backoff.h"
+#include "io/pause_tolerant_timer.h"
 #include "io/runtime.h"
-#include "protocol/channel.h"
-#include "protocol/pause_tolerant_timer.h"
 #include "protocol/viewer.pb.h"
+#include "rpc/channel.h"
 
 namespace stripecast {
 

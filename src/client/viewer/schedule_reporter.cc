@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "protocol/quorum.h"
+#include "erasure/quorum.h"
 
 namespace stripecast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <bit>
 
+#include "erasure/quorum.h"
 #include "protocol/capacity.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

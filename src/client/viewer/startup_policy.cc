@@ -1,6 +1,6 @@
 #include "client/viewer/startup_policy.h"
 
-#include "layout/timeline.h"
+#include "erasure/timeline.h"
 
 namespace stripecast {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/checksum.h"
 #include "client/viewer/stream_grant.h"
+#include "erasure/timeline.h"
 #include "io/runtime.h"
-#include "layout/timeline.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {

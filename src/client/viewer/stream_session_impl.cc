@@ -2,10 +2,10 @@
 
 #include <bit>
 
+#include "auth/credentials.h"
+#include "auth/ticket_renditions.h"
 #include "client/viewer/look_ahead_policy.h"
-#include "protocol/credentials.h"
-#include "protocol/error_info.h"
-#include "protocol/ticket_renditions.h"
+#include "rpc/error_info.h"
 
 namespace stripecast {
 namespace {

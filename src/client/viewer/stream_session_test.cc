@@ -4,9 +4,9 @@
 
 #include <list>
 
-#include "protocol/channel.h"
-#include "protocol/credentials.h"
+#include "auth/credentials.h"
 #include "protocol/unit_plan.h"
+#include "rpc/channel.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/xor.h"
-#include "layout/manifest.h"
+#include "erasure/manifest.h"
 
 namespace stripecast {
 namespace {

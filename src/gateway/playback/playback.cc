@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/credentials.h"
+#include "auth/credentials.h"
 
 namespace stripecast {
 namespace {

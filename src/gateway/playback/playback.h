@@ -1,9 +1,9 @@
 #pragma once
 
+#include "auth/url_claims.pb.h"
 #include "gateway/playback/player_experience.h"
 #include "gateway/playback/player_report.h"
 #include "gateway/playback/segment_fetcher.h"
-#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 

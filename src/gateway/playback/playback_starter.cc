@@ -2,8 +2,8 @@
 
 #include <bit>
 
+#include "auth/credentials.h"
 #include "client/api/catalog_api.h"
-#include "protocol/credentials.h"
 #include "protocol/rendition_info.h"
 #include "protocol/title_name.h"
 

@@ -1,7 +1,7 @@
 #include "gateway/playback/playback_table.h"
 
+#include "auth/credentials.h"
 #include "gateway/playback/playback_metrics.h"
-#include "protocol/credentials.h"
 
 namespace stripecast {
 namespace {

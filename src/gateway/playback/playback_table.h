@@ -1,8 +1,8 @@
 #pragma once
 
+#include "auth/key_ring.h"
 #include "gateway/gateway_options.h"
 #include "gateway/playback/playback.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

@@ -2,10 +2,10 @@
 
 #include <optional>
 
+#include "auth/url_claims.pb.h"
 #include "client/viewer/experience_recorder.h"
 #include "io/runtime.h"
 #include "protocol/experience.h"
-#include "protocol/url_claims.pb.h"
 
 namespace stripecast {
 

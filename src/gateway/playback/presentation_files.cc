@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "gateway/playlists/dash_manifest.h"
-#include "gateway/playlists/hls_playlist.h"
-#include "gateway/playlists/track_attributes.h"
-#include "protocol/signed_url.h"
+#include "auth/signed_url.h"
+#include "packaging/dash/dash_manifest.h"
+#include "packaging/hls/hls_playlist.h"
+#include "packaging/track_attributes.h"
 
 namespace stripecast {
 namespace {

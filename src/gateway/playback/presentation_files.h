@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "gateway/playlists/rendition.h"
+#include "packaging/segmenter/rendition.h"
 
 namespace stripecast {
 

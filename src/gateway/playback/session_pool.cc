@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "protocol/ticket_renditions.h"
+#include "auth/ticket_renditions.h"
 
 namespace stripecast {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "gateway/playback/excess_limiter.h"
 #include "gateway/playback/playback_clock.h"
-#include "gateway/playlists/rendition.h"
+#include "packaging/segmenter/rendition.h"
 
 namespace stripecast {
 

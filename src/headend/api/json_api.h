@@ -6,8 +6,8 @@
 #include <string>
 #include <utility>
 
-#include "io/http.h"
-#include "protocol/credentials.h"
+#include "auth/credentials.h"
+#include "io/http/http.h"
 #include "protocol/json_fields.h"
 
 namespace stripecast {

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/hash.h"
-#include "headend/catalog/placement.h"
+#include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 

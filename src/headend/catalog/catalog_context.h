@@ -5,12 +5,12 @@
 
 #include "headend/catalog/catalog_options.h"
 #include "headend/catalog/catalog_store.h"
-#include "headend/catalog/demand_source.h"
 #include "headend/catalog/title_edits.h"
 #include "headend/cluster/cluster_view.h"
 #include "headend/headend_context.h"
-#include "protocol/rpc.pb.h"
+#include "headend/placement/demand_source.h"
 #include "protocol/slot_target.h"
+#include "rpc/rpc.pb.h"
 
 namespace stripecast {
 

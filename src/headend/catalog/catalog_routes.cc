@@ -5,7 +5,7 @@
 #include <bit>
 #include <ranges>
 
-#include "headend/catalog/move_planner.h"
+#include "headend/placement/move_planner.h"
 #include "io/loop_tasks.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"

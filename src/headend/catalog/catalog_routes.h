@@ -1,7 +1,7 @@
 #pragma once
 
-#include "headend/catalog/rollback_detector.h"
 #include "headend/cluster/command_order.h"
+#include "headend/recovery/rollback_detector.h"
 
 namespace stripecast {
 

@@ -1,17 +1,17 @@
 #include "headend/catalog/catalog_service.h"
 
-#include "headend/catalog/abandonment_route.h"
-#include "headend/catalog/catalog_restorer.h"
 #include "headend/catalog/catalog_routes.h"
 #include "headend/catalog/group_directory.h"
 #include "headend/catalog/ingest_routes.h"
 #include "headend/catalog/node_directory.h"
-#include "headend/catalog/orphan_collector.h"
-#include "headend/catalog/preparation_routes.h"
 #include "headend/catalog/record_migration.h"
-#include "headend/catalog/repair_service.h"
-#include "headend/catalog/replica_planner.h"
 #include "headend/catalog/replica_reconciler.h"
+#include "headend/placement/preparation_routes.h"
+#include "headend/placement/replica_planner.h"
+#include "headend/recovery/abandonment_route.h"
+#include "headend/recovery/catalog_restorer.h"
+#include "headend/recovery/orphan_collector.h"
+#include "headend/recovery/repair_service.h"
 
 namespace stripecast {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <memory>
 
+#include "erasure/reconstruction_plan.h"
 #include "headend/catalog/catalog_options.h"
 #include "headend/catalog/catalog_store.h"
-#include "headend/catalog/demand_source.h"
 #include "headend/cluster/cluster_controller.h"
 #include "headend/headend_context.h"
-#include "layout/reconstruction_plan.h"
+#include "headend/placement/demand_source.h"
 
 namespace stripecast {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "headend/catalog/drain_recorder.h"
-#include "headend/catalog/rollback_detector.h"
 #include "headend/cluster/cluster_controller.h"
+#include "headend/recovery/drain_recorder.h"
+#include "headend/recovery/rollback_detector.h"
 
 namespace stripecast {
 

@@ -4,15 +4,15 @@
 
 #include <bit>
 
-#include "headend/catalog/placement.h"
+#include "erasure/quorum.h"
 #include "headend/catalog/refresh.pb.h"
 #include "headend/cluster/command_order.h"
+#include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/proto_json.h"
-#include "protocol/quorum.h"
-#include "protocol/rpc_tasks.h"
 #include "protocol/title_name.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

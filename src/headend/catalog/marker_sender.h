@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "headend/catalog/rollback_detector.h"
+#include "headend/recovery/rollback_detector.h"
 
 namespace stripecast {
 

@@ -1,6 +1,6 @@
 #include "headend/catalog/record_migration.h"
 
-#include "headend/catalog/move_planner.h"
+#include "headend/placement/move_planner.h"
 
 namespace stripecast {
 

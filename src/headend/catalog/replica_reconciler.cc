@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "headend/catalog/marker_evidence.h"
-#include "headend/catalog/move_planner.h"
+#include "headend/placement/move_planner.h"
+#include "headend/recovery/marker_evidence.h"
 #include "metadata/group_fence.h"
 
 namespace stripecast {

@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "base/hash.h"
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
+#include "erasure/manifest.h"
+#include "erasure/stripe_map.h"
 
 namespace stripecast {
 namespace {

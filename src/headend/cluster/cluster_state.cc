@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "protocol/credentials.h"
+#include "auth/credentials.h"
+#include "erasure/quorum.h"
 #include "protocol/group_config.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

@@ -3,11 +3,11 @@
 #include <set>
 #include <span>
 
+#include "auth/key_ring.h"
 #include "base/time.h"
 #include "headend/cluster/cluster_view.h"
 #include "metadata/cluster_records.h"
 #include "protocol/catalog_stamp.h"
-#include "protocol/key_ring.h"
 
 namespace stripecast {
 

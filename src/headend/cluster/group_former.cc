@@ -1,7 +1,7 @@
 #include "headend/cluster/group_former.h"
 
 #include "headend/cluster/group_formation.h"
-#include "protocol/rpc_tasks.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

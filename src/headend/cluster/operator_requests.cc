@@ -2,8 +2,8 @@
 
 #include <bit>
 
+#include "erasure/quorum.h"
 #include "headend/cluster/spare_policy.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "headend/streams/stream_test_fixture.h"
-#include "node/delivery/experience_inbox.h"
+#include "node/push/experience_inbox.h"
 
 namespace stripecast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/quorum.h"
-#include "protocol/rpc_tasks.h"
+#include "erasure/quorum.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

@@ -1,9 +1,9 @@
 #include "headend/streams/hint_store.h"
 
+#include "erasure/quorum.h"
 #include "io/loop_tasks.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog.pb.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

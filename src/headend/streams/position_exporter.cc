@@ -2,9 +2,9 @@
 
 #include <bit>
 
+#include "erasure/quorum.h"
+#include "headend/accounts/stream_search.h"
 #include "headend/streams/stream_id.h"
-#include "headend/streams/stream_search.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "protocol/quorum.h"
-#include "protocol/rpc.pb.h"
+#include "erasure/quorum.h"
+#include "rpc/rpc.pb.h"
 
 namespace stripecast {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "headend/admission/admission_options.h"
 #include "headend/catalog/catalog_view.h"
 #include "headend/cluster/cluster_view.h"
-#include "headend/streams/admission_options.h"
-#include "protocol/rpc.h"
 #include "protocol/stream_record.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 

@@ -2,11 +2,11 @@
 
 #include <limits>
 
-#include "headend/streams/account_streams.h"
-#include "headend/streams/replica_choice.h"
+#include "auth/ticket_renditions.h"
+#include "headend/accounts/account_streams.h"
+#include "headend/admission/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
-#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {

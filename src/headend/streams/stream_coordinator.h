@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "headend/streams/group_admission.h"
-#include "headend/streams/group_revocations.h"
+#include "headend/accounts/group_revocations.h"
+#include "headend/admission/group_admission.h"
 
 namespace stripecast {
 

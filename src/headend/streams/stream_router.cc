@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <bit>
 
-#include "headend/streams/replica_choice.h"
+#include "auth/ticket_renditions.h"
+#include "headend/admission/replica_choice.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog.pb.h"
-#include "protocol/ticket_renditions.h"
 
 namespace stripecast {
 namespace {

@@ -3,11 +3,11 @@
 #include <bit>
 
 #include "base/refusal.h"
-#include "headend/streams/account_streams.h"
-#include "headend/streams/group_admission.h"
-#include "headend/streams/replica_choice.h"
+#include "headend/accounts/account_streams.h"
+#include "headend/accounts/url_signing.h"
+#include "headend/admission/group_admission.h"
+#include "headend/admission/replica_choice.h"
 #include "headend/streams/stream_id.h"
-#include "headend/streams/url_signing.h"
 #include "protocol/experience.h"
 #include "protocol/proto_json.h"
 

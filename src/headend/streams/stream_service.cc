@@ -1,13 +1,13 @@
 #include "headend/streams/stream_service.h"
 
-#include "headend/streams/account_routes.h"
+#include "erasure/quorum.h"
+#include "headend/accounts/account_routes.h"
+#include "headend/accounts/stream_limiter.h"
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/hint_store.h"
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
-#include "headend/streams/stream_limiter.h"
 #include "headend/streams/stream_routes.h"
-#include "protocol/quorum.h"
 
 namespace stripecast {
 namespace {

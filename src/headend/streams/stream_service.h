@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "headend/admission/admission_options.h"
 #include "headend/catalog/catalog_view.h"
-#include "headend/catalog/demand_source.h"
 #include "headend/cluster/cluster_view.h"
 #include "headend/headend_context.h"
-#include "headend/streams/admission_options.h"
+#include "headend/placement/demand_source.h"
 
 namespace stripecast {
 

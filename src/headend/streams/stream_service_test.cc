@@ -1,10 +1,10 @@
 #include <gtest/gtest-spi.h>
 
+#include "erasure/quorum.h"
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
-#include "protocol/quorum.h"
-#include "protocol/rpc.pb.h"
 #include "protocol/stream_operation.pb.h"
+#include "rpc/rpc.pb.h"
 
 namespace stripecast {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "headend/streams/stream_service.h"
 #include "metadata/memory_store.h"
-#include "node/position/position_service.h"
+#include "node/positions/position_service.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

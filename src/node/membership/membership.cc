@@ -13,7 +13,7 @@
 #include "protocol/address.h"
 #include "protocol/group_config.h"
 #include "protocol/group_probe.h"
-#include "protocol/rpc_tasks.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "io/event_loop.h"
 #include "protocol/group.pb.h"
 

@@ -1,8 +1,8 @@
 #include "node/reconstruction/chain_executor.h"
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "node/reconstruction/chain_plan.h"
-#include "protocol/error_info.h"
+#include "rpc/error_info.h"
 
 namespace stripecast {
 namespace {

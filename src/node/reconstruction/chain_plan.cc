@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 
 namespace stripecast {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
+#include "erasure/manifest.h"
+#include "erasure/stripe_map.h"
 #include "protocol/chain.pb.h"
 
 namespace stripecast {

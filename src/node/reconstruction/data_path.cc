@@ -1,9 +1,9 @@
 #include "node/reconstruction/data_path.h"
 
-#include "layout/piece_info.h"
-#include "layout/reconstruction_plan.h"
+#include "erasure/piece_info.h"
+#include "erasure/reconstruction_plan.h"
 #include "protocol/replica_reader.h"
-#include "protocol/rpc.pb.h"
+#include "rpc/rpc.pb.h"
 
 namespace stripecast {
 

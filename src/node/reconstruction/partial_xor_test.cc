@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "layout/reconstruction_plan.h"
+#include "erasure/reconstruction_plan.h"
 #include "node/reconstruction/chain_plan.h"
 
 namespace stripecast {

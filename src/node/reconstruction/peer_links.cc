@@ -1,7 +1,7 @@
 #include "node/reconstruction/peer_links.h"
 
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
+#include "erasure/manifest.h"
+#include "erasure/stripe_map.h"
 #include "protocol/slot_target.h"
 
 namespace stripecast {

@@ -1,6 +1,6 @@
 #include "node/reconstruction/piece_reader.h"
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 
 namespace stripecast {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "io/runtime.h"
 #include "node/scheduling/egress_scheduler.h"
 #include "node/scheduling/service_rate_meter.h"

@@ -8,7 +8,7 @@
 #include "io/runtime.h"
 #include "node/scheduling/link_rate_estimator.h"
 #include "node/scheduling/work_queue.h"
-#include "protocol/channel.h"
+#include "rpc/channel.h"
 
 namespace stripecast {
 

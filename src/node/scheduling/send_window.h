@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/transport.h"
+#include "io/net/transport.h"
 
 namespace stripecast {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "layout/reconstruction_plan.h"
+#include "erasure/reconstruction_plan.h"
 #include "node/storage/replica_store.h"
-#include "protocol/rpc.h"
+#include "rpc/rpc.h"
 
 namespace stripecast {
 
@@ -11,7 +11,7 @@ enum class BackgroundClass : uint8_t {
   kIdle,     // Replication, mirrors, ingest, export and scrub: only what rebuild leaves.
 };
 
-// Returns the pieces whose XOR is the given one; see layout/reconstruction_plan.h.
+// Returns the pieces whose XOR is the given one; see erasure/reconstruction_plan.h.
 using PiecePlanner = std::function<std::vector<PieceId>(const StripeMap&, PieceId)>;
 
 // Access to the node's disk and link for work that no viewer waits for. Everything passes through the same schedulers

@@ -1,6 +1,6 @@
 #include "node/storage/layer_builder.h"
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {

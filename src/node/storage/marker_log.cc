@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
-#include "protocol/channel.h"
+#include "rpc/channel.h"
 
 namespace stripecast {
 namespace {

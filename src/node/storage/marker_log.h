@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "io/semaphore.h"
 #include "protocol/catalog.pb.h"
 

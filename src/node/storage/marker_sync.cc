@@ -5,8 +5,8 @@
 #include <bit>
 
 #include "io/loop_tasks.h"
-#include "protocol/rpc_tasks.h"
 #include "protocol/slot_target.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

@@ -1,8 +1,8 @@
 #include "node/storage/piece_server.h"
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "protocol/replica_reader.h"
-#include "protocol/rpc_limits.h"
+#include "rpc/rpc_limits.h"
 
 namespace stripecast {
 namespace {

@@ -1,9 +1,9 @@
 #include "node/storage/piece_source.h"
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "protocol/replica_reader.h"
-#include "protocol/rpc_tasks.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

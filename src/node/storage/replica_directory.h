@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/task.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "node/storage/replica_file.h"
 
 namespace stripecast {

@@ -2,10 +2,10 @@
 
 #include <numeric>
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "node/storage/record_file.h"
-#include "protocol/channel.h"
 #include "protocol/replica_reader.h"
+#include "rpc/channel.h"
 
 namespace stripecast {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "layout/manifest.h"
-#include "layout/stripe_map.h"
+#include "erasure/manifest.h"
+#include "erasure/stripe_map.h"
 #include "node/storage/replica_file.h"
 #include "protocol/catalog.pb.h"
 

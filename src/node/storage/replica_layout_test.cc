@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "layout/piece_info.h"
+#include "erasure/piece_info.h"
 #include "node/storage/record_file.h"
 
 namespace stripecast {

@@ -1,8 +1,8 @@
 #include "node/storage/replica_restorer.h"
 
 #include "base/task_completion.h"
-#include "protocol/rpc_tasks.h"
 #include "protocol/slot_target.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

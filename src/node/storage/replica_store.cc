@@ -6,8 +6,8 @@
 #include "io/loop_tasks.h"
 #include "node/storage/piece_source.h"
 #include "protocol/replica_reader.h"
-#include "protocol/rpc_tasks.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

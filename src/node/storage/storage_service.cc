@@ -13,7 +13,7 @@
 #include "node/storage/upload_receiver.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/group_config.h"
-#include "protocol/rpc_tasks.h"
+#include "rpc/rpc_tasks.h"
 
 namespace stripecast {
 namespace {

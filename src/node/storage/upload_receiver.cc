@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "base/sha256.h"
+#include "erasure/piece_info.h"
 #include "io/loop_tasks.h"
-#include "layout/piece_info.h"
 #include "node/storage/layer_writer.h"
 
 namespace stripecast {

@@ -31,7 +31,7 @@ def admit_stream(cluster, headend_index, **request):
 with LocalCluster("--headends", 2, "--group-size", 3, "--spares", 0, "--gateways", 0) as cluster:
     library = cluster.directory / "wall_clock_offset.so"
     run_command(
-        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/cluster/wall_clock_offset.cc"
+        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/support/wall_clock_offset.cc"
     )
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 60, 0.3, 1))
     cluster.kill_processes("headend-1")

@@ -33,7 +33,7 @@ def count_received_bytes(address, ticket):
 with LocalCluster("--group-size", 4, "--spares", 0, "--gateways", 0) as cluster:
     library = cluster.directory / "wall_clock_offset.so"
     run_command(
-        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/cluster/wall_clock_offset.cc"
+        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/support/wall_clock_offset.cc"
     )
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 20, 1, 1))
     grant = call_required_api(cluster, "POST", "/v1/streams", {"title": "film"})

@@ -20,7 +20,7 @@ def admit_stream(cluster):
 with LocalCluster("--link-mbit", 30, "--spares", 0, "--gateways", 0) as cluster:
     library = cluster.directory / "wall_clock_offset.so"
     run_command(
-        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/cluster/wall_clock_offset.cc"
+        "g++", "-shared", "-fPIC", f"-DOFFSET_S={OFFSET_S}", "-o", library, "tests/support/wall_clock_offset.cc"
     )
     cluster.ingest_title("film", cluster.generate_film("film.mp4", 20, 1, 1))
     cluster.kill_processes("headend-0")

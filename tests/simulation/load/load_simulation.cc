@@ -5,7 +5,7 @@
 #include <deque>
 #include <fstream>
 
-#include "client/ingest/title_client.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/load/scenario_faults.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulation_log.h"

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "node/scheduling/egress_scheduler.h"
-#include "protocol/rpc.pb.h"
+#include "rpc/rpc.pb.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

@@ -7,7 +7,7 @@
 
 namespace stripecast {
 
-// Approximates the congestion control that src/io/tcp_connection.cc selects: on a short path, Reno with CUBIC's
+// Approximates the congestion control that src/io/net/tcp_connection.cc selects: on a short path, Reno with CUBIC's
 // decrease factor; on a long one, BBR, which paces its segments and keeps the window that its delivery rate needs.
 class CongestionWindow {
  public:

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "tests/simulation/runtime/simulator.h"
 
 namespace stripecast {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "tests/simulation/runtime/simulated_loop.h"
 
 namespace stripecast {

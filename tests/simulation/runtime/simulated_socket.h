@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "io/transport.h"
+#include "io/net/transport.h"
 #include "tests/simulation/runtime/congestion_window.h"
 #include "tests/simulation/runtime/simulated_host.h"
 

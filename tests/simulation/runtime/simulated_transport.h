@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/transport.h"
+#include "io/net/transport.h"
 #include "tests/simulation/runtime/simulated_loop.h"
 
 namespace stripecast {

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "client/api/catalog_api.h"
-#include "client/ingest/title_client.h"
 #include "headend/catalog/records.pb.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/system/server_faults.h"
 #include "tests/simulation/system/synthetic_title.h"
 

@@ -4,7 +4,7 @@
 
 #include "base/task.h"
 #include "client/api/catalog_api.h"
-#include "client/ingest/title_client.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 

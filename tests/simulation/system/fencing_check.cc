@@ -1,8 +1,8 @@
 #include "tests/simulation/system/fencing_check.h"
 
 #include "client/api/stream_api.h"
-#include "protocol/channel.h"
 #include "protocol/viewer.pb.h"
+#include "rpc/channel.h"
 #include "tests/simulation/system/invariant.h"
 
 namespace stripecast {

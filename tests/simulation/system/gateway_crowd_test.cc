@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "gateway/playlists/test_movie_header.h"
+#include "packaging/segmenter/test_movie_header.h"
 #include "tests/simulation/system/continuity_fixture.h"
 #include "tests/simulation/system/gateway_player.h"
 

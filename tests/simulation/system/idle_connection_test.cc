@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "io/http.h"
+#include "io/http/http.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/ingest/title_client.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/ingest/title_client.h"
-#include "protocol/rpc.h"
+#include "ingest/title_client.h"
+#include "rpc/rpc.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 

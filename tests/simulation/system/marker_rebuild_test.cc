@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "client/ingest/title_client.h"
 #include "headend/catalog/records.pb.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/system/ingest_workload.h"
 #include "tests/simulation/system/server_faults.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/viewer/stream_grant.h"
-#include "protocol/channel.h"
 #include "protocol/viewer.pb.h"
+#include "rpc/channel.h"
 #include "tests/simulation/system/simulated_cluster.h"
 
 namespace stripecast {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "auth/credentials.h"
 #include "client/api/catalog_api.h"
-#include "protocol/credentials.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulated_store.h"
 

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "client/api/stream_api.h"
-#include "client/ingest/title_client.h"
 #include "client/viewer/viewer.h"
+#include "ingest/title_client.h"
 #include "tests/simulation/system/simulated_cluster.h"
 #include "tests/simulation/system/synthetic_title.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "layout/unit_source.h"
+#include "erasure/unit_source.h"
 #include "tests/simulation/runtime/simulator.h"
 
 namespace stripecast {

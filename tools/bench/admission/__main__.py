@@ -14,9 +14,9 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from tests.cluster.local_cluster import LocalCluster
-from tests.cluster.polling import wait_until
-from tests.cluster.programs import make_command, run_program
+from tests.support.local_cluster import LocalCluster
+from tests.support.polling import wait_until
+from tests.support.programs import make_command, run_program
 from tools.scenario.sampler import read_process_usage
 
 GROUP_SIZE = 8

@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "client/api/headend_client.h"
 #include "client/api/stream_api.h"
 #include "io/system_runtime.h"

@@ -7,12 +7,12 @@
 #include <CLI/CLI.hpp>
 #include <list>
 
-#include "cli/config/exceptions.h"
+#include "base/exceptions.h"
 #include "cli/config/files.h"
 #include "io/system_runtime.h"
-#include "node/position/position_replica.h"
-#include "protocol/rpc.pb.h"
+#include "node/positions/position_replica.h"
 #include "protocol/storage.pb.h"
+#include "rpc/rpc.pb.h"
 
 namespace stripecast {
 namespace {

@@ -1,0 +1,1 @@
+stripecast_add_library(auth DEPENDS stripecast_base protobuf::libprotobuf)

@@ -1,1 +1,0 @@
-stripecast_add_library(ingest DEPENDS stripecast_client_api)

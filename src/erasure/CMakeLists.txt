@@ -1,0 +1,1 @@
+stripecast_add_library(erasure DEPENDS stripecast_base protobuf::libprotobuf)

@@ -1,1 +1,0 @@
-stripecast_add_library(gateway_playlists DEPENDS stripecast_layout stripecast_media_tracks ICU::uc)

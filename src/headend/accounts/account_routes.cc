@@ -1,0 +1,171 @@
+#include "headend/accounts/account_routes.h"
+
+#include <absl/strings/numbers.h>
+#include <google/protobuf/stubs/common.h>
+
+#include <set>
+
+#include "auth/signed_url.h"
+#include "headend/accounts/url_signing.h"
+#include "headend/admission/replica_choice.h"
+#include "headend/streams/stream_routes.h"
+#include "protocol/proto_json.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+// A later time could not have come from GET .../revocation-time, and would outlast its record.
+constexpr Duration kMaxRevocationLead = 24h;
+
+Result<proto::FindStreams> ParseAccount(const ApiCall& call) {
+  proto::FindStreams request;
+  request.set_account(call.GetParameter("account"));
+  if (request.account().empty() || !google::protobuf::internal::IsStructurallyValidUTF8(request.account())) {
+    return MakeError(ErrorCode::kInvalidArgument, "the account is empty or not valid UTF-8");
+  }
+  return request;
+}
+
+Result<Json> MakeResponse(Json body) { return Result<Json>(std::in_place, std::move(body)); }
+
+bool HasCurrentVersion(const proto::TitleRecord* title) { return title != nullptr && title->current_version() != 0; }
+
+Task<> AnswerCall(ApiCall call, Task<Json> task) {
+  Result<Json> response = co_await task;
+  response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
+  co_return {};
+}
+
+}  // namespace
+
+AccountRoutes::AccountRoutes(HeadendContext headend, StreamContext context, StreamRouter& router,
+                             AccountDirectory& directory)
+    : context_(context), keys_(headend.keys), router_(router), directory_(directory) {
+  const auto add_route = [&](const char* method, const ApiEndpoint& endpoint, auto handler) {
+    headend.api.AddRoute(method, endpoint, Role::kBackend, [handler, this](const ApiCall& call) {
+      calls_.AddTask(AnswerCall(call, std::invoke(handler, this, call)));
+    });
+  };
+  add_route("GET", "/v1/accounts/{account}/streams", &AccountRoutes::ListStreams);
+  add_route("GET", "/v1/accounts/{account}/positions", &AccountRoutes::ListPositions);
+  add_route("GET", "/v1/accounts/{account}/revocation-time", &AccountRoutes::GetRevocationTime);
+  add_route("DELETE", {"/v1/accounts/{account}/streams", {}, {"revocation_unix_ms"}}, &AccountRoutes::RevokeAccount);
+  add_route("DELETE", "/v1/urls/{link_id}", &AccountRoutes::RevokeLink);
+  add_route("POST", {"/v1/urls", {"title", "account", "expires_in_s", "max_streams"}}, &AccountRoutes::SignLink);
+  add_route("POST", {"/v1/url-checks", ListFieldNames(proto::LinkClaims())}, &AccountRoutes::CheckLink);
+}
+
+Result<Json> AccountRoutes::DescribeStreams(const Result<RecordList>& records) const {
+  if (!records) return ForwardError(records);
+  Json response;
+  Json& streams = response["streams"] = Json::array();
+  for (const proto::StreamRecord& record : *records) streams.push_back(DescribeStream(context_.catalog, record));
+  return MakeResponse(std::move(response));
+}
+
+Task<Json> AccountRoutes::ListStreams(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  const auto records = co_await directory_.FindStreams(*request);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::ListPositions(ApiCall call) {
+  auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  request->set_includes_archive(true);
+  request->set_includes_hidden_records(true);
+  auto records = co_await directory_.FindStreams(*request);
+  if (!records) co_return ForwardError(records);
+  const auto find_title = [this](const auto& record) {
+    return context_.catalog.FindById(TitleId{record.ticket().title_id()});
+  };
+  const auto is_newer_than_catalog = [&](const proto::StreamRecord& record) {
+    const proto::TitleRecord* title = find_title(record);
+    return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() > title->last_version());
+  };
+  if (std::ranges::any_of(*records, is_newer_than_catalog)) {
+    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    if (!confirmed) co_return ForwardError(confirmed);
+  }
+  RecordList latest_records;
+  std::set<uint64_t> title_ids;
+  for (proto::StreamRecord& record : *records) {
+    const proto::TitleRecord* title = find_title(record);
+    if (!HasCurrentVersion(title) || IsOfDeletedFilm(*title, record.ticket()) ||
+        !title_ids.insert(record.ticket().title_id()).second)
+      continue;
+    record.set_position_us(LimitToCurrentVersion(*title, record).count());
+    latest_records.push_back(std::move(record));
+  }
+  co_return DescribeStreams(latest_records);
+}
+
+Task<Json> AccountRoutes::GetRevocationTime(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  const auto time_unix_ms = co_await directory_.ChooseRevocationTime(request->account());
+  if (!time_unix_ms) co_return ForwardError(time_unix_ms);
+  Json response;
+  response["revocation_unix_ms"] = *time_unix_ms;
+  co_return MakeResponse(std::move(response));
+}
+
+Task<Json> AccountRoutes::RevokeAccount(ApiCall call) {
+  const auto request = ParseAccount(call);
+  if (!request) co_return ForwardError(request);
+  int64_t time_unix_ms = 0;
+  if (const std::string text = call.GetParameter("revocation_unix_ms"); text.empty()) {
+    const auto chosen = co_await directory_.ChooseRevocationTime(request->account());
+    if (!chosen) co_return ForwardError(chosen);
+    // The client may have repeated the request elsewhere, and have issued new URLs since.
+    if (call.IsAborted()) co_return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
+    time_unix_ms = *chosen;
+  } else if (!absl::SimpleAtoi(text, &time_unix_ms) || time_unix_ms <= 0 ||
+             time_unix_ms > (context_.loop.GetWallTime() + kMaxRevocationLead).time_since_epoch() / 1ms) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the parameter \"revocation_unix_ms\" must be the result of GET .../revocation-time");
+  }
+  const auto records = co_await directory_.RevokeAccess(*request, time_unix_ms);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::RevokeLink(ApiCall call) {
+  const auto id = ParseId<LinkId>(call.GetParameter("link_id"));
+  if (!id) co_return ForwardError(id);
+  proto::FindStreams request;
+  request.set_link_id(std::to_underlying(*id));
+  const auto records = co_await directory_.RevokeAccess(request, context_.loop.GetWallTime().time_since_epoch() / 1ms);
+  co_return DescribeStreams(records);
+}
+
+Task<Json> AccountRoutes::SignLink(ApiCall call) {
+  auto link = ParseLinkRequest(call, context_.loop);
+  if (!link) co_return ForwardError(link);
+  const auto has_title = [&] {
+    return link->title().empty() || HasCurrentVersion(context_.catalog.FindByName(link->title()));
+  };
+  if (!has_title()) {
+    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    if (!confirmed && !has_title()) co_return ForwardError(confirmed);
+    if (!has_title()) {
+      const Result<> known = context_.catalog.CheckTitleIsKnown(link->title());
+      co_return known ? MakeTitleNotFoundError(link->title()) : ForwardError(known);
+    }
+  }
+  const auto time_unix_ms = co_await directory_.ChooseSigningTime(link->account());
+  if (!time_unix_ms) co_return ForwardError(time_unix_ms);
+  link->set_signed_unix_ms(*time_unix_ms);
+  co_return MakeResponse(SignLinkPaths(keys_, *link));
+}
+
+Task<Json> AccountRoutes::CheckLink(ApiCall call) {
+  proto::LinkClaims link;
+  Result<> result = ParseMessageFromJson(call.body(), link);
+  if (result) result = co_await directory_.CheckLink(link);
+  if (!result) co_return ForwardError(result);
+  co_return MakeResponse(Json::object());
+}
+
+}  // namespace stripecast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "headend/accounts/account_directory.h"
+
+namespace stripecast {
+
+// Revokes an account's active streams beyond the max_streams of the one that started last (see SelectExcessStreams).
+// The stored records decide, so a late or repeated check is harmless.
+//
+// A search asks every node, so one round searches for all accounts that were admitted during the previous one. The
+// number of requests is therefore independent of the rate of admissions. Not thread-safe.
+class StreamLimiter {
+ public:
+  // The referents must outlive this object.
+  StreamLimiter(StreamContext context, AccountDirectory& directory, const GroupClaims& claims);
+
+  // Call it once `ticket` is stored, so that the last search after several concurrent admissions finds them all.
+  void EnforceLimit(const proto::Ticket& ticket);
+  // Soon checks every account that has a limited stream in an owned or claimed group, and repeats that until it
+  // succeeds.
+  void ScheduleFullCheck();
+
+ private:
+  void StartRounds();
+  Task<> RunRounds();
+  Task<> RunRound(std::set<std::string> accounts);
+  Task<> RevokeExcessStreams(std::string account, RecordList streams);
+  Task<> QueueAccountsOfGroup(proto::GroupConfig config);
+
+  StreamContext context_;
+  AccountDirectory& directory_;
+  std::set<std::string> queued_accounts_;
+  std::unique_ptr<Timer> full_check_timer_;
+  TaskGroup followups_;
+  TaskGroup rounds_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,55 @@
+#include "headend/accounts/url_signing.h"
+
+#include "auth/signed_url.h"
+#include "base/ids.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kDefaultUrlLifetime = 24h;
+constexpr Duration kMaxUrlLifetime = std::chrono::days(30);
+
+}  // namespace
+
+Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop) {
+  const auto title = call.GetField<std::string>("title", "");
+  if (!title) return ForwardError(title);
+  if (title->empty() && call.body().contains("title")) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is empty; omit it to permit every title");
+  }
+  const auto account = call.GetField<std::string>("account", "");
+  if (!account) return ForwardError(account);
+  if (account->size() > kMaxReferenceLength) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"account\" may have at most {} bytes",
+                     kMaxReferenceLength);
+  }
+  const auto lifetime_s = call.GetField<double>("expires_in_s", ToSeconds(kDefaultUrlLifetime));
+  if (!lifetime_s || *lifetime_s <= 0 || *lifetime_s > ToSeconds(kMaxUrlLifetime)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the field \"expires_in_s\" must be a number above 0 and up to {}",
+                     ToSeconds(kMaxUrlLifetime));
+  }
+  const auto max_streams = call.GetField<uint32_t>("max_streams", 0);
+  if (!max_streams) return ForwardError(max_streams);
+  if (*max_streams != 0 && account->empty())
+    return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
+  const WallTime expiry_time = loop.GetWallTime() + FromSeconds(*lifetime_s);
+  proto::LinkClaims link;
+  link.set_link_id(loop.GenerateRandom());
+  link.set_expiry_unix_s(std::chrono::ceil<std::chrono::seconds>(expiry_time.time_since_epoch()).count());
+  link.set_account(*account);
+  link.set_max_streams(*max_streams);
+  link.set_title(*title);
+  return link;
+}
+
+Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link) {
+  const std::string token = SignClaims(keys, link);
+  Json paths = {{"page_path", "/player/#" + token}, {"link_path", fmt::format("/links/{}/", token)}};
+  paths["link_id"] = FormatId(LinkId{link.link_id()});
+  if (link.title().empty()) return paths;
+  paths["hls_path"] = fmt::format("/links/{}/{}", token, kHlsFileName);
+  paths["dash_path"] = fmt::format("/links/{}/{}", token, kDashFileName);
+  return paths;
+}
+
+}  // namespace stripecast

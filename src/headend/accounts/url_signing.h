@@ -1,0 +1,17 @@
+#pragma once
+
+#include "auth/url_claims.pb.h"
+#include "headend/api/json_api.h"
+
+namespace stripecast {
+
+// Of an account and of an idempotency key, in bytes.
+constexpr size_t kMaxReferenceLength = 128;
+
+// Returns the claims that a POST /v1/urls asks for, without signed_unix_ms.
+Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop);
+
+// Returns the signed paths at which any gateway serves the link's title, or the whole catalog.
+Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link);
+
+}  // namespace stripecast

@@ -1,0 +1,159 @@
+#include "headend/admission/admission_forecast.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+// A unit stalls at 4 s. The rest is for a failover, and for seeks, which cannot be refused.
+constexpr double kMaxBacklogSeconds = 1;
+// A smaller audience, all in one phase, queues less than 0.3 s of work on a node of 8.
+constexpr double kMinPopularShare = 0.02;
+constexpr size_t kMinPopularStreamCount = 4;
+// A queue depends on the work of about this much earlier time.
+constexpr Duration kQueueMemory = 30s;
+constexpr Duration kMinRebuildInterval = 1s;
+// Limits rebuilds to a few percent of a core.
+constexpr double kMaxRebuiltUnitsPerSecond = 2e6;
+// Lost units are not spread evenly over the nodes' caches.
+constexpr double kUsableCacheShare = 0.5;
+
+bool IsPopular(const ReplicaUsage& usage, const GroupResources& resources) {
+  return usage.reservation_count >= kMinPopularStreamCount &&
+         usage.bits_per_second >= kMinPopularShare * GetGroupRate(resources);
+}
+
+bool CanKeepUnits(const ReplicaShape& replica, const GroupResources& resources) {
+  return replica.max_unit_length <= kUsableCacheShare * resources.cache_bytes;
+}
+
+BacklogForecast::Streams MakeStreams(int64_t phase_s, double rate, double chain_rate, const GroupResources& resources) {
+  const double node_rate = GetNodeRate(resources, GetSlowestResource(resources));
+  return {phase_s, static_cast<float>(rate / node_rate), static_cast<float>(chain_rate / node_rate),
+          static_cast<float>(chain_rate / GetNodeRate(resources, Resource::kDisk))};
+}
+
+}  // namespace
+
+void AdmissionForecast::VisitCohorts(const GroupResources& resources, const auto& visit) const {
+  // A node keeps one unit in group_size * (group_size - 1) of the media between a leader and its last follower.
+  double cacheable_bits =
+      8 * kUsableCacheShare * resources.cache_bytes * resources.group_size * (resources.group_size - 1);
+  for (const auto& [id, usage] : table_.replicas()) {
+    if (!IsPopular(usage, resources)) continue;
+    for (const auto& [key, cohort] : usage.audience.cohorts()) {
+      int leader_count = usage.audience.HasEarlierCohort(key) ? 0 : 1;
+      if (leader_count < cohort.stream_count) cacheable_bits -= usage.shape.bits_per_second;
+      if (cacheable_bits < 0 || !CanKeepUnits(usage.shape, resources)) leader_count = cohort.stream_count;
+      visit(usage, key, cohort, leader_count);
+    }
+  }
+}
+
+StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const {
+  std::map<std::tuple<uint32_t, ViewerXor, double>, double> follower_rates;
+  VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
+    follower_rates[{key.mirror_level, key.viewer_xor, usage.shape.partial_saving}] +=
+        (cohort.stream_count - leader_count) * usage.shape.bits_per_second;
+  });
+  StreamLoad load = table_.load();
+  for (const auto& [plan, rate] : follower_rates) {
+    const auto [mirror_level, viewer_xor, partial_saving] = plan;
+    load.Add(ComputeChainLoad(resources.group_size, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
+  }
+  return load;
+}
+
+void AdmissionForecast::Rebuild(const GroupResources& resources, WallTime now) {
+  build_time_ = now;
+  popular_replicas_.clear();
+  refused_cohorts_.clear();
+  saved_load_ = other_load_ = table_.load();
+  saved_load_.Add(ComputeLoad(resources), -1);
+  for (const auto& [id, usage] : table_.replicas()) {
+    if (!IsPopular(usage, resources)) continue;
+    popular_replicas_.insert(id);
+    other_load_.Add(usage.playing_load, -1);
+  }
+
+  backlog_ = BacklogForecast(resources.group_size, (now - kQueueMemory).time_since_epoch() / 1s);
+  double unit_count = 0;
+  VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
+    const auto rate = static_cast<double>(cohort.bits_per_second);
+    backlog_.AddStreams(schedules_.GetSchedule(usage.shape, key, now),
+                        MakeStreams(key.phase_s, rate, rate * leader_count / cohort.stream_count, resources));
+    unit_count += usage.shape.map.unit_count;
+  });
+  max_age_ = std::max(kMinRebuildInterval, FromSeconds(unit_count / kMaxRebuiltUnitsPerSecond));
+  schedule_version_ = schedules_.version();
+  schedules_.EvictUnused(now);
+}
+
+std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candidate, const GroupResources& resources,
+                                                        WallTime now) {
+  const ReplicaShape& replica = candidate.replica;
+  const auto entry = table_.replicas().find(replica.id);
+  const ReplicaUsage* usage = entry == table_.replicas().end() ? nullptr : &entry->second;
+  const bool is_popular = usage != nullptr && IsPopular(*usage, resources);
+  if (std::chrono::abs(now - build_time_) >= max_age_ || schedule_version_ != schedules_.version() ||
+      is_popular != popular_replicas_.contains(replica.id)) {
+    Rebuild(resources, now);
+  }
+  is_refusal_provisional_ = false;
+
+  const CohortKey key = candidate.GetCohortKey();
+  const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
+  StreamLoad saved_load = saved_load_;
+  if (is_follower) saved_load.Add(ComputeChainLoad(resources.group_size, candidate.profile), 1);
+  StreamLoad load = ComputeStreamLoad(resources.group_size, candidate.profile);
+  load.Add(table_.load(), 1);
+  load.Add(saved_load, -1);
+  // The peaks of popular replicas are in `backlog_`.
+  const double other_share = std::clamp(other_load_.played_rate / load.played_rate, 0.0, 1.0);
+  const double peak_factor = 1 + (other_share * ComputeExcessShare(resources, load));
+  if (const LoadShare share = ComputeLoadShare(resources, load); share.value * peak_factor > 1) return share.resource;
+
+  if (is_popular && replica.duration > Audience::kFillTime &&
+      !usage->audience.AllowsStart(key.phase_s, candidate.profile.bits_per_second, GetGroupRate(resources))) {
+    return Resource::kStartRate;
+  }
+  if (refused_cohorts_.contains({replica.id, key}) || !TryAddBacklog(candidate, is_follower, resources, now)) {
+    refused_cohorts_.emplace(replica.id, key);
+    is_refusal_provisional_ = schedules_.IsFetching();
+    if (!is_refusal_provisional_) backlog_refusal_time_ = now;
+    return GetSlowestResource(resources);
+  }
+  saved_load_ = saved_load;
+  return std::nullopt;
+}
+
+bool AdmissionForecast::IsLimitedByBacklog(WallTime now) const {
+  return std::chrono::abs(now - backlog_refusal_time_) < kMinRebuildInterval;
+}
+
+bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_follower, const GroupResources& resources,
+                                      WallTime now) {
+  const CohortKey key = candidate.GetCohortKey();
+  const auto has_capacity = [&](const StreamLoad& other_load) {
+    const int64_t end_s = key.phase_s + ((candidate.replica.duration + kQueueMemory) / 1s);
+    return backlog_.ComputeMaxBacklog(ComputeNodeShare(resources, other_load), end_s) <= kMaxBacklogSeconds;
+  };
+  if (!popular_replicas_.contains(candidate.replica.id)) {
+    StreamLoad other_load = ComputeStreamLoad(resources.group_size, candidate.profile);
+    other_load.Add(other_load_, 1);
+    if (!has_capacity(other_load)) return false;
+    other_load_ = other_load;
+    return true;
+  }
+
+  const TransferSchedule& schedule = schedules_.GetSchedule(candidate.replica, key, now);
+  const auto add_rate = [&](double rate) {
+    backlog_.AddStreams(schedule, MakeStreams(key.phase_s, rate, is_follower ? 0 : rate, resources));
+  };
+  add_rate(candidate.profile.bits_per_second);
+  if (has_capacity(other_load_)) return true;
+  add_rate(-candidate.profile.bits_per_second);
+  return false;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,61 @@
+#include "headend/admission/backlog_forecast.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+
+namespace stripecast {
+
+BacklogForecast::BacklogForecast(uint32_t group_size, int64_t start_s)
+    : group_size_(group_size),
+      row_size_((group_size + kLaneCount - 1) / kLaneCount),
+      bin_size_((group_size + 1) * row_size_),
+      start_s_(start_s) {}
+
+void BacklogForecast::AddStreams(const TransferSchedule& schedule, const Streams& streams) {
+  const int64_t offset_s = streams.phase_s - start_s_;
+  const auto first = std::ranges::lower_bound(schedule, -offset_s, {}, &UnitTransfers::release_s);
+  // Only a step of the wall clock puts a start so far ahead, and its bins would take unbounded memory.
+  constexpr int64_t kMaxOffsetSeconds = 3600;
+  if (first == schedule.end() || offset_s > kMaxOffsetSeconds) return;
+  bins_.resize(std::max(bins_.size(), (offset_s + schedule.back().release_s + 1) * bin_size_));
+  for (const UnitTransfers& unit : std::span(first, schedule.end())) {
+    Lanes* const bin = &bins_[(offset_s + unit.release_s) * bin_size_];
+    const auto add_work = [&](size_t row, size_t slot, float share) {
+      bin[(row * row_size_) + (slot / kLaneCount)][slot % kLaneCount] += share * unit.length_s;
+    };
+    // A second parity costs a read but no transfer, so it counts only as far as the disk is the limit.
+    const float extra_read_share =
+        std::max(0.0F, (static_cast<float>(unit.parity_read_count) * std::abs(streams.chain_disk_share)) -
+                           std::abs(streams.chain_share));
+    add_work(group_size_, unit.slot, streams.share);
+    add_work(unit.slot, unit.parity_slot, streams.share + std::copysign(extra_read_share, streams.share));
+    if (streams.chain_share == 0) continue;
+    for (SlotMask slots = unit.hop_slots; slots != 0; slots &= slots - 1) {
+      add_work(unit.slot, std::countr_zero(slots), streams.chain_share);
+    }
+  }
+}
+
+double BacklogForecast::ComputeMaxBacklog(double other_share, int64_t end_s) const {
+  const auto service_s = static_cast<float>(1 - other_share);
+  const size_t end = std::min(bins_.size(), std::max<int64_t>(0, end_s - start_s_) * bin_size_);
+  std::array<Lanes, size_t{kMaxGroupSize} * kMaxGroupSize / kLaneCount> backlogs{};
+  const auto get_maximum = [](Lanes first, Lanes second) { return first > second ? first : second; };
+  Lanes peaks{};
+  for (size_t offset = 0; offset < end; offset += bin_size_) {
+    for (size_t column = 0; column < row_size_; ++column) {
+      const Lanes growth = bins_[offset + (group_size_ * row_size_) + column] - service_s;
+      Lanes column_peaks{};
+      for (size_t index = column; index < group_size_ * row_size_; index += row_size_) {
+        backlogs[index] = get_maximum(backlogs[index] + bins_[offset + index] + growth, Lanes{});
+        column_peaks = get_maximum(column_peaks, backlogs[index]);
+      }
+      peaks = get_maximum(peaks, column_peaks);
+    }
+  }
+  return std::max({peaks[0], peaks[1], peaks[2], peaks[3]});
+}
+
+}  // namespace stripecast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "headend/admission/transfer_schedule.h"
+
+namespace stripecast {
+
+// The work that each node of a group gets in each second, under each single failure. Not thread-safe.
+class BacklogForecast {
+ public:
+  // Streams in one phase. Each share is their bitrate over a node's rate; negative shares remove them.
+  struct Streams {
+    int64_t phase_s = 0;
+    float share = 0;
+    float chain_share = 0;       // Of those that need chains of their own.
+    float chain_disk_share = 0;  // Likewise, over the disk's rate.
+  };
+
+  // Work that is released before `start_s` is ignored.
+  BacklogForecast(uint32_t group_size, int64_t start_s);
+
+  void AddStreams(const TransferSchedule& schedule, const Streams& streams);
+
+  // Returns the longest queue of any node before `end_s`, in seconds, if other work takes `other_share` of each.
+  [[nodiscard]] double ComputeMaxBacklog(double other_share, int64_t end_s) const;
+
+ private:
+  static constexpr size_t kLaneCount = 4;
+  using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float))));
+
+  size_t group_size_;
+  size_t row_size_;
+  size_t bin_size_;
+  int64_t start_s_;
+  // For each second, one row for each failed slot with the work that its failure adds, and one for a healthy group.
+  // A row has the seconds of work of each slot.
+  std::vector<Lanes> bins_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,54 @@
+#include "headend/admission/capacity_model.h"
+
+#include <gtest/gtest.h>
+
+#include "headend/admission/admission_options.h"
+
+namespace stripecast {
+namespace {
+
+constexpr StreamProfile kFullChain{.bits_per_second = 4e6};
+constexpr StreamProfile kPrefixXor{.bits_per_second = 4e6, .viewer_xor = ViewerXor::kPrefix};
+
+GroupResources MakeResources(double link_mbit, double disk_mib_s = 1000, bool reserves_rebuild = false) {
+  return {8, link_mbit, disk_mib_s, reserves_rebuild, AdmissionOptions().utilization};
+}
+
+uint32_t CountStreams(const GroupResources& resources, const StreamProfile& profile) {
+  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.group_size, profile));
+}
+
+double ComputeLinkEfficiency(double link_mbit, const StreamProfile& profile) {
+  return CountStreams(MakeResources(link_mbit), profile) * profile.bits_per_second / (8 * link_mbit * 1e6);
+}
+
+TEST(CapacityModelTest, ChargesEachDesignItsDegradedCost) {
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, kFullChain), 0.456, 0.001);
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, kPrefixXor), 0.580, 0.001);
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 2, ViewerXor::kPrefix}), 0.733, 0.001);
+  EXPECT_NEAR(ComputeLinkEfficiency(1400, {4e6, 0, 6, ViewerXor::kPrefix}), 0.798, 0.001);
+}
+
+TEST(CapacityModelTest, CarriesTheEveningPeakOnTheFullChainBesideARebuild) {
+  const uint32_t stream_count = CountStreams(MakeResources(2500, 1000, true), {4e6, 0.45e6});
+  EXPECT_GE(stream_count, 2000);
+  EXPECT_LT(stream_count, CountStreams(MakeResources(2500, 1000, true), kFullChain));
+  EXPECT_LT(stream_count, 0.91 * CountStreams(MakeResources(2500), kFullChain));
+}
+
+TEST(CapacityModelTest, SlowDiskLimitsAFastLink) {
+  EXPECT_EQ(CountStreams(MakeResources(2500, 120, true), kPrefixXor), 1114);
+  EXPECT_EQ(CountStreams(MakeResources(10000, 120, true), kPrefixXor), 1114);
+}
+
+TEST(CapacityModelTest, FewViewersGetAWiderMargin) {
+  EXPECT_LT(ComputeLinkEfficiency(20, kPrefixXor), 0.65 * ComputeLinkEfficiency(1400, kPrefixXor));
+  EXPECT_GT(CountStreams(MakeResources(20), kPrefixXor), 10);
+  EXPECT_TRUE(CanSendUnit(MakeResources(20), 3'400'000, /*has_long_units=*/false));
+  EXPECT_FALSE(CanSendUnit(MakeResources(20), 3'600'000, /*has_long_units=*/false));
+  EXPECT_TRUE(CanSendUnit(MakeResources(20), 2'300'000, /*has_long_units=*/true));
+  EXPECT_FALSE(CanSendUnit(MakeResources(20), 2'400'000, /*has_long_units=*/true));
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,147 @@
+#include "headend/admission/reservation_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace stripecast {
+namespace {
+
+// A viewer's buffer holds 4 to 6 s.
+constexpr Duration kMeanBuffer = 5s;
+constexpr double kDiscardAveragingSeconds = 30;
+
+}  // namespace
+
+uint32_t ReplicaUsage::GetPinnedMirrorLevel() const {
+  auto level = static_cast<uint32_t>(counts_by_mirror_level.size() - 1);
+  while (level > 0 && counts_by_mirror_level[level] == 0) --level;
+  return level;
+}
+
+const Reservation* ReservationTable::FindReservation(StreamId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : &entry->second.reservation;
+}
+
+size_t ReservationTable::CountCoveringReservations(ReplicaId replica) const {
+  return covering_counts_.contains(replica) ? covering_counts_.at(replica) : 0;
+}
+
+void ReservationTable::PutReservation(StreamId id, const Reservation& reservation) {
+  const Entry entry{reservation, ComputeStreamLoad(group_size_, reservation.profile), clock_, clock_};
+  EraseReservation(id);
+  entries_.emplace(id, entry);
+  AccountEntry(entry, 1);
+}
+
+void ReservationTable::EraseReservation(StreamId id) {
+  if (const auto entry = entries_.extract(id)) AccountEntry(entry.mapped(), -1);
+  if (!entries_.empty()) return;
+  // Discards rounding errors.
+  load_ = {};
+}
+
+void ReservationTable::UpdateProfile(StreamId id, const auto& update) {
+  Entry& entry = entries_.at(id);
+  AccountEntry(entry, -1);
+  update(entry.reservation.profile);
+  entry.load = ComputeStreamLoad(group_size_, entry.reservation.profile);
+  AccountEntry(entry, 1);
+}
+
+void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
+  UpdateProfile(id, [&](StreamProfile& profile) { profile.mirror_level = mirror_level; });
+}
+
+void ReservationTable::SetViewerXor(StreamId id, ViewerXor viewer_xor) {
+  UpdateProfile(id, [&](StreamProfile& profile) { profile.viewer_xor = viewer_xor; });
+}
+
+void ReservationTable::SetPhase(StreamId id, WallTime phase) {
+  Entry& entry = entries_.at(id);
+  AccountEntry(entry, -1);
+  if (entry.has_playhead && std::chrono::abs(phase - entry.reservation.phase) > kMeanBuffer)
+    RecordDiscard(entry, kMeanBuffer);
+  entry.reservation.phase = phase;
+  entry.has_playhead = true;
+  AccountEntry(entry, 1);
+}
+
+void ReservationTable::RecordClose(StreamId id, WallTime now) {
+  Entry& entry = entries_.at(id);
+  const Duration remaining_duration = entry.reservation.phase + entry.reservation.replica.duration - now;
+  if (entry.has_playhead) RecordDiscard(entry, std::clamp(remaining_duration, Duration::zero(), kMeanBuffer));
+}
+
+// A viewer that keeps seeking gets only spare capacity for it, so it counts as at most one more stream.
+void ReservationTable::RecordDiscard(Entry& entry, Duration unplayed_duration) {
+  const Duration elapsed = clock_ - std::exchange(entry.discard_time, clock_);
+  discard_rate_ += entry.load.link_rate * ToSeconds(std::min(unplayed_duration, elapsed)) / kDiscardAveragingSeconds;
+}
+
+const Reservation* ReservationTable::RecordConnection(StreamId id, bool is_paused) {
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return nullptr;
+  entry->second.connection_time = clock_;
+  if (!is_paused) entry->second.playing_time = clock_;
+  entry->second.has_playhead &= !is_paused;
+  SetPaused(entry->second, is_paused);
+  return &entry->second.reservation;
+}
+
+void ReservationTable::SetPaused(Entry& entry, bool is_paused) {
+  if (is_paused == entry.is_paused) return;
+  AccountEntry(entry, -1);
+  entry.is_paused = is_paused;
+  AccountEntry(entry, 1);
+}
+
+void ReservationTable::EndPause(StreamId id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) SetPaused(entry->second, false);
+}
+
+std::vector<StreamId> ReservationTable::ListDisconnectedPauses(Duration duration) const {
+  std::vector<StreamId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.is_paused && entry.reservation.pauses_without_connection && clock_ - entry.connection_time > duration) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<StreamId> ReservationTable::AdvanceClock(Duration elapsed, Duration reconnect_grace, Duration max_pause) {
+  clock_ += elapsed;
+  discard_rate_ *= std::exp(-ToSeconds(elapsed) / kDiscardAveragingSeconds);
+  std::vector<StreamId> expired_ids;
+  for (const auto& [id, entry] : entries_) {
+    const Duration connection_time =
+        entry.is_paused && entry.reservation.pauses_without_connection ? clock_ : entry.connection_time;
+    if (clock_ - connection_time > reconnect_grace || connection_time - entry.playing_time > max_pause) {
+      expired_ids.push_back(id);
+    }
+  }
+  std::ranges::sort(expired_ids);
+  return expired_ids;
+}
+
+void ReservationTable::AccountEntry(const Entry& entry, int sign) {
+  const Reservation& reservation = entry.reservation;
+  load_.Add(entry.load, sign);
+  ReplicaUsage& usage = replicas_[reservation.replica.id];
+  usage.shape = reservation.replica;
+  usage.reservation_count += sign;
+  usage.bits_per_second += sign * reservation.profile.bits_per_second;
+  usage.counts_by_mirror_level.at(reservation.profile.mirror_level) += sign;
+  if (!entry.is_paused) {
+    usage.audience.AddStream(reservation.GetCohortKey(), reservation.profile.bits_per_second, sign);
+    usage.playing_load.Add(entry.load, sign);
+  }
+  if (usage.reservation_count == 0) replicas_.erase(reservation.replica.id);
+  for (const ReplicaId replica : reservation.covered_replicas) {
+    if ((covering_counts_[replica] += sign) == 0) covering_counts_.erase(replica);
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "erasure/stripe_map.h"
+#include "headend/admission/audience.h"
+
+namespace stripecast {
+
+// What the catalog knows about the units of a replica.
+struct ReplicaShape {
+  ReplicaId id{};
+  StripeMap map;
+  Duration duration{};
+  double bits_per_second = 0;
+  uint32_t max_unit_length = 0;
+  double partial_saving = 0;  // See proto::RenditionInfo.
+};
+
+struct Reservation {
+  [[nodiscard]] CohortKey GetCohortKey() const { return CohortKey::ForStream(phase, profile); }
+
+  uint64_t resume_epoch = 0;  // Of the latest ticket.
+  ReplicaShape replica;
+  StreamProfile profile;
+  WallTime phase;                           // See CohortKey.
+  std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
+  // Look-ahead would apply to every unit, so `profile` counts it while the viewer reports that it uses it.
+  bool allows_look_ahead = false;
+  // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
+  bool pauses_without_connection = false;
+};
+
+struct ReplicaUsage {
+  [[nodiscard]] uint32_t GetPinnedMirrorLevel() const;
+
+  ReplicaShape shape;
+  size_t reservation_count = 0;
+  double bits_per_second = 0;
+  std::array<uint32_t, GetMaxMirrorLevel(kMaxGroupSize) + 1> counts_by_mirror_level{};
+  Audience audience;        // The streams that are not paused.
+  StreamLoad playing_load;  // Of the same streams.
+};
+
+// The reservations of one group, their total load and their expiry. Not thread-safe.
+class ReservationTable {
+ public:
+  explicit ReservationTable(uint32_t group_size) : group_size_(group_size) {}
+
+  [[nodiscard]] uint32_t group_size() const { return group_size_; }
+  [[nodiscard]] size_t size() const { return entries_.size(); }
+  [[nodiscard]] const StreamLoad& load() const { return load_; }
+  // See GroupResources::discard_rate.
+  [[nodiscard]] double discard_rate() const { return discard_rate_; }
+  [[nodiscard]] const std::map<ReplicaId, ReplicaUsage>& replicas() const { return replicas_; }
+  // Returns the number of reservations that have `replica` among their covered_replicas.
+  [[nodiscard]] size_t CountCoveringReservations(ReplicaId replica) const;
+  // Returns null if the stream has none. Any change of the table invalidates the result.
+  [[nodiscard]] const Reservation* FindReservation(StreamId id) const;
+
+  // Adds or replaces a reservation without checking capacity, and restarts its expiry.
+  void PutReservation(StreamId id, const Reservation& reservation);
+  void EraseReservation(StreamId id);
+  void SetMirrorLevel(StreamId id, uint32_t mirror_level);
+  void SetViewerXor(StreamId id, ViewerXor viewer_xor);
+  // Counts the viewer's buffer as discarded if `phase` is that of a seek.
+  void SetPhase(StreamId id, WallTime phase);
+  // Counts the viewer's buffer as discarded, as far as the title continues after `now`.
+  void RecordClose(StreamId id, WallTime now);
+
+  // Notes that one node has a connection of the stream. Returns its reservation, or null.
+  const Reservation* RecordConnection(StreamId id, bool is_paused);
+  [[nodiscard]] bool IsPaused(StreamId id) const { return entries_.at(id).is_paused; }
+  // Ends a pause without counting as a connection.
+  void EndPause(StreamId id);
+  // Returns the streams that only a pause keeps, and that have had no connection for `duration`.
+  [[nodiscard]] std::vector<StreamId> ListDisconnectedPauses(Duration duration) const;
+
+  // Advances the table's clock, which the caller stops while it cannot observe connections. Returns, in ascending
+  // order, the streams that have had no connection for `reconnect_grace`, or only paused ones for `max_pause`.
+  [[nodiscard]] std::vector<StreamId> AdvanceClock(Duration elapsed, Duration reconnect_grace, Duration max_pause);
+
+ private:
+  struct Entry {
+    Reservation reservation;
+    StreamLoad load;
+    Duration connection_time{};
+    Duration playing_time{};
+    bool is_paused = false;
+    bool has_playhead = false;  // The viewer has reported its phase, and has not paused since.
+    Duration discard_time = connection_time;
+  };
+
+  void UpdateProfile(StreamId id, const auto& update);
+  void SetPaused(Entry& entry, bool is_paused);
+  void RecordDiscard(Entry& entry, Duration unplayed_duration);
+
+  // `sign` is 1 or -1.
+  void AccountEntry(const Entry& entry, int sign);
+
+  uint32_t group_size_;
+  Duration clock_{};
+  absl::flat_hash_map<StreamId, Entry> entries_;
+  std::map<ReplicaId, ReplicaUsage> replicas_;
+  std::map<ReplicaId, size_t> covering_counts_;
+  StreamLoad load_;
+  double discard_rate_ = 0;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,229 @@
+#include "headend/admission/reservation_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <limits>
+
+#include "auth/ticket_renditions.h"
+#include "erasure/quorum.h"
+#include "headend/admission/replica_choice.h"
+#include "protocol/viewer_state.h"
+
+namespace stripecast {
+namespace {
+
+// Each node is polled once in a round, at an even spacing. A close goes to all nodes, so the next poll reports it.
+constexpr Duration kPollRound = 1s;
+// Covers the table's clock resolution of one round, and the time that a reconnect takes.
+constexpr Duration kExpirySlack = 2s;
+constexpr Duration kLeaseDuration = kClaimTimeout - 1s;
+constexpr Duration kRecoveryRetryDelay = 100ms;
+
+}  // namespace
+
+const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const proto::Ticket& ticket) {
+  const proto::TitleRecord* title = catalog.FindById(TitleId{ticket.title_id()});
+  const proto::TitleInfo* version = title == nullptr ? nullptr : FindVersion(*title, ticket.title_version());
+  if (version == nullptr || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) return nullptr;
+  return &version->renditions(static_cast<int>(ticket.rendition()));
+}
+
+Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
+                            const proto::RenditionInfo& rendition, uint32_t group_size) {
+  std::vector<ReplicaId> covered_replicas;
+  for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
+    if (covered.group() == ticket.group() && covered.replica_id() != ticket.replica_id()) {
+      covered_replicas.push_back(ReplicaId{covered.replica_id()});
+    }
+  }
+  return {.resume_epoch = ticket.resume_epoch(),
+          .replica = {.id = ReplicaId{ticket.replica_id()},
+                      .map = {group_size, ticket.seed(), rendition.unit_count()},
+                      .duration = Duration(rendition.duration_us()),
+                      .bits_per_second = GetMeanBitrate(rendition),
+                      .max_unit_length = rendition.max_unit_length(),
+                      .partial_saving = rendition.partial_saving()},
+          .profile = {.bits_per_second = std::max<double>(GetMeanBitrate(rendition), ticket.reserved_bits_per_second()),
+                      .stripe_bits_per_second_deviation = rendition.stripe_bits_per_second_deviation(),
+                      .mirror_level = ticket.mirror_level(),
+                      .viewer_xor = ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone,
+                      .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
+          .phase = GetUpdateTime(record) - Duration(record.position_us()),
+          .covered_replicas = std::move(covered_replicas),
+          .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead(),
+          .pauses_without_connection = PausesWithoutConnection(ticket)};
+}
+
+ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
+    : context_(context),
+      quorum_(quorum),
+      table_(table),
+      group_(quorum.fence().group()),
+      group_size_(context.cluster.FindGroup(group_)->config.slots_size()),
+      recovery_timer_(context.loop.CreateTimer([this] { StartRecovery(); })),
+      poll_timer_(context.loop.CreateTimer([this] { PollNextNode(); })) {
+  StartRecovery();
+}
+
+bool ReservationTracker::HasLease() const {
+  const auto is_recent = [this](const auto& entry) { return context_.loop.Now() - entry.second < kLeaseDuration; };
+  return std::cmp_greater(std::ranges::count_if(poll_times_, is_recent), group_size_ - GetReadQuorum(group_size_));
+}
+
+void ReservationTracker::StartRecovery() {
+  recovery_lifetime_.Reset();
+  const uint64_t group_id = context_.cluster.FindGroup(group_)->config.group_id();
+  if (!context_.catalog.IsGroupRestored(group_id)) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+  quorum_.ReadReservedRecords(std::bind_front(&ReservationTracker::RecoverStreams, this));
+}
+
+void ReservationTracker::RecoverStreams(const Result<StreamRecordMap>& candidates) {
+  if (!candidates) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+  const auto count_stream = [this](const Result<>& reconciled) {
+    if (!reconciled) return recovery_timer_->StartAfter(kRecoveryRetryDelay);
+    if (--unrecovered_count_ > 0) return;
+    spdlog::info("recovered {} reservations of group {}", table_.size(), group_);
+    is_recovered_ = true;
+    PollNextNode();
+  };
+  unrecovered_count_ = 1;
+  for (const auto& [id, record] : *candidates) {
+    if (table_.FindReservation(id) != nullptr) continue;  // An earlier attempt has recovered it.
+    ++unrecovered_count_;
+    ReconcileStream(id, recovery_lifetime_.Bind(count_stream));
+  }
+  count_stream({});
+}
+
+void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
+  quorum_.ReadRecord(id, [this, id, done = std::move(done)](const Result<proto::StreamRecord>& record) mutable {
+    if (!record) return done(ForwardError(record));
+    if (record->has_ticket() && table_.FindReservation(id) == nullptr) {
+      const proto::Ticket ticket = SelectGroup(record->ticket(), group_);
+      // A stream whose title this head-end has not yet read plays on and is adopted by a later round.
+      if (!HasReservation(*record, group_)) {
+        quorum_.WriteRecord(*record);
+      } else if (const proto::RenditionInfo* rendition = FindRendition(context_.catalog, ticket)) {
+        // The writer's clock may have been ahead.
+        proto::StreamRecord current_record = *record;
+        SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
+        table_.PutReservation(id, MakeReservation(current_record, ticket, *rendition, group_size_));
+        table_.RecordConnection(id, record->is_paused());
+      }
+    }
+    done({});
+  });
+}
+
+void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
+  const Reservation* reservation = table_.FindReservation(id);
+  if (reservation == nullptr || reservation->resume_epoch > resume_epoch) return;
+  proto::StreamRecord record;
+  record.mutable_ticket()->set_stream_id(std::to_underlying(id));
+  record.set_released_epoch(reservation->resume_epoch);
+  quorum_.WriteRecord(record);
+  table_.RecordClose(id, context_.loop.GetWallTime());
+  table_.EraseReservation(id);
+}
+
+void ReservationTracker::PollNextNode() {
+  poll_timer_->StartAfter(kPollRound / group_size_);
+  if (next_slot_ == group_size_) FinishPollRound();
+  const SlotIndex slot = next_slot_++;
+  proto::PollViewers request;
+  *request.mutable_fence() = quorum_.fence();
+  request.set_start_epoch(quorum_.ReadStartClock());
+  const proto::SlotAssignment& node = context_.cluster.FindGroup(group_)->config.slots(static_cast<int>(slot));
+  context_.rpc_client.Call<proto::ViewerList>(
+      node.internal_address(), request, kPollRound,
+      lifetime_.Bind([this, slot, time = context_.loop.Now()](const Result<proto::ViewerList>& viewers) {
+        if (!viewers) return;
+        poll_times_[slot] = time;
+        answered_slots_ |= GetSlotBit(slot);
+        HandleViewers(*viewers);
+      }));
+}
+
+void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
+  for (int index = 0; index < viewers.stream_ids_size(); ++index) {
+    const StreamId id{viewers.stream_ids(index)};
+    const ViewerState state = ViewerState::Decode(viewers.states().at(index));
+    const Reservation* reservation = table_.RecordConnection(id, state.is_paused);
+    if (reservation == nullptr) {
+      unknown_ids_.insert(id);
+      continue;
+    }
+    if (state.mirror_level > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state.mirror_level);
+    const ViewerXor viewer_xor = state.uses_look_ahead ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
+    if (reservation->allows_look_ahead && viewer_xor != reservation->profile.viewer_xor)
+      table_.SetViewerXor(id, viewer_xor);
+    if (index < viewers.playheads_ms_size() && viewers.playheads_ms(index) > 0) {
+      table_.SetPhase(id, context_.loop.GetWallTime() - std::chrono::milliseconds(viewers.playheads_ms(index)));
+    }
+  }
+  for (int index = 0; index < viewers.closed_stream_ids_size(); ++index) {
+    ReleaseStream(StreamId{viewers.closed_stream_ids(index)}, viewers.closed_epochs(index));
+  }
+}
+
+// The level comes from the viewer, so it counts only if the replica has those layers.
+void ReservationTracker::RaiseMirrorLevel(StreamId id, const Reservation& reservation, uint32_t mirror_level) {
+  const proto::TitleRecord* title = context_.catalog.FindByReplica(reservation.replica.id);
+  if (title == nullptr) return;
+  const proto::ReplicaRecord* replica = FindReplica(*title, reservation.replica.id);
+  if (mirror_level <= std::max(replica->info().mirror_level(), replica->retained_mirror_level())) {
+    table_.SetMirrorLevel(id, mirror_level);
+  }
+}
+
+void ReservationTracker::FinishPollRound() {
+  next_slot_ = 0;
+  for (const StreamId id : std::exchange(unknown_ids_, {})) ReconcileStream(id, [](const Result<>&) {});
+  // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
+  if (std::cmp_less(std::popcount(std::exchange(answered_slots_, 0)), GetReadQuorum(group_size_))) return;
+  const AdmissionOptions& options = context_.options;
+  const std::set<StreamId> unpaused_ids = std::exchange(unpaused_ids_, {});
+  for (const StreamId id :
+       table_.AdvanceClock(kPollRound, options.reconnect_grace + kExpirySlack, options.max_pause + kExpirySlack)) {
+    if (table_.FindReservation(id)->pauses_without_connection && !table_.IsPaused(id) && !unpaused_ids.contains(id)) {
+      pause_reads_.AddTask(ReadPauseState(id));
+    } else {
+      ReleaseStream(id, std::numeric_limits<uint64_t>::max());
+    }
+  }
+  for (const StreamId id : table_.ListDisconnectedPauses(options.reconnect_grace))
+    pause_reads_.AddTask(ReadPauseState(id));
+}
+
+Task<> ReservationTracker::ReadPauseState(StreamId id) {
+  auto record = co_await CallAsync<proto::StreamRecord>(&PositionQuorum::ReadRecord, quorum_, id);
+  if (!record) co_return {};
+  const uint64_t epoch = record->ticket().resume_epoch();
+  const GroupIndex holder = record->ticket().group();
+  // A player without reports may have paused at any time since its gateway last saw a request.
+  const auto may_be_paused = [](const proto::StreamRecord& stream) {
+    return stream.is_paused() || stream.download_state() != proto::DOWNLOAD_STATE_NONE;
+  };
+  bool is_paused = may_be_paused(*record) && HasReservation(*record, group_);
+  // A player reports only to the group that keeps its position.
+  if (holder != group_ && HasReservation(*record, group_) && !context_.cluster.IsGroupRemoved(holder)) {
+    const GroupView* view = context_.cluster.FindGroup(holder);
+    if (view == nullptr) co_return {};
+    proto::FindStreams request;
+    request.add_stream_ids(std::to_underlying(id));
+    auto read = co_await SearchGroup(context_, view->config, request);
+    if (!read) co_return {};
+    const proto::StreamRecord& primary = read->records[id];
+    is_paused = may_be_paused(primary) && HasReservation(primary, holder) && primary.ticket().resume_epoch() == epoch;
+  }
+  if (is_paused) {
+    table_.RecordConnection(id, /*is_paused=*/true);
+  } else {
+    table_.EndPause(id);
+    unpaused_ids_.insert(id);
+  }
+  co_return {};
+}
+
+}  // namespace stripecast

@@ -1,1 +1,0 @@
-stripecast_add_library(catalog_policy DEPENDS stripecast_layout)

@@ -1,0 +1,153 @@
+#include "headend/placement/placement.h"
+
+#include <gmock/gmock.h>
+
+#include "headend/catalog/test_titles.h"
+#include "headend/placement/move_planner.h"
+
+namespace stripecast {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kTitleBytes = 700 << 20;
+
+struct PlacementTest : testing::Test {
+  void AddGroup(size_t group_size = 8) {
+    SlotView slot;
+    slot.status.mutable_storage()->set_total_bytes(uint64_t{100} << 30);
+    slot.status.mutable_storage()->set_free_bytes(uint64_t{100} << 30);
+    groups.emplace(groups.size(), GroupView{.slots = std::vector(group_size, slot)});
+  }
+
+  void AddTitles(uint64_t title_count, bool is_published = true) {
+    for (uint64_t i = 0; i < title_count; ++i) {
+      proto::TitleRecord title;
+      title.set_title_id(++last_id);
+      title.set_name(std::to_string(last_id));
+      BeginTestIngest(title, last_id, ChooseGroup(kTitleBytes).value())
+          .mutable_write()
+          ->set_estimated_bytes(kTitleBytes);
+      if (is_published) PublishIngest(title, last_id, MakePublishRequest('a', kTitleBytes), IsUndamaged).value();
+      index.PutTitle(title, last_id);
+    }
+  }
+
+  [[nodiscard]] Result<GroupIndex> ChooseGroup(uint64_t byte_count) const {
+    return ChooseIngestGroup(GetGroupSpaces(groups, index), byte_count);
+  }
+
+  // Returns the number of moves.
+  size_t CompleteMoves(bool is_rebalancing) {
+    size_t move_count = 0;
+    for (MovePlan plan; !plan.is_complete && move_count < 1000; move_count += plan.moves.size()) {
+      plan = PlanMoves(GetGroupSpaces(groups, index), index, is_rebalancing, WallTime());
+      for (const ReplicaMove& move : plan.moves) {
+        proto::TitleRecord title = *index.FindByReplica(move.replica);
+        title.mutable_replicas(0)->mutable_info()->set_group(move.target.value_or(0));
+        index.PutTitle(title, 0);
+      }
+    }
+    return move_count;
+  }
+
+  [[nodiscard]] std::vector<size_t> CountReplicas() const {
+    std::vector<size_t> counts(groups.size());
+    for (const auto& [group, view] : groups) counts[group] = index.GetGroupContents(group).replicas.size();
+    return counts;
+  }
+
+  std::map<GroupIndex, GroupView> groups;
+  CatalogIndex index;
+  uint64_t last_id = 0;
+};
+
+TEST_F(PlacementTest, SpreadsIngestsInProgressOverHealthyGroups) {
+  for (int i = 0; i < 4; ++i) AddGroup();
+  groups[1].suspected_slots = GetSlotBit(5);
+  AddTitles(30, /*is_published=*/false);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(10, 0, 10, 10));
+}
+
+TEST_F(PlacementTest, ErrorNamesEachCause) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  EXPECT_EQ(ChooseGroup(uint64_t{1} << 40).error().code, ErrorCode::kResourceExhausted);
+  groups[0].unreachable_slots = GetSlotBit(5);
+  groups[1].config.set_is_draining(true);
+  EXPECT_THAT(ChooseGroup(uint64_t{1} << 40).error().message,
+              AllOf(HasSubstr("group 0 slot 5 is down"), HasSubstr("group 1 is draining"), HasSubstr("disk space")));
+}
+
+TEST_F(PlacementTest, RebalanceMovesTheFewestReplicas) {
+  for (int i = 0; i < 2; ++i) AddGroup();
+  AddTitles(60);
+  AddGroup();
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 0);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/true), 20);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(20, 20, 20));
+}
+
+TEST_F(PlacementTest, ABlockedDrainNamesItsObstacle) {
+  AddGroup();
+  AddTitles(1);
+  groups[0].config.set_is_draining(true);
+  const auto get_obstacle = [this] {
+    return PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime()).drain_obstacles[0];
+  };
+  EXPECT_THAT(get_obstacle(), HasSubstr("no other group"));
+  AddGroup(4);
+  AddGroup();
+  EXPECT_EQ(get_obstacle(), "");
+  groups[2].unrebuilt_slots = GetSlotBit(5);
+  EXPECT_EQ(get_obstacle(), "");
+  groups[2].unreachable_slots = GetSlotBit(5);
+  EXPECT_THAT(get_obstacle(), HasSubstr("group 1 has another size, group 2 slot 5 is down"));
+  groups[2].unrebuilt_slots = groups[2].unreachable_slots = 0;
+  groups[2].slots[0].status.mutable_storage()->clear_free_bytes();
+  EXPECT_THAT(get_obstacle(), HasSubstr("group 2 lacks the space"));
+}
+
+TEST_F(PlacementTest, AMoveThatADiskHasRefusedIsAnObstacleUntilItsRetry) {
+  AddGroup();
+  AddTitles(1);
+  AddGroup();
+  groups[0].config.set_is_draining(true);
+  proto::TitleRecord title = index.entries().begin()->second.title;
+  RecordRefusedMove(1, WallTime(1h), title);
+  index.PutTitle(title, 2);
+  MovePlan plan = PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(61min));
+  EXPECT_TRUE(plan.moves.empty());
+  EXPECT_THAT(plan.drain_obstacles[0], HasSubstr("group 1 lacks the space"));
+  EXPECT_EQ(PlanMoves(GetGroupSpaces(groups, index), index, false, WallTime(63min)).moves.size(), 1);
+}
+
+TEST_F(PlacementTest, ARebalanceDoesNotRepeatTheMovesThatADiskHasRefused) {
+  AddGroup();
+  AddTitles(4);
+  AddGroup();
+  for (const char* name : {"1", "2", "3", "4"}) {
+    proto::TitleRecord title = *index.FindByExactName(name);
+    RecordRefusedMove(1, WallTime(1h), title, /*rebalance_generation=*/1);
+    index.PutTitle(title, ++last_id);
+  }
+  const auto plan_moves = [this](uint64_t rebalance_generation) {
+    return PlanMoves(GetGroupSpaces(groups, index), index, true, WallTime(2h), rebalance_generation);
+  };
+  EXPECT_TRUE(plan_moves(1).is_complete);
+  EXPECT_FALSE(plan_moves(3).moves.empty());
+  EXPECT_FALSE(PlanMoves(GetGroupSpaces(groups, index), index, true, WallTime(1h + 1s), 3).moves.empty());
+  groups[0].config.set_is_draining(true);
+  EXPECT_FALSE(plan_moves(1).moves.empty());
+}
+
+TEST_F(PlacementTest, DrainSpreadsOverGroupsOfTheSameSize) {
+  for (int i = 0; i < 3; ++i) AddGroup();
+  AddTitles(60);
+  AddGroup(4);
+  groups[0].config.set_is_draining(true);
+  EXPECT_EQ(CompleteMoves(/*is_rebalancing=*/false), 20);
+  EXPECT_THAT(CountReplicas(), testing::ElementsAre(0, 30, 30, 0));
+}
+
+}  // namespace
+}  // namespace stripecast

@@ -1,0 +1,142 @@
+#include "ingest/backup/title_backup.h"
+
+#include "media/demux/input_file.h"
+#include "media/mp4/box.h"
+
+namespace stripecast {
+namespace {
+
+constexpr std::string_view kBackupSignature = "stripecast backup ";
+constexpr std::string_view kBackupFirstLine = "stripecast backup 1\n";
+constexpr size_t kRecordHeaderSize = 16;
+constexpr uint64_t kMaxRecordSize = 2 * kMaxUnitLength;
+
+std::string WriteRecord(const std::string& payload) {
+  BoxWriter writer;
+  writer.WriteInteger(payload.size(), 8);
+  writer.WriteInteger(ComputeChecksum(AsBytes(payload)), 8);
+  return writer.bytes() + payload;
+}
+
+class BackupReader : public UnitSource {
+ public:
+  static Result<std::unique_ptr<BackupReader>> Open(const std::filesystem::path& path) {
+    const Result<InputFile> file = InputFile::Open(path);
+    const Result<Buffer> line = file ? file->ReadRange(0, kBackupFirstLine.size()) : ForwardError(file);
+    if (!line) return ForwardError(line);
+    if (AsText(line->span()) != kBackupFirstLine) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the file is not a backup of format version 1; a later version needs an upgrade");
+    }
+    auto reader = std::make_unique<BackupReader>();
+    reader->file_ = *file;
+    const Result<Buffer> record = reader->ReadRecord();
+    if (!record) return ForwardError(record);
+    if (!reader->title_.ParseFromString(std::string(AsText(record->span())))) return reader->MakeCorruptionError();
+    return reader;
+  }
+
+  [[nodiscard]] const proto::TitleInfo& title() const { return title_; }
+
+  // Fails if anything follows the last rendition. Call it once, instead of SeekToRendition.
+  Result<> CheckFileEnd() {
+    if (auto skipped = SkipRenditions(title_.renditions_size()); !skipped) return skipped;
+    if (offset_ >= file_.size()) return {};
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the backup of \"{}\" ends at byte {}, but the file has {} bytes; a file holds one backup, so "
+                     "split joined ones at that byte",
+                     title_.name(), offset_, file_.size());
+  }
+
+  // Call it once, before the first unit.
+  Result<> SeekToRendition(int rendition) {
+    if (rendition >= title_.renditions_size()) return MakeCorruptionError();
+    if (auto skipped = SkipRenditions(rendition); !skipped) return skipped;
+    const Result<Buffer> record = ReadRecord();
+    Result<Manifest> manifest = record ? Manifest::Parse(record->span()) : ForwardError(record);
+    if (!manifest) return ForwardError(manifest);
+    manifest_ = std::move(*manifest);
+    info_ = title_.renditions(rendition);
+    return {};
+  }
+
+  Result<std::optional<SourceUnit>> ReadUnit() override {
+    if (next_unit_ == manifest_.unit_count()) return std::nullopt;
+    const UnitIndex unit = next_unit_++;
+    const Result<Buffer> data = ReadVerified(manifest_.unit_lengths[unit], manifest_.unit_checksums[unit]);
+    if (!data) return ForwardError(data);
+    return SourceUnit{*data, manifest_.timeline.GetDuration(unit), manifest_.timeline.StartsOnKeyframe(unit)};
+  }
+
+  SourceSummary GetSummary() override {
+    return {info_.source_sha256(), manifest_.timeline.init_segment(), manifest_.media_description};
+  }
+  Result<std::string> HashSourceFile() override { return info_.source_sha256(); }
+  [[nodiscard]] uint64_t EstimateLength() const override { return info_.data_bytes(); }
+
+ private:
+  [[nodiscard]] std::unexpected<Error> MakeCorruptionError() const {
+    return MakeError(ErrorCode::kInvalidArgument, "the backup is corrupt near byte {}", offset_);
+  }
+
+  Result<> SkipRenditions(int rendition_count) {
+    for (int index = 0; index < rendition_count; ++index) {
+      if (const Result<Buffer> record = ReadRecord(); !record) return ForwardError(record);
+      offset_ += title_.renditions(index).data_bytes();
+    }
+    return {};
+  }
+
+  Result<Buffer> ReadVerified(uint64_t size, Checksum checksum) {
+    if (offset_ + size > file_.size()) return MakeTruncationError(file_, "next record or unit", offset_ + size);
+    Result<Buffer> bytes = file_.ReadRange(offset_, size);
+    if (bytes && ComputeChecksum(bytes->span()) != checksum) return MakeCorruptionError();
+    offset_ += size;
+    return bytes;
+  }
+
+  Result<Buffer> ReadRecord() {
+    const Result<Buffer> header = file_.ReadRange(offset_, kRecordHeaderSize);
+    if (!header) return ForwardError(header);
+    ByteReader reader(header->span());
+    const uint64_t size = reader.ReadInteger(8);
+    if (size > kMaxRecordSize) return MakeCorruptionError();
+    offset_ += kRecordHeaderSize;
+    return ReadVerified(size, reader.ReadInteger(8));
+  }
+
+  InputFile file_;
+  uint64_t offset_ = kBackupFirstLine.size();
+  proto::TitleInfo title_;
+  proto::RenditionInfo info_;
+  Manifest manifest_;
+  UnitIndex next_unit_ = 0;
+};
+
+}  // namespace
+
+std::string WriteBackupHeader(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest) {
+  const std::string file_header = std::string(kBackupFirstLine) + WriteRecord(title.SerializeAsString());
+  return (rendition == 0 ? file_header : "") + WriteRecord(manifest.Serialize());
+}
+
+bool IsBackupFile(const std::filesystem::path& path) {
+  const Result<InputFile> file = InputFile::Open(path);
+  return file && AsText(file->ReadRange(0, kBackupSignature.size()).value_or(Buffer()).span()) == kBackupSignature;
+}
+
+Result<proto::TitleInfo> ReadBackupTitle(const std::filesystem::path& path) {
+  const auto reader = BackupReader::Open(path);
+  if (!reader) return ForwardError(reader);
+  if (const Result<> checked = (*reader)->CheckFileEnd(); !checked) return ForwardError(checked);
+  return (*reader)->title();
+}
+
+Result<std::unique_ptr<UnitSource>> OpenBackupRendition(const std::filesystem::path& path, int rendition) {
+  auto reader = BackupReader::Open(path);
+  if (const Result<> found = reader ? (*reader)->SeekToRendition(rendition) : ForwardError(reader); !found)
+    return ForwardError(found);
+  return std::move(*reader);
+}
+
+}  // namespace stripecast

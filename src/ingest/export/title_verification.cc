@@ -1,0 +1,110 @@
+#include "base/sha256.h"
+#include "ingest/title_operations.h"
+#include "protocol/slot_target.h"
+#include "rpc/rpc_tasks.h"
+
+namespace stripecast {
+namespace {
+
+// A dead or silent node fails within seconds; this allows for a long title on a busy disk.
+constexpr Duration kScrubTimeout = 1h;
+
+Task<> VerifySlot(RpcClient& nodes, const proto::ReplicaLocation& location, SlotIndex slot, VerifyResult& total) {
+  proto::ScrubReplicaRequest request;
+  *request.mutable_target() = GetSlotTarget(location.group(), slot);
+  request.set_replica_id(location.replica().replica_id());
+  const auto result =
+      co_await CallRpc<proto::ScrubResult>(nodes, GetSlotAddress(location.group(), slot), request, kScrubTimeout);
+  const std::string slot_name = fmt::format("group {} slot {}", location.group().group(), slot);
+  if (!result) {
+    total.problems.push_back(fmt::format("{} was not checked: {}", slot_name, result.error().message));
+    co_return {};
+  }
+  total.checked_bytes += result->checked_bytes();
+  total.damaged_piece_count += result->damaged_piece_count();
+  total.repaired_piece_count += result->repaired_piece_count();
+  if (const uint32_t lost_count = result->damaged_piece_count() - result->repaired_piece_count(); lost_count > 0) {
+    total.problems.push_back(fmt::format("{} has {} damaged pieces that cannot be repaired", slot_name, lost_count));
+  }
+  co_return {};
+}
+
+// A scrub compares pieces with the node's own manifest, so it does not notice a replica of other content.
+Task<> VerifyContent(const TitleContext& context, const proto::TitleInfo& title,
+                     const proto::ReplicaLocation& location) {
+  const auto hash = std::make_shared<Sha256>();
+  const UnitSink sink = [hash](ByteSpan unit) {
+    hash->Update(unit);
+    return Result<>();
+  };
+  Result<> exported = co_await ExportReplica(context, title, location, sink);
+  if (!exported) co_return exported;
+  const std::string digest = hash->FinishDigest();
+  const std::string& expected_digest = title.renditions(static_cast<int>(location.replica().rendition())).sha256();
+  if (digest == expected_digest) co_return {};
+  co_return MakeError(ErrorCode::kDataLoss, "its SHA-256 is {}, expected {}", digest, expected_digest);
+}
+
+// A repair leaves the damaged replica until its streams have ended and its group has stored that.
+proto::TitleLocation OmitRepairedReplicas(const proto::TitleLocation& title) {
+  proto::TitleLocation remaining;
+  *remaining.mutable_title() = title.title();
+  for (const proto::ReplicaLocation& location : title.replicas()) {
+    const auto is_successor = [&location](const proto::ReplicaLocation& other) {
+      return !other.is_retiring() && other.replica().rendition() == location.replica().rendition();
+    };
+    if (!location.is_retiring() || !location.is_damaged() || std::ranges::none_of(title.replicas(), is_successor)) {
+      *remaining.add_replicas() = location;
+    }
+  }
+  return remaining;
+}
+
+Task<VerifyResult> VerifyReplicas(const TitleContext& context, proto::TitleLocation title) {
+  VerifyResult total;
+  TaskGroup scrubs;
+  for (const proto::ReplicaLocation& location : title.replicas()) {
+    for (SlotIndex slot = 0; std::cmp_less(slot, location.group().slots_size()); ++slot) {
+      scrubs.AddTask(VerifySlot(context.nodes, location, slot, total));
+    }
+  }
+  co_await scrubs.WaitForResult();
+  std::ranges::sort(total.problems);
+  const auto get_rendition = [](const proto::ReplicaLocation& location) { return location.replica().rendition(); };
+  for (uint32_t index = 0; std::cmp_less(index, title.title().renditions_size()); ++index) {
+    if (std::ranges::count(title.replicas(), index, get_rendition) > 0) continue;
+    total.problems.push_back(fmt::format("rendition {} has no replica; ingest the source again", index));
+  }
+  for (const proto::ReplicaLocation& location : title.replicas()) {
+    const Result<> verified = co_await VerifyContent(context, title.title(), location);
+    if (verified) continue;
+    total.problems.push_back(fmt::format("rendition {} in group {} does not read back as the title's content: {}",
+                                         location.replica().rendition(), location.group().group(),
+                                         verified.error().message));
+  }
+  co_return total;
+}
+
+bool HasAllReplicas(const proto::TitleLocation& current, const proto::TitleLocation& previous) {
+  const auto get_id = [](const proto::ReplicaLocation& location) { return location.replica().replica_id(); };
+  return std::ranges::all_of(previous.replicas(), [&](const proto::ReplicaLocation& location) {
+    return std::ranges::count(current.replicas(), get_id(location), get_id) > 0;
+  });
+}
+
+}  // namespace
+
+Task<VerifyResult> RunVerification(const TitleContext& context, std::string name) {
+  auto title = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
+  while (title) {
+    auto result = co_await VerifyReplicas(context, OmitRepairedReplicas(*title));
+    if (result->problems.empty()) co_return result;
+    // A deletion, a replacement or a move erases replicas, which is no fault.
+    auto current = co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, name);
+    if (current ? HasAllReplicas(*current, *title) : current.error().code != ErrorCode::kNotFound) co_return result;
+    title = std::move(current);
+  }
+  co_return ForwardError(title);
+}
+
+}  // namespace stripecast

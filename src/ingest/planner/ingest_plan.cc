@@ -1,0 +1,139 @@
+#include "ingest/planner/ingest_plan.h"
+
+#include <map>
+#include <mutex>
+
+#include "base/exceptions.h"
+#include "ingest/backup/title_backup.h"
+#include "media/media_file.h"
+#include "protocol/title_name.h"
+
+namespace stripecast {
+namespace {
+
+Result<> AddBackup(const std::filesystem::path& path, PlannedTitle& title) {
+  const Result<proto::TitleInfo> stored = ReadBackupTitle(path);
+  if (!stored) return ForwardError(stored);
+  title.name = stored->name();
+  if (title.renditions.empty()) title.first_backup = path;
+  for (int index = 0; index < stored->renditions_size(); ++index) {
+    title.renditions.emplace_back([path, index] { return OpenBackupRendition(path, index); });
+    title.inputs.emplace_back();
+    title.source_bytes += stored->renditions(index).data_bytes();
+  }
+  return {};
+}
+
+// Reads the manifests of a title when its ingest starts. Thread-safe.
+class TimelineLoader {
+ public:
+  explicit TimelineLoader(std::span<const IngestSource> sources) : sources_(sources.begin(), sources.end()) {}
+
+  Result<std::shared_ptr<TitleTimeline>> GetTimeline() {
+    std::call_once(load_flag_, [this] { timeline_ = LoadTimeline(); });
+    return timeline_;
+  }
+
+ private:
+  // Every rendition gets all subtitle files, because a playback may be admitted for only some renditions.
+  [[nodiscard]] Result<std::shared_ptr<TitleTimeline>> LoadTimeline() const {
+    std::vector<std::vector<MediaInput>> inputs;
+    for (const IngestSource& source : sources_) {
+      if (source.is_backup) continue;
+      Result<std::vector<MediaInput>> renditions = ReadRenditions(source);
+      if (!renditions) return ForwardError(renditions);
+      for (MediaInput& input : *renditions) {
+        for (const IngestSource& other : sources_)
+          std::ranges::copy(other.sidecars, std::back_inserter(input.subtitles));
+      }
+      inputs.push_back(std::move(*renditions));
+    }
+    return std::make_shared<TitleTimeline>(std::move(inputs));
+  }
+
+  std::vector<IngestSource> sources_;
+  std::once_flag load_flag_;
+  Result<std::shared_ptr<TitleTimeline>> timeline_;
+};
+
+Result<> AddRenditions(const IngestSource& source, const std::shared_ptr<TimelineLoader>& loader, PlannedTitle& title) {
+  if (!source.validity) return source.validity;
+  std::ranges::copy(source.warnings, std::back_inserter(title.warnings));
+  title.source_bytes += source.size;
+  title.has_unhashed_sources |= source.is_package || !source.sidecars.empty();
+  const size_t first_index = std::ranges::count_if(title.inputs, [](const auto& input) { return input != nullptr; });
+  for (size_t index = first_index; index < first_index + source.rendition_count; ++index) {
+    title.renditions.emplace_back([loader, index] {
+      const auto timeline = loader->GetTimeline();
+      return timeline ? OpenMediaInput(*timeline, index) : ForwardError(timeline);
+    });
+    title.inputs.emplace_back([loader, index]() -> Result<MediaInput> {
+      const auto timeline = loader->GetTimeline();
+      if (!timeline) return ForwardError(timeline);
+      return (*timeline)->GetInput(index);
+    });
+  }
+  return {};
+}
+
+PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optional<std::string>& name) {
+  PlannedTitle title{.name = sources.front().title_name};
+  const auto loader = std::make_shared<TimelineLoader>(sources);
+  for (const IngestSource& source : sources) {
+    title.files.push_back(source.path);
+    if (title.validity)
+      title.validity = source.is_backup ? AddBackup(source.path, title) : AddRenditions(source, loader, title);
+  }
+  title.name = name.value_or(title.name);
+  if (title.validity) title.validity = ValidateTitleName(title.name);
+  return title;
+}
+
+IngestSources FindSources(const std::vector<std::string>& paths, bool is_one_title) {
+  IngestSources found;
+  std::vector<std::filesystem::path> files;
+  for (const std::string& path : paths) {
+    if (!std::filesystem::is_directory(path)) {
+      files.emplace_back(path);
+      continue;
+    }
+    const size_t source_count = found.sources.size();
+    const size_t skipped_count = found.skipped_files.size();
+    found.AddDirectory(path);
+    if (is_one_title && found.sources.size() != source_count + 1) {
+      ThrowError("--title needs files, but {} is a directory with {} titles", path,
+                 found.sources.size() - source_count);
+    }
+    if (found.sources.size() > source_count) continue;
+    if (found.skipped_files.size() == skipped_count) ThrowError("the directory {} has no video file", path);
+    ThrowError("the directory {} has no video file, only {} skipped ones, such as {}: {}", path,
+               found.skipped_files.size() - skipped_count, found.skipped_files[skipped_count].path.string(),
+               found.skipped_files[skipped_count].reason);
+  }
+  found.AddFiles(files, is_one_title);
+  return found;
+}
+
+}  // namespace
+
+IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
+  const IngestSources found = FindSources(paths, title_name.has_value());
+  IngestPlan plan{.skipped_files = found.skipped_files};
+  if (title_name) {
+    plan.titles.push_back(PlanTitle(found.sources, title_name));
+    return plan;
+  }
+  std::map<std::string, std::filesystem::path> first_file_by_name;
+  for (const IngestSource& source : found.sources) {
+    PlannedTitle& title = plan.titles.emplace_back(PlanTitle({&source, 1}, std::nullopt));
+    if (!title.validity) continue;
+    if (const auto [first, is_new] = first_file_by_name.emplace(NormalizeTitleName(title.name), source.path); !is_new) {
+      title.validity =
+          MakeError(ErrorCode::kAlreadyExists, "{} has the same title name; ingest this file with --title NAME",
+                    first->second.string());
+    }
+  }
+  return plan;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "ingest/planner/ingest_sources.h"
+
+namespace stripecast {
+
+struct PlannedTitle {
+  std::string name;
+  std::vector<std::filesystem::path> files;  // Videos, manifests and backups.
+  std::vector<UnitSourceFactory> renditions;
+  // For each rendition; null for one from a backup. Once one of these or of `renditions` has been called, they hold the
+  // title's segment lists until all are destroyed.
+  std::vector<std::function<Result<MediaInput>()>> inputs;
+  bool has_unhashed_sources = false;  // Subtitle files or manifests, which the title's source hashes do not cover.
+  std::optional<std::filesystem::path> first_backup;  // Set if the first rendition comes from a backup.
+  std::vector<std::string> warnings;
+  uint64_t source_bytes = 0;
+  Result<> validity;  // An error if a source is invalid, or the name is invalid or belongs to an earlier title.
+};
+
+struct IngestPlan {
+  std::vector<PlannedTitle> titles;
+  std::vector<SkippedFile> skipped_files;
+};
+
+// Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise
+// each is a title.
+IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name);
+
+}  // namespace stripecast

@@ -1,0 +1,48 @@
+#include "ingest/title_client.h"
+
+#include "ingest/title_operations.h"
+
+namespace stripecast {
+namespace {
+
+class TitleClientImpl final : public TitleClient {
+ public:
+  TitleClientImpl(Runtime runtime, HeadendClient& headends, std::string token)
+      : catalog_(headends),
+        nodes_(RpcClient::Create(runtime, [token = std::move(token)] { return token; })),
+        context_{runtime.loop, catalog_, *nodes_} {}
+
+  void IngestTitle(IngestRequest request, Completion<IngestResult> done) override {
+    operations_.AddTask(CompleteOperation(RunIngest(context_, std::move(request)), std::move(done)));
+  }
+
+  void ExportTitle(ExportRequest request, Completion<proto::TitleInfo> done) override {
+    operations_.AddTask(CompleteOperation(RunExport(context_, std::move(request)), std::move(done)));
+  }
+
+  void VerifyTitle(std::string name, Completion<VerifyResult> done) override {
+    operations_.AddTask(CompleteOperation(RunVerification(context_, std::move(name)), std::move(done)));
+  }
+
+ private:
+  template <typename T>
+  Task<> CompleteOperation(Task<T> operation, Completion<T> done) {
+    auto result = co_await operation;
+    PostResult(context_.loop, Completion<T>(lifetime_.Bind(std::move(done))), std::move(result));
+    co_return {};
+  }
+
+  CatalogApi catalog_;
+  std::unique_ptr<RpcClient> nodes_;
+  TitleContext context_;
+  Lifetime lifetime_;
+  TaskGroup operations_;
+};
+
+}  // namespace
+
+std::unique_ptr<TitleClient> TitleClient::Create(Runtime runtime, HeadendClient& headends, std::string token) {
+  return std::make_unique<TitleClientImpl>(runtime, headends, std::move(token));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/task.h"
+#include "client/api/catalog_api.h"
+#include "ingest/title_client.h"
+#include "rpc/rpc.h"
+
+namespace stripecast {
+
+// What the operations of one TitleClient share. The referents outlive them.
+struct TitleContext {
+  EventLoop& loop;
+  CatalogApi& catalog;
+  RpcClient& nodes;
+};
+
+// The implementations of TitleClient's methods.
+Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request);
+Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request);
+Task<VerifyResult> RunVerification(const TitleContext& context, std::string name);
+
+// Passes the units of one replica of `title` to `sink`, in one attempt and without falling back on another replica.
+Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title, const proto::ReplicaLocation& location,
+                     UnitSink sink);
+
+}  // namespace stripecast

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/disk/disk.h"
+#include "io/disk/file.h"
+#include "io/event_loop.h"
+#include "io/io_threads.h"
+
+namespace stripecast {
+
+// Implements Disk::Read. Data in the page cache is copied and checksummed where IoThreads decides.
+// Other reads run on workers that may block. See journal/disk-reads.md.
+class FileReader {
+ public:
+  FileReader(EventLoop& loop, IoThreads& threads, std::filesystem::path directory);
+
+  void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done);
+  // Ensures that later reads open `path` again.
+  void InvalidatePath(const std::string& path);
+
+ private:
+  struct Request;
+  struct OpenFile {
+    std::shared_ptr<const File> file;
+    bool is_used = true;  // Since the last CloseStaleFiles.
+  };
+
+  void ReadOnIoThread(Request request, Completion<DiskRead> done);
+  void ReadOnWorker(Request request, Completion<DiskRead> done);
+  Result<> ReadBlocking(Request& request) const;
+  void CacheFile(const Request& request);
+  void CloseStaleFiles();
+
+  EventLoop& loop_;
+  IoThreads& threads_;
+  std::filesystem::path directory_;
+  absl::flat_hash_map<std::string, OpenFile> open_files_;
+  uint64_t invalidation_count_ = 0;
+  std::unique_ptr<Timer> close_timer_;
+  Lifetime lifetime_;
+  WorkerPool workers_;
+};
+
+}  // namespace stripecast

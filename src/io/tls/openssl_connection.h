@@ -1,0 +1,12 @@
+#pragma once
+
+#include "io/tls/tls_session.h"
+
+namespace stripecast {
+
+// Returns the plaintext side of an established `session` whose records OpenSSL protects: TLS 1.2, and the cipher suites
+// that TlsRecordCipher lacks.
+std::unique_ptr<Connection> CreateOpenSslConnection(EventLoop& loop, std::shared_ptr<TlsSession> session,
+                                                    std::unique_ptr<Connection> connection);
+
+}  // namespace stripecast

@@ -1,1 +1,0 @@
-stripecast_add_library(layout DEPENDS stripecast_base protobuf::libprotobuf)

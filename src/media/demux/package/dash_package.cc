@@ -1,0 +1,253 @@
+#include <libxml/parser.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "media/demux/package/dash_segments.h"
+#include "media/track_roles.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMaxTrackCount = 256;  // Of one type. It bounds the pairs that two periods have.
+
+struct Representation {
+  TrackInput input;
+  int64_t bandwidth = 0;
+  std::string format;  // The codec and the channels.
+  // What it shares with its continuation in another period, in descending order of importance.
+  std::vector<std::string> identity;
+};
+
+// By content type: "video", "audio" or "text".
+using PeriodInputs = std::map<std::string, std::vector<Representation>>;
+
+std::string ResolveBaseUri(const std::string& parent_uri, const MpdElement& element) {
+  const std::vector<MpdElement> urls = element.ListChildren("BaseURL");
+  return urls.empty() ? parent_uri : ResolveUri(parent_uri, urls.front().GetText());
+}
+
+// `text` is an ISO 8601 duration, such as "PT1H2M3.5S", or empty.
+Duration ParseDuration(const std::string& text, PackageBuilder& builder) {
+  static const std::map<char, int> kUnitSeconds = {{'D', 86400}, {'H', 3600}, {'M', 60}, {'S', 1}};
+  Duration duration{};
+  std::string number;
+  for (const char character : text) {
+    if (kUnitSeconds.contains(character)) duration += kUnitSeconds.at(character) * builder.ParseSeconds(number);
+    number = absl::ascii_isalpha(character) ? "" : std::move(number) + character;
+    if (duration > 1000h) return builder.ParseSeconds(text);  // It fails, and names the text.
+  }
+  return duration;
+}
+
+std::string GetContentType(const MpdElement& representation) {
+  const std::string mime_type = representation.GetAttribute("mimeType");
+  const std::string type = representation.GetAttribute("contentType", mime_type.substr(0, mime_type.find('/')));
+  if (representation.MergeChildren("EssentialProperty").GetAttribute("schemeIdUri").ends_with("trickmode")) return "";
+  return type == "application" ? "text" : type;
+}
+
+proto::TrackLabel ParseLabel(TrackKind kind, const MpdElement& set) {
+  proto::TrackLabel label;
+  SetLanguage(set.GetAttribute("lang"), label);
+  if (const MpdElement name = set.MergeChildren("Label"); name.is_present()) label.set_name(name.GetText());
+  for (const char* element : {"Role", "Accessibility"}) {
+    for (const MpdElement& descriptor : set.ListChildren(element)) {
+      AddNamedRole(kind, descriptor.GetAttribute("schemeIdUri"), descriptor.GetAttribute("value"), label);
+      if (descriptor.GetAttribute("value") == "main") label.set_is_default(true);
+    }
+  }
+  return label;
+}
+
+std::set<std::string> ListDescriptorValues(const MpdElement& set, const char* name) {
+  std::set<std::string> values;
+  for (const MpdElement& descriptor : set.ListChildren(name)) values.insert(descriptor.GetAttribute("value"));
+  return values;
+}
+
+MpdElement GetFirstRepresentation(const MpdElement& set) {
+  return set.MergeChildren("Representation").InheritFrom(set);
+}
+
+bool HasMainRole(const MpdElement& set) {
+  const std::set<std::string> roles = ListDescriptorValues(set, "Role");
+  return roles.empty() || roles.contains("main");
+}
+
+// Returns whether the video of `set` has other pictures than that of `main_set`, such as a sign language or another
+// camera. The role "alternate" also marks the same pictures in another codec.
+bool HasOtherPictures(const MpdElement& set, const MpdElement& main_set) {
+  const auto get_codec = [](const MpdElement& element) {
+    return GetFirstRepresentation(element).GetAttribute("codecs").substr(0, 2);
+  };
+  const std::set<std::string> roles = ListDescriptorValues(set, "Role");
+  if (ListDescriptorValues(set, "Viewpoint") != ListDescriptorValues(main_set, "Viewpoint")) return true;
+  if (roles.contains("sign") != ListDescriptorValues(main_set, "Role").contains("sign")) return true;
+  if (HasMainRole(set) || roles == ListDescriptorValues(main_set, "Role")) return false;
+  return roles != std::set<std::string>{"alternate"} || get_codec(set) == get_codec(main_set);
+}
+
+// Returns an absent element if `sets` have no video.
+MpdElement FindMainVideo(std::vector<MpdElement> sets) {
+  std::erase_if(sets, [](const MpdElement& set) { return GetContentType(GetFirstRepresentation(set)) != "video"; });
+  const auto main_set = std::ranges::max_element(sets, {}, [](const MpdElement& set) {
+    return std::pair(!ListDescriptorValues(set, "Role").contains("sign"), HasMainRole(set));
+  });
+  return main_set == sets.end() ? MpdElement({}) : *main_set;
+}
+
+void ReadAdaptationSet(const MpdElement& set, const MpdElement& main_video, const std::string& base_uri,
+                       PeriodTimes times, PackageBuilder& builder, PeriodInputs& inputs) {
+  std::map<std::string, std::vector<Representation>> representations_by_type;
+  for (const MpdElement& child : set.ListChildren("Representation")) {
+    const MpdElement element = child.InheritFrom(set);
+    std::string type = GetContentType(element);
+    if (type == "video" && builder.has_current_rules() && HasOtherPictures(set, main_video)) type.clear();
+    representations_by_type[type].push_back(
+        {{fmt::format("representation {:?}", element.GetAttribute("id")),
+          {ListDashSegments(element, ResolveBaseUri(base_uri, child), times, builder)},
+          type == "video" ? proto::TrackLabel()
+                          : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set),
+          /*is_packaged=*/true},
+         builder.ParseInteger(element.GetAttribute("bandwidth", "0")),
+         element.GetAttribute("codecs") + " " +
+             element.MergeChildren("AudioChannelConfiguration").GetAttribute("value")});
+    Representation& added = representations_by_type[type].back();
+    const proto::TrackLabel& label = added.input.label;
+    added.identity = {label.language(),
+                      fmt::format("{}", fmt::join(label.roles(), ",")),
+                      element.GetAttribute("codecs").substr(0, 4),
+                      element.GetAttribute("height"),
+                      type == "audio" ? added.format : "",
+                      label.name(),
+                      std::to_string(static_cast<int>(label.is_default())),
+                      set.GetAttribute("id"),
+                      element.GetAttribute("id")};
+  }
+  for (auto& [type, representations] : representations_by_type) {
+    std::map<std::string, int64_t> max_bandwidths;
+    for (const auto& [input, bandwidth, format, identity] : representations)
+      max_bandwidths[format] = std::max(max_bandwidths[format], bandwidth);
+    for (Representation& representation : representations) {
+      const auto& [input, bandwidth, format, identity] = representation;
+      if (type != "video" && type != "audio" && type != "text") {
+        builder.package().warnings.push_back(input.name + " is left out: it is not the main video, audio or subtitles");
+      } else if (type == "audio" && bandwidth < max_bandwidths[format]) {
+        builder.package().warnings.push_back(input.name +
+                                             " is left out: its adaptation set has that audio at a higher bitrate");
+      } else {
+        inputs[type].push_back(std::move(representation));
+      }
+    }
+  }
+}
+
+// Returns the pairs of an index in `tracks` and one in `continuations`, the most similar first. Video of one codec and
+// size is told apart by the rank of its bitrate. Subtitles need the same language and roles.
+std::vector<std::pair<size_t, size_t>> RankPairs(const std::string& type, std::span<const Representation> tracks,
+                                                 std::span<const Representation> continuations,
+                                                 bool has_current_rules) {
+  const auto get_bitrate_rank = [](std::span<const Representation> all, const Representation& one) {
+    return std::ranges::count_if(all, [&](const Representation& other) { return other.bandwidth < one.bandwidth; });
+  };
+  constexpr size_t kBitrateImportance = 4;
+  std::multimap<std::vector<int64_t>, std::pair<size_t, size_t>> pairs;
+  for (size_t track = 0; track < tracks.size(); ++track) {
+    for (size_t next = 0; next < continuations.size(); ++next) {
+      std::vector<int64_t> differences;
+      std::ranges::transform(tracks[track].identity, continuations[next].identity, std::back_inserter(differences),
+                             std::not_equal_to());
+      if (type == "text" && differences[0] + differences[1] > 0) continue;
+      if (type == "video") {
+        differences[kBitrateImportance] =
+            std::abs(get_bitrate_rank(tracks, tracks[track]) - get_bitrate_rank(continuations, continuations[next]));
+      }
+      if (!has_current_rules) differences = {static_cast<int64_t>(track), differences[0]};
+      pairs.emplace(std::move(differences), std::pair(track, next));
+    }
+  }
+  std::vector<std::pair<size_t, size_t>> ranked;
+  ranked.reserve(pairs.size());
+  for (const auto& [differences, pair] : pairs) ranked.push_back(pair);
+  return ranked;
+}
+
+// Only subtitles may be absent from some periods.
+void AppendPeriod(PeriodInputs period, Duration start_time, PackageBuilder& builder, PeriodInputs& inputs) {
+  for (const std::string type : {"video", "audio", "text"}) {
+    std::vector<Representation>& continuations = period[type];
+    if (std::max(inputs[type].size(), continuations.size()) > kMaxTrackCount) {
+      return builder.Fail("the periods of the MPD have more than {} {} representations", kMaxTrackCount, type);
+    }
+    if (type != "text" && continuations.size() != inputs[type].size()) {
+      return builder.Fail(
+          "the period at {:.0f} s has {} {} representations, but the first has {}; encode the periods alike",
+          ToSeconds(start_time), continuations.size(), type, inputs[type].size());
+    }
+    std::set<size_t> continued_tracks;
+    for (const auto& [track, next] : RankPairs(type, inputs[type], continuations, builder.has_current_rules())) {
+      std::vector<InputPart>& parts = continuations[next].input.parts;
+      if (parts.empty() || !continued_tracks.insert(track).second) continue;
+      inputs[type][track].input.parts.push_back(std::exchange(parts, {}).front());
+    }
+    std::ranges::copy_if(continuations, std::back_inserter(inputs[type]),
+                         [](const Representation& added) { return !added.input.parts.empty(); });
+  }
+}
+
+}  // namespace
+
+void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
+  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
+      xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
+                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
+      xmlFreeDoc);
+  if (!document || document->intSubset != nullptr)
+    return builder.Fail("the MPD is not well-formed XML without a document type");
+  const MpdElement mpd({xmlDocGetRootElement(document.get())});
+  if (mpd.GetAttribute("type") == "dynamic") builder.Fail("the MPD is dynamic, so the title is live or incomplete");
+  const std::vector<MpdElement> periods = mpd.ListChildren("Period");
+  PeriodInputs inputs;
+  PeriodTimes times;
+  const auto get_time = [&](const MpdElement& element, const char* name, Duration default_value) {
+    return element.GetAttribute(name).empty() ? default_value : ParseDuration(element.GetAttribute(name), builder);
+  };
+  for (auto period = periods.begin(); period != periods.end(); ++period) {
+    Duration end_time = get_time(mpd, "mediaPresentationDuration", {});
+    if (period + 1 != periods.end()) end_time = get_time(period[1], "start", end_time);
+    times.start_time = get_time(*period, "start", times.start_time + times.duration);
+    times.duration = get_time(*period, "duration", end_time - times.start_time);
+    // An empty period marks where an advertisement may be inserted.
+    const bool has_end = !period->GetAttribute("duration").empty() ||
+                         (period + 1 != periods.end() && !period[1].GetAttribute("start").empty());
+    const bool is_empty = periods.size() > 1 && has_end && times.duration == 0s && builder.has_current_rules();
+    const Result<> validity = builder.package().validity;
+    const std::string base_uri = ResolveBaseUri(ResolveBaseUri("", mpd), *period);
+    PeriodInputs period_inputs;
+    const MpdElement main_video = FindMainVideo(period->ListChildren("AdaptationSet"));
+    for (const MpdElement& set : period->ListChildren("AdaptationSet")) {
+      ReadAdaptationSet(set.InheritFrom(*period), main_video, ResolveBaseUri(base_uri, set), times, builder,
+                        period_inputs);
+    }
+    if (is_empty) {  // Its files belong to the package, but its faults do not matter.
+      if (!builder.is_full()) builder.package().validity = validity;
+    } else if (inputs.empty()) {
+      inputs = std::move(period_inputs);
+    } else {
+      AppendPeriod(std::move(period_inputs), times.start_time, builder, inputs);
+    }
+  }
+  constexpr size_t kMaxVideoCount = 64;  // Bounds the copies below; the catalog has its own, lower limit.
+  if (inputs["video"].size() > kMaxVideoCount)
+    return builder.Fail("the MPD has more than {} video representations", kMaxVideoCount);
+  for (const Representation& video : inputs["video"]) {
+    MediaInput& rendition =
+        builder.package().renditions.emplace_back(MediaInput{.streams = {video.input}, .has_periods = true});
+    for (const Representation& audio : inputs["audio"]) rendition.streams.push_back(audio.input);
+    for (const Representation& subtitles : inputs["text"]) rendition.subtitles.push_back(subtitles.input);
+  }
+}
+
+}  // namespace stripecast

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "media/demux/package/mpd_element.h"
+#include "media/demux/package/package_builder.h"
+
+namespace stripecast {
+
+struct PeriodTimes {
+  Duration start_time{};
+  Duration duration{};
+};
+
+// Returns the init segment and the media segments of `representation`, which inherits from its adaptation set and
+// period.
+InputPart ListDashSegments(const MpdElement& representation, const std::string& base_uri, PeriodTimes period,
+                           PackageBuilder& builder);
+
+}  // namespace stripecast

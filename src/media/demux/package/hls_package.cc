@@ -1,0 +1,234 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "media/demux/package/package_builder.h"
+#include "media/demux/part_demuxer.h"
+#include "media/demux/track_selection.h"
+#include "media/mp4/movie.h"
+#include "media/mpegts/ts_packet.h"
+#include "media/track_roles.h"
+
+namespace stripecast {
+namespace {
+
+using Attributes = std::map<std::string, std::string>;
+
+// A tag, or with an empty name, a URI.
+struct PlaylistLine {
+  std::string name;
+  std::string value;
+};
+
+std::vector<PlaylistLine> SplitLines(const std::string& text) {
+  std::vector<PlaylistLine> lines;
+  for (const absl::string_view padded_line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
+    const std::string line(absl::StripAsciiWhitespace(padded_line));
+    const std::pair<std::string, std::string> tag = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    lines.push_back(line.starts_with('#') ? PlaylistLine{tag.first, tag.second} : PlaylistLine{"", line});
+  }
+  return lines;
+}
+
+Attributes ParseAttributes(const std::string& text) {
+  Attributes attributes;
+  for (size_t begin = 0, equals = 0; (equals = text.find('=', begin)) != std::string::npos;) {
+    const size_t quote_size = text[equals + 1] == '"' ? 1 : 0;
+    const size_t value_begin = equals + 1 + quote_size;
+    const size_t end = std::min(text.find(quote_size > 0 ? '"' : ',', value_begin), text.size());
+    attributes.emplace(absl::StripAsciiWhitespace(text.substr(begin, equals - begin)),
+                       text.substr(value_begin, end - value_begin));
+    begin = end + quote_size + 1;
+  }
+  return attributes;
+}
+
+proto::TrackLabel ParseLabel(TrackKind kind, Attributes& media) {
+  proto::TrackLabel label;
+  SetLanguage(media["LANGUAGE"], label);
+  label.set_name(media["NAME"]);
+  label.set_is_default(media["DEFAULT"] == "YES");
+  if (media["FORCED"] == "YES") AddRole(proto::TRACK_ROLE_FORCED, label);
+  for (const RoleNames& names : ListRoleNames(kind)) {
+    const std::string_view distinctive = names.hls_characteristics.substr(names.hls_characteristics.rfind(',') + 1);
+    if (!distinctive.empty() && media["CHARACTERISTICS"].contains(distinctive)) AddRole(names.role, label);
+  }
+  return label;
+}
+
+bool IsAudioOnly(const std::string& codecs) {
+  const std::vector<std::string> names =
+      absl::StrSplit(absl::AsciiStrToLower(codecs), absl::ByAnyChar(", "), absl::SkipEmpty());
+  return !names.empty() && std::ranges::all_of(names, [](const std::string& name) {
+    return std::string_view("mp4a ac-3 ec-3 opus flac alac wvtt").contains(name.substr(0, 4));
+  });
+}
+
+// Packed audio has no timestamps but that of each segment's first frame, in an ID3 tag (RFC 8216 3.4).
+void RemoveId3Tags(InputPart& part) {
+  constexpr std::string_view kTimestampOwner = "com.apple.streaming.transportStreamTimestamp";
+  constexpr size_t kHeaderSize = 10;
+  constexpr size_t kSearchSize = 4096;
+  std::vector<FileRange> ranges = *part.ranges;
+  const FileRange* timed_range = nullptr;  // The last that has a timestamp.
+  int64_t previous_ticks = 0;
+  for (FileRange& range : ranges) {
+    const Result<InputFile> file = InputFile::OpenRange(range);
+    const Buffer start = file ? file->ReadRange(0, kSearchSize).value_or(Buffer()) : Buffer();
+    if (start.size() < kHeaderSize || !AsText(start.span()).starts_with("ID3")) break;
+    uint64_t size = 0;
+    for (const uint8_t byte : start.span().subspan(6, 4)) size = size << 7 | byte;
+    size = std::min(size + kHeaderSize, file->size());
+    range.offset += size;
+    range.size = file->size() - size;
+    const size_t owner = AsText(start.span()).find(kTimestampOwner);
+    if (owner == std::string_view::npos) continue;
+    const auto ticks = static_cast<int64_t>(
+        ByteReader(start.span()).SkipBytes(owner + kTimestampOwner.size() + 1).ReadInteger(8) % kTsWrapTicks);
+    if (&range == ranges.data()) part.time_offset = ConvertTicksToDuration(ticks, kTsTimescale);
+    if (timed_range != nullptr && timed_range + 1 == &range) {
+      Duration& duration = (&range - 1)->duration;
+      duration = std::min(duration, ConvertTicksToDuration(SubtractTimestamps(ticks, previous_ticks), kTsTimescale));
+    }
+    previous_ticks = ticks;
+    timed_range = &range;
+  }
+  part.ranges = ShareRanges(std::move(ranges));
+}
+
+// A master playlist need not state the codecs of a variant. An input that cannot be read fails later.
+bool LacksVideo(const TrackInput& input) {
+  if (input.parts.empty()) return false;
+  const Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
+  return demuxer &&
+         std::ranges::none_of((*demuxer)->streams(), [](const AVStream* stream) { return IsVideoStream(*stream); });
+}
+
+class HlsReader {
+ public:
+  explicit HlsReader(PackageBuilder& builder) : builder_(builder) {}
+
+  void ReadPlaylist(const std::string& text) {
+    if (!text.contains("#EXT-X-STREAM-INF")) return AddRendition({.streams = {ReadMediaPlaylist("", text)}});
+    std::vector<std::string> variant_uris;
+    std::map<std::string, std::set<std::pair<std::string, std::string>>> groups_by_variant;
+    std::vector<Attributes> media_tags;
+    Attributes variant;
+    for (const auto& [name, value] : SplitLines(text)) {
+      if (name == "#EXT-X-MEDIA") media_tags.push_back(ParseAttributes(value));
+      if (name == "#EXT-X-STREAM-INF") variant = ParseAttributes(value);
+      if (name.ends_with("-STREAM-INF") || name == "#EXT-X-MEDIA") unused_uris_.insert(ParseAttributes(value)["URI"]);
+      if (!name.empty()) continue;
+      unused_uris_.insert(value);
+      if (!variant.contains("RESOLUTION") && (IsAudioOnly(variant["CODECS"]) || LacksVideo(LoadMediaPlaylist(value)))) {
+        unused_uris_.insert(value);
+        continue;
+      }
+      if (!groups_by_variant.contains(value)) variant_uris.push_back(value);
+      for (const char* type : {"AUDIO", "SUBTITLES"}) groups_by_variant[value].emplace(type, variant[type]);
+    }
+    for (const std::string& uri : variant_uris) AddVariant(uri, groups_by_variant[uri], media_tags);
+    unused_uris_.erase("");
+    for (const std::string& uri : std::exchange(unused_uris_, {})) OmitPlaylist(uri);
+  }
+
+ private:
+  void AddVariant(const std::string& uri, const std::set<std::pair<std::string, std::string>>& groups,
+                  std::span<Attributes> media_tags) {
+    MediaInput rendition{.streams = {LoadMediaPlaylist(uri)}};
+    std::set<std::string> added_uris = {uri};
+    for (Attributes& media : media_tags) {
+      if (!groups.contains({media["TYPE"], media["GROUP-ID"]}) || !added_uris.insert(media["URI"]).second) continue;
+      const TrackKind kind = media["TYPE"] == "AUDIO" ? TrackKind::kAudio : TrackKind::kSubtitles;
+      std::vector<TrackInput>& inputs = kind == TrackKind::kAudio ? rendition.streams : rendition.subtitles;
+      TrackInput& input =
+          media["URI"].empty() ? rendition.streams.front() : inputs.emplace_back(LoadMediaPlaylist(media["URI"]));
+      input.label = ParseLabel(kind, media);
+    }
+    AddRendition(std::move(rendition));
+  }
+
+  void AddRendition(MediaInput rendition) { builder_.package().renditions.push_back(std::move(rendition)); }
+
+  // Its files belong to the package, but its faults do not matter.
+  void OmitPlaylist(const std::string& uri) {
+    const Result<> validity = builder_.package().validity;
+    LoadMediaPlaylist(uri);
+    builder_.package().validity = validity;
+    builder_.package().warnings.push_back(
+        fmt::format("the playlist {:?} is left out: it is not a video variant, nor audio or subtitles of one", uri));
+  }
+
+  TrackInput LoadMediaPlaylist(const std::string& uri) {
+    unused_uris_.erase(uri);
+    const auto [entry, is_new] = playlists_.try_emplace(uri);
+    if (is_new)
+      entry->second = ReadMediaPlaylist(uri, builder_.is_full() ? "" : builder_.ReadManifest(builder_.AddFile(uri)));
+    return entry->second;
+  }
+
+  // `byte_range` is "SIZE[@OFFSET]", or empty for the whole file.
+  FileRange AddRange(const std::string& uri, const std::string& byte_range, uint64_t default_offset) {
+    if (byte_range.empty()) return {builder_.AddFile(uri)};
+    const std::pair<std::string, std::string> fields = absl::StrSplit(byte_range, '@');
+    return {builder_.AddFile(uri), fields.second.empty() ? default_offset : builder_.ParseInteger(fields.second),
+            builder_.ParseInteger(fields.first)};
+  }
+
+  TrackInput ReadMediaPlaylist(const std::string& uri, const std::string& text) {
+    TrackInput input{.name = uri.empty() ? "the playlist" : uri, .is_packaged = true};
+    std::vector<std::vector<FileRange>> part_ranges;
+    std::vector<FileRange> header;
+    std::string byte_range;
+    uint64_t next_offset = 0;
+    Duration time{};
+    Duration duration{};
+    bool starts_part = true;
+    for (const auto& [name, value] : SplitLines(text)) {
+      if (builder_.is_full()) break;
+      if (name == "#EXTINF") duration = builder_.ParseSeconds(value.substr(0, value.find(',')));
+      if (name == "#EXT-X-BYTERANGE") byte_range = value;
+      if (name == "#EXT-X-DISCONTINUITY") starts_part = true;
+      if (name == "#EXT-X-KEY" && ParseAttributes(value)["METHOD"] != "NONE") {
+        builder_.Fail("{} has encrypted segments; ingest the clear source", input.name);
+      }
+      if (name == "#EXT-X-MAP") {
+        Attributes map = ParseAttributes(value);
+        const std::vector<FileRange> new_header = {AddRange(ResolveUri(uri, map["URI"]), map["BYTERANGE"], 0)};
+        starts_part |= std::exchange(header, new_header) != new_header;
+      }
+      if (!name.empty()) continue;
+      if (std::exchange(starts_part, false)) {
+        input.parts.push_back({.start_time = time});
+        part_ranges.push_back(header);
+      }
+      FileRange& range =
+          part_ranges.back().emplace_back(AddRange(ResolveUri(uri, value), std::exchange(byte_range, ""), next_offset));
+      range.duration = duration;
+      input.parts.back().duration += duration;
+      next_offset = range.offset + range.size.value_or(0);
+      time += duration;
+    }
+    for (auto ranges = part_ranges.begin(); InputPart & part : input.parts) {
+      part.ranges = ShareRanges(std::move(*ranges++));
+      RemoveId3Tags(part);
+    }
+    if (input.parts.empty()) builder_.Fail("{} has no segments", input.name);
+    if (!text.contains("#EXT-X-ENDLIST")) {
+      builder_.Fail("{} has no #EXT-X-ENDLIST, so it is live or truncated; append that tag if it is complete",
+                    input.name);
+    }
+    return input;
+  }
+
+  PackageBuilder& builder_;
+  std::set<std::string> unused_uris_;
+  std::map<std::string, TrackInput> playlists_;  // By URI.
+};
+
+}  // namespace
+
+void ReadHlsPackage(const std::string& text, PackageBuilder& builder) { HlsReader(builder).ReadPlaylist(text); }
+
+}  // namespace stripecast

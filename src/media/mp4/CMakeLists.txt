@@ -1,1 +1,0 @@
-stripecast_add_library(media_mp4 DEPENDS stripecast_base)

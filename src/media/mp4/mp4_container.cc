@@ -1,0 +1,71 @@
+#include "media/mp4/mp4_container.h"
+
+#include "media/demux/track_selection.h"
+#include "media/mp4/movie.h"
+#include "media/subtitles/subtitle_reader.h"
+
+namespace stripecast {
+namespace {
+
+// libavformat indexes every fragment that it can see, so it gets only these few to describe the tracks.
+constexpr size_t kProbedFragmentCount = 16;
+
+class Mp4Container : public Container {
+ public:
+  Mp4Container(InputFile file, Mp4Index index, TrackSelection selection, bool has_subtitles)
+      : file_(std::move(file)),
+        index_(std::move(index)),
+        selection_(std::move(selection)),
+        has_subtitles_(has_subtitles) {
+    selection_.description.set_movie_header(index_.header);
+  }
+
+  const proto::MediaDescription& GetDescription() const override { return selection_.description; }
+  uint64_t GetEndOffset() const override { return file_.size(); }
+
+  Result<std::optional<CutPoint>> ReadCutPoint() override {
+    if (next_point_index_ == index_.cut_points.size()) return std::nullopt;
+    return index_.cut_points[next_point_index_++];
+  }
+
+  Result<Buffer> ReadUnitData(const PlannedUnit& unit) override {
+    return file_.ReadRange(unit.begin_offset, unit.end_offset - unit.begin_offset);
+  }
+
+  Result<Summary> FinishReading() override {
+    auto subtitles = has_subtitles_ ? ReadSubtitleStreams(file_) : std::vector<CueList>();
+    if (!subtitles) return ForwardError(subtitles);
+    return Summary{{.init_segment = GetInitSegment(), .warnings = selection_.warnings}, std::move(*subtitles)};
+  }
+
+ private:
+  [[nodiscard]] std::string GetInitSegment() const {
+    if (!index_.has_header_samples) return index_.header;
+    const Result<Movie> movie = Movie::Parse(AsBytes(index_.header));
+    TrackEdits edits;
+    for (const MovieTrack& track : movie->tracks) edits[track.id] = std::nullopt;
+    return WriteInitSegment(AsBytes(index_.header), edits);
+  }
+
+  InputFile file_;
+  Mp4Index index_;
+  TrackSelection selection_;
+  bool has_subtitles_;
+  size_t next_point_index_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file.Slice(
+      0, index.cut_points.size() > kProbedFragmentCount ? index.cut_points[kProbedFragmentCount].offset : file.size()));
+  if (!demuxer) return ForwardError(demuxer);
+  TrackSelection selection{.is_source_stored = true};
+  const auto streams = selection.FindMainStreams(**demuxer);
+  if (!streams) return ForwardError(streams);
+  for (const AVStream* stream : *streams) selection.AddTrack(*stream);
+  return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection),
+                                        SubtitleReader(**demuxer).has_tracks());
+}
+
+}  // namespace stripecast

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ids.h"
+#include "media/unit_demuxer.h"
+
+namespace stripecast {
+
+constexpr uint32_t kMediaDescriptionVersion = 3;
+// A description without sample tables and upmixed tracks keeps this version, which older gateways read.
+constexpr uint32_t kVersionWithoutSampleTables = 2;
+
+// An index in MediaDescription::tracks.
+using TrackIndex = uint32_t;
+constexpr TrackIndex kVideoTrack = 0;
+
+// A validated MediaDescription.
+class RenditionMedia {
+ public:
+  // Rejects a later format version, and a description that does not have `unit_count` units.
+  static Result<std::unique_ptr<const RenditionMedia>> Parse(const std::string& bytes, UnitIndex unit_count);
+
+  [[nodiscard]] const proto::MediaDescription& description() const { return description_; }
+  [[nodiscard]] const Movie& movie() const { return movie_; }
+  [[nodiscard]] TrackIndex track_count() const { return description_.tracks_size(); }
+
+  [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
+  [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
+  // Returns the init segment for the fragments of `track` that TrackExtractor returns.
+  [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track) const;
+
+ private:
+  proto::MediaDescription description_;
+  Movie movie_;  // Refers to `description_`.
+};
+
+// Bytes in several parts, which are not joined because that would copy them.
+using BufferList = std::vector<Buffer>;
+
+// Converts the units of a rendition to one movie fragment for each track.
+class TrackExtractor {
+ public:
+  // `media` must outlive the extractor.
+  explicit TrackExtractor(const RenditionMedia& media);
+
+  // Returns a fragment for each track, which is empty if the unit has no sample of that track. MP4 video shares the
+  // memory of `unit_data`. Audio is copied, so that keeping it does not keep the whole unit.
+  Result<std::vector<BufferList>> ExtractTracks(UnitIndex unit, const Buffer& unit_data);
+  // Returns whether the last result lacks audio that starts in an earlier unit, which the extractor has not had.
+  [[nodiscard]] bool lacks_earlier_unit() const { return lacks_earlier_unit_; }
+
+ private:
+  const RenditionMedia& media_;
+  std::unique_ptr<UnitDemuxer> demuxer_;
+  bool lacks_earlier_unit_ = false;
+};
+
+}  // namespace stripecast

@@ -1,1 +1,0 @@
-stripecast_add_library(media_ts DEPENDS stripecast_media_mp4)

@@ -1,1 +1,0 @@
-stripecast_add_library(node_position DEPENDS stripecast_protocol TEST_DEPENDS stripecast_simulation)

@@ -1,0 +1,1 @@
+stripecast_add_library(node_positions DEPENDS stripecast_protocol TEST_DEPENDS stripecast_simulation)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "node/node_context.h"
+#include "node/positions/position_store.h"
+
+namespace stripecast {
+
+// Copies stream records from the nodes of a group into this node's store, at a small share of its link.
+//
+// The import is complete when it has a read quorum of current sources, or else every source. A source that has not
+// caught up may have a stale disk, so it never counts toward the quorum. Destruction cancels it. Not thread-safe.
+class PositionImporter {
+ public:
+  struct Plan {
+    std::function<const proto::GroupConfig&()> get_source_config;
+    SlotMask skipped_slots = 0;
+    Duration max_age = kPositionRetention;
+    bool is_from_other_group = false;
+    std::set<uint64_t> import_ids;  // See proto::ScanStreams.
+  };
+
+  // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.
+  PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_progress);
+
+  [[nodiscard]] uint32_t CountCopiedSources() const;
+  [[nodiscard]] bool IsComplete() const;
+
+ private:
+  struct Source {
+    uint32_t cursor = 0;
+    bool has_stale_page = false;  // In the scan that is in progress.
+    std::unique_ptr<Timer> timer;
+  };
+
+  void RequestPage(SlotIndex slot);
+  void ImportPage(SlotIndex slot, proto::StreamPage page);
+  void FinishSource(SlotIndex slot);
+  void RetrySource(SlotIndex slot);
+
+  NodeContext context_;
+  PositionStore& store_;
+  Plan plan_;
+  Callback<> on_progress_;
+  std::map<SlotIndex, Source> sources_;
+  SlotMask copied_slots_ = 0;
+  SlotMask current_slots_ = 0;  // Those that were current throughout their copy.
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,236 @@
+#include "node/positions/position_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "node/positions/position_frame.h"
+
+namespace stripecast {
+namespace {
+
+constexpr size_t kMinFileSize = size_t{256} << 10;
+// A smaller rise of the start clock's lead waits for the next commit.
+constexpr int64_t kMinCommittedLeadRiseUs = 10'000;
+
+std::string GetLogPath(size_t file_index) { return fmt::format("{}/log-{}", kPositionDirectory, file_index); }
+
+const PositionLog::EntryHandle& GetOrCreateEntry(PositionLog::EntryMap& entries, StreamId id) {
+  PositionLog::EntryHandle& entry = entries[id];
+  if (!entry) entry = std::make_shared<PositionLog::Entry>();
+  return entry;
+}
+
+}  // namespace
+
+PositionLog::PositionLog(EventLoop& loop, Disk& disk)
+    : loop_(loop), disk_(disk), commit_timer_(loop.CreateTimer([this] { StartCommit(); })) {}
+
+void PositionLog::Recover(Completion<> done) { RecoverFile(0, std::move(done)); }
+
+void PositionLog::RecoverFile(size_t file_index, Completion<> done) {
+  if (file_index == file_sizes_.size()) {
+    StartCommit();
+    return done({});
+  }
+  disk_.ReadFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<Buffer>& file) mutable {
+                   if (!file && file.error().code == ErrorCode::kDataLoss) {
+                     spdlog::warn("{}; peers will supply its records", file.error().message);
+                   } else if (!file && file.error().code != ErrorCode::kNotFound) {
+                     return done(ForwardError(file));
+                   }
+                   const Result<> replayed = file ? ReplayFile(file_index, file->span()) : Result<>();
+                   if (!replayed) return done(replayed);
+                   SyncRecoveredFile(file_index, std::move(done));
+                 }));
+}
+
+// The previous process may have ended before it had synced its checkpoint, and the next one overwrites the other file.
+// A failure shows again in that commit, or else concerns a file that it supersedes.
+void PositionLog::SyncRecoveredFile(size_t file_index, Completion<> done) {
+  disk_.SyncFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<>&) mutable {
+                   RecoverFile(file_index + 1, std::move(done));
+                 }));
+}
+
+Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
+  file_sizes_[file_index] = bytes.size();
+  auto frame = ConsumePositionFrame(bytes);
+  if (!frame && frame.error().code != ErrorCode::kDataLoss) return ForwardError(frame);
+  if (!frame || frame->checkpoint_number() < checkpoint_number_) return {};
+  checkpoint_number_ = frame->checkpoint_number();
+  entries_.clear();
+  for (; frame && frame->checkpoint_number() == checkpoint_number_; frame = ConsumePositionFrame(bytes)) {
+    for (const auto& record : frame->records())
+      MergeStreamRecord(record, GetOrCreateEntry(entries_, GetStreamId(record))->record);
+    for (const auto& update : frame->updates()) {
+      if (const EntryHandle entry = FindEntry(StreamId{update.stream_id()})) ApplyPositionUpdate(update, entry->record);
+    }
+    catch_up_mark_ = frame->catch_up_mark();
+    claim_ = frame->claim();
+    if (frame->has_start_epoch_lead_us()) start_epoch_lead_us_ = frame->start_epoch_lead_us();
+    import_ids_ = {frame->import_ids().begin(), frame->import_ids().end()};
+    archive_file_count_ = frame->archive_file_count();
+    max_start_epoch_ = frame->max_start_epoch();
+    disk_version_ = frame->disk_version();
+    // Earlier versions deleted records by the wall clock, which the mark shows.
+    if (!frame->has_retention_clock()) frame->mutable_retention_clock()->set_unix_ms(catch_up_mark_.unix_ms());
+    retention_clock_.RestoreState(frame->retention_clock());
+  }
+  return {};
+}
+
+PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second;
+}
+
+PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
+  const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
+  ObserveStartEpoch(record.ticket().start_epoch());
+  if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
+  return entry;
+}
+
+void PositionLog::MarkChanged(const EntryHandle& entry) {
+  entry->needs_whole_record = true;
+  MarkPositionChanged(entry);
+}
+
+void PositionLog::MarkPositionChanged(const EntryHandle& entry) {
+  if (!std::exchange(entry->is_commit_pending, true)) changed_entries_.push_back(entry);
+  ScheduleCommit();
+}
+
+void PositionLog::EraseRecord(StreamId id) {
+  if (entries_.at(id).use_count() == 1) entries_.erase(id);
+}
+
+void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {
+  catch_up_mark_ = mark;
+  ScheduleCommit();
+}
+
+void PositionLog::SetArchiveFileCount(uint32_t file_count) {
+  if (std::exchange(archive_file_count_, file_count) != file_count) ScheduleCommit();
+}
+
+void PositionLog::ObserveStartEpoch(uint64_t start_epoch) {
+  if (start_epoch <= max_start_epoch_) return;
+  max_start_epoch_ = start_epoch;
+  const int64_t lead_us = static_cast<int64_t>(start_epoch) - (loop_.GetWallTime().time_since_epoch() / 1us);
+  if (!start_epoch_lead_us_ || lead_us > *start_epoch_lead_us_ + kMinCommittedLeadRiseUs) ScheduleCommit();
+  start_epoch_lead_us_ = std::max(start_epoch_lead_us_.value_or(lead_us), lead_us);
+}
+
+uint64_t PositionLog::EstimateStartClock() const {
+  if (!start_epoch_lead_us_) return max_start_epoch_;
+  const int64_t estimate = (loop_.GetWallTime().time_since_epoch() / 1us) + *start_epoch_lead_us_;
+  return std::max(static_cast<int64_t>(max_start_epoch_), estimate);
+}
+
+void PositionLog::Sync(Completion<> done) {
+  sync_completions_.push_back(std::move(done));
+  if (sync_completions_.size() == 1) loop_.Post(lifetime_.Bind([this] { StartCommit(); }));
+}
+
+void PositionLog::ScheduleCommit() {
+  if (!commit_timer_->IsRunning()) commit_timer_->StartAfter(kCommitInterval);
+}
+
+proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) {
+  proto::PositionFrame frame;
+  frame.set_checkpoint_number(checkpoint_number);
+  *frame.mutable_catch_up_mark() = catch_up_mark_;
+  frame.mutable_import_ids()->Add(import_ids_.begin(), import_ids_.end());
+  frame.set_archive_file_count(archive_file_count_);
+  if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
+  frame.set_max_start_epoch(max_start_epoch_);
+  frame.set_disk_version(disk_version_);
+  *frame.mutable_retention_clock() = retention_clock_.ReadState();
+  if (claim_.number() != 0) *frame.mutable_claim() = claim_;
+  return frame;
+}
+
+std::string PositionLog::TakeChanges() {
+  std::vector<const proto::StreamRecord*> records;
+  std::vector<const proto::StreamRecord*> updated_records;
+  const std::vector<EntryHandle> changed_entries = std::exchange(changed_entries_, {});
+  for (const EntryHandle& entry : changed_entries) {
+    entry->is_commit_pending = false;
+    (std::exchange(entry->needs_whole_record, false) ? records : updated_records).push_back(&entry->record);
+  }
+  return EncodePositionFrame(MakeFrame(checkpoint_number_), records, updated_records);
+}
+
+void PositionLog::StartCommit() {
+  if (is_committing_) {
+    is_commit_due_ = true;
+    return;
+  }
+  is_committing_ = true;
+  commit_timer_->Cancel();
+
+  std::string bytes = TakeChanges();
+  const bool is_checkpoint = needs_checkpoint_ || append_offset_ + bytes.size() > file_sizes_[checkpoint_number_ % 2];
+  const uint64_t checkpoint_number = checkpoint_number_ + (is_checkpoint ? 1 : 0);
+  if (is_checkpoint) {
+    std::vector<const proto::StreamRecord*> records;
+    for (const auto& [id, entry] : entries_) records.push_back(&entry->record);
+    bytes = EncodePositionFrame(MakeFrame(checkpoint_number), records);
+  }
+
+  const size_t file_index = checkpoint_number % 2;
+  const uint64_t offset = is_checkpoint ? 0 : append_offset_;
+  const uint64_t end_offset = offset + bytes.size();
+  const size_t file_size = std::max(kMinFileSize, std::bit_ceil(3 * bytes.size() / 2));
+  const bool must_grow = is_checkpoint && file_size > file_sizes_[file_index];
+
+  WriteDurably(file_index, offset, Buffer::CopyFrom(AsBytes(bytes)), must_grow ? file_size : 0,
+               [this, checkpoint_number, end_offset,
+                completions = std::exchange(sync_completions_, {})](const Result<>& written) mutable {
+                 if (written) {
+                   checkpoint_number_ = checkpoint_number;
+                   append_offset_ = end_offset;
+                 } else if (!needs_checkpoint_) {
+                   spdlog::error("cannot write the position log: {}", written.error().message);
+                 }
+                 // The second file is created early too, while the disk has space.
+                 needs_checkpoint_ = !written || file_sizes_[0] == 0;
+                 if (needs_checkpoint_) ScheduleCommit();
+                 for (Completion<>& done : completions) {
+                   PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), written);
+                 }
+                 is_committing_ = false;
+                 if (std::exchange(is_commit_due_, false)) StartCommit();
+               });
+}
+
+void PositionLog::WriteDurably(size_t file_index, uint64_t offset, Buffer data, uint64_t min_file_size,
+                               Completion<> done) {
+  const uint64_t end_offset = offset + data.size();
+  auto on_written = [=, this, done = std::move(done)](Result<> written) mutable {
+    if (!written) return done(std::move(written));
+    if (end_offset >= min_file_size) return SyncLogFile(file_index, end_offset, std::move(done));
+    Buffer zeros = Buffer::AllocateZeroed(std::min(kMinFileSize, min_file_size - end_offset));
+    WriteDurably(file_index, end_offset, std::move(zeros), min_file_size, std::move(done));
+  };
+  disk_.Write(GetLogPath(file_index), offset, std::move(data), lifetime_.Bind(std::move(on_written)));
+}
+
+void PositionLog::SyncLogFile(size_t file_index, uint64_t written_size, Completion<> done) {
+  auto finish = [this, file_index, written_size, done = std::move(done)](Result<> synced) mutable {
+    if (synced) file_sizes_[file_index] = std::max(file_sizes_[file_index], written_size);
+    is_name_durable_[file_index] = synced.has_value();
+    done(std::move(synced));
+  };
+  disk_.SyncFile(GetLogPath(file_index),
+                 lifetime_.Bind([this, file_index, finish = std::move(finish)](Result<> synced) mutable {
+                   if (!synced || is_name_durable_[file_index]) return finish(std::move(synced));
+                   disk_.SyncDirectory(kPositionDirectory, lifetime_.Bind(std::move(finish)));
+                 }));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,236 @@
+#include "node/positions/position_replica.h"
+
+#include "erasure/quorum.h"
+#include "rpc/rpc.pb.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMarkInterval = 5min;
+constexpr Duration kRelayTimeout = 5s;
+
+// Replies with the merge of the store's page and `additions`.
+Completion<proto::StreamPage> ReplyWithPage(const RpcResponder& responder, proto::StreamPage additions) {
+  return [responder, additions = std::move(additions)](Result<proto::StreamPage> page) {
+    if (!page) return responder.Fail(ForwardError(page));
+    page->MergeFrom(additions);
+    responder.Reply(*page);
+  };
+}
+
+}  // namespace
+
+PositionReplica::PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                                 Callback<StreamId> on_written)
+    : context_(context),
+      membership_(membership),
+      stamp_(stamp),
+      on_written_(std::move(on_written)),
+      store_(context.runtime.loop, context.disk, [this] { HandleDataLoss(); }),
+      claims_(context.runtime.loop, membership, stamp, store_.log()),
+      hints_(context, membership, claims_, store_, [this] { HandleCatchUpProgress(); }),
+      mark_timer_(context.runtime.loop.CreateTimer([this] { AdvanceCatchUpMark(); })) {}
+
+void PositionReplica::Open(Completion<> done) {
+  store_.Open([this, done = std::move(done)](Result<> opened) mutable {
+    if (opened) {
+      AddMethods();
+      membership_.AddObserver(lifetime_.Bind([this] { HandleMembershipChange(); }));
+      HandleMembershipChange();
+    }
+    done(std::move(opened));
+  });
+}
+
+void PositionReplica::AddMethods() {
+  RpcServer& server = context_.rpc_server;
+  server.AddMethod<proto::WriteStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleWrite, this));
+  server.AddMethod<proto::ReadStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleRead, this));
+  server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
+  server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
+  server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
+  server.AddMethod<proto::ClaimGroup>(Role::kServer, std::bind_front(&ClaimAcceptor::HandleClaim, &claims_));
+  server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
+}
+
+void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder) {
+  if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  for (const proto::StreamRecord& record : request.records()) {
+    store_.log().MergeRecord(record);
+    // The owner issues a ticket only for a new stream, or from a record that is current.
+    if (HasReservation(record, request.fence().group())) ConfirmRecord(GetStreamId(record));
+    hints_.AddRecord(GetStreamId(record), /*is_urgent=*/request.needs_sync());
+    on_written_(GetStreamId(record));
+  }
+  if (!request.needs_sync()) return responder.Reply(proto::Empty());
+  hints_.SyncRecords([responder](const Result<>& synced) {
+    if (!synced) return responder.Fail(ForwardError(synced));
+    responder.Reply(proto::Empty());
+  });
+}
+
+void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
+  if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
+  // Until the node has the reader's fence, it could still accept a write of the previous owner after this read.
+  if (!CanAnswerReads() || !claims_.IsCurrentFence(request.fence())) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
+  }
+  std::vector<StreamId> ids;
+  for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
+  proto::StreamPage additions;
+  if (request.includes_reserved()) {
+    additions.set_max_start_epoch(store_.log().EstimateStartClock());
+    for (const auto& [id, entry] : store_.log().entries()) {
+      if (HasReservation(entry->record, request.fence().group())) *additions.add_records() = entry->record;
+    }
+  }
+  for (const StreamId id : ids) {
+    if (has_caught_up_ || confirmed_ids_.contains(id)) continue;
+    proto::StreamRecord& record = *additions.add_records();
+    record.mutable_ticket()->set_stream_id(std::to_underlying(id));
+    record.set_may_be_stale(true);
+  }
+  store_.ReadRecords(ids, ReplyWithPage(responder, std::move(additions)), /*marks_hidden_records=*/true);
+}
+
+// A node that is catching up answers too, since all nodes do so after a power loss.
+void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcResponder& responder) {
+  if (!assignment_ || assignment_->first != request.group_id()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
+  }
+  if (request.requires_current() && !has_caught_up_) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
+  }
+  proto::StreamPage additions;
+  additions.set_is_current(has_caught_up_);
+  const std::set<uint64_t>& import_ids = store_.log().import_ids();
+  additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
+  Duration max_age = std::chrono::milliseconds(request.max_age_ms());
+  if (request.is_catch_up() && !std::ranges::includes(request.import_ids(), import_ids)) {
+    max_age = std::max(max_age, kPositionRetention);
+  }
+  store_.ScanRecords(request.cursor(), max_age, ReplyWithPage(responder, std::move(additions)));
+}
+
+void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
+  if (!assignment_ || assignment_->first != request.group_id() || !CanAnswerReads()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node has not caught up with the requested group"));
+  }
+  proto::StreamPage additions;
+  additions.set_is_current(has_caught_up_);
+  for (const proto::GroupEntry& entry : stamp_.groups()) {
+    if (!entry.is_removed()) additions.add_groups(entry.group());
+  }
+  store_.FindRecords(request, ReplyWithPage(responder, std::move(additions)));
+}
+
+void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
+  const uint64_t group_id = request.source().group_id();
+  PositionImporter::Plan plan{.get_source_config = [source = request.source()]() -> const auto& { return source; },
+                              .max_age = std::chrono::milliseconds(request.max_age_ms()),
+                              .is_from_other_group = true};
+  imports_.erase(group_id);
+  imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
+    const auto entry = imports_.find(group_id);
+    if (!entry->second.IsComplete()) return;
+    responder.Reply(proto::Empty());
+    imports_.erase(entry);
+  });
+}
+
+// For a head-end that cannot reach the group's owner.
+void PositionReplica::RelayOperation(const proto::StreamOperation& operation, const RpcResponder& responder) {
+  if (!membership_.GetSlot() || membership_.GetGroupConfig().group() != operation.group()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of group {}", operation.group()));
+  }
+  context_.rpc_client.Call<proto::StreamRecord>(
+      claims_.GetHolderAddress(), operation, kRelayTimeout, [responder](const Result<proto::StreamRecord>& record) {
+        record ? responder.Reply(*record) : responder.Fail(ForwardError(record));
+      });
+}
+
+void PositionReplica::HandleMembershipChange() {
+  const auto previous_assignment = std::exchange(assignment_, std::nullopt);
+  if (const auto slot = membership_.GetSlot()) {
+    const proto::GroupConfig& config = membership_.GetGroupConfig();
+    assignment_.emplace(config.group_id(), config.slots(static_cast<int>(*slot)).epoch());
+  }
+  store_.set_group(assignment_ ? std::optional(membership_.GetGroupConfig().group()) : std::nullopt);
+  if (assignment_ != previous_assignment) StartCatchUp();
+}
+
+void PositionReplica::HandleDataLoss() {
+  store_.log().SetCatchUpMark({});
+  StartCatchUp();
+}
+
+void PositionReplica::StartCatchUp() {
+  mark_timer_->Cancel();
+  catch_up_.reset();
+  has_caught_up_ = false;
+  confirmed_ids_.clear();
+  hints_.Restart();
+  if (!assignment_) return;
+  // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
+  // intersect.
+  PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
+                              .skipped_slots = GetSlotBit(*membership_.GetSlot())};
+  // The imports of this node's previous group would make each of its new peers copy all records once more.
+  if (!HasCopiedRecords()) store_.log().ClearImports();
+  plan.import_ids = store_.log().import_ids();
+  if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
+    const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
+    plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
+  }
+  catch_up_ =
+      std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });
+}
+
+bool PositionReplica::MayOmitOnePeer() const {
+  const bool uses_hints = UsesPositionHints(membership_.GetGroupConfig().slots_size());
+  return HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies() &&
+         (!uses_hints || hints_.disk_version().IsCurrent());
+}
+
+void PositionReplica::HandleCatchUpProgress() {
+  if (has_caught_up_ || !catch_up_) return;
+  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  const bool has_copied_peers =
+      catch_up_->IsComplete() || (MayOmitOnePeer() && catch_up_->CountCopiedSources() + 2 >= group_size);
+  has_caught_up_ = has_copied_peers && hints_.IsSettled();
+  if (has_caught_up_) {
+    confirmed_ids_.clear();
+    hints_.disk_version().RecordCatchUp();
+    AdvanceCatchUpMark();
+  } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= GetReadQuorum(group_size)) {
+    // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.
+    SetCatchUpMark(WallTime());
+  }
+}
+
+bool PositionReplica::HasCopiedRecords() const {
+  const proto::CatchUpMark& mark = store_.log().catch_up_mark();
+  return assignment_ && mark.group_id() == assignment_->first &&
+         (!mark.has_slot() || mark.slot() == membership_.GetSlot());
+}
+
+bool PositionReplica::CanAnswerReads() const {
+  return HasCopiedRecords() &&
+         std::cmp_greater_equal(catch_up_->CountCopiedSources() + 2, membership_.GetGroupConfig().slots_size());
+}
+
+void PositionReplica::SetCatchUpMark(WallTime time) {
+  proto::CatchUpMark mark;
+  mark.set_group_id(assignment_->first);
+  mark.set_unix_ms(time.time_since_epoch() / 1ms);
+  mark.set_has_spare_copies(has_caught_up_);
+  mark.set_slot(*membership_.GetSlot());
+  store_.log().SetCatchUpMark(mark);
+}
+
+void PositionReplica::AdvanceCatchUpMark() {
+  SetCatchUpMark(context_.runtime.loop.GetWallTime());
+  mark_timer_->StartAfter(kMarkInterval);
+}
+
+}  // namespace stripecast

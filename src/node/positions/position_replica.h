@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "node/membership/membership.h"
+#include "node/positions/hint_client.h"
+#include "node/positions/position_importer.h"
+#include "protocol/catalog.pb.h"
+#include "protocol/stream_operation.pb.h"
+
+namespace stripecast {
+
+// This node's copy of its group's stream records, and the RPC methods that read and write it.
+//
+// A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
+// archived records, it therefore copies from its peers before it answers a quorum read.
+//
+// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty
+// or of 0.2.0. A smaller group also needs evidence that the disk is not old. Otherwise the node needs the last peer.
+// Its group must admit viewers with that peer dead, so the node answers meanwhile, and marks the records that may be
+// stale. Not thread-safe.
+class PositionReplica {
+ public:
+  // `on_written` runs for each record that the group's owner has written.
+  // `stamp` is the node's catalog stamp, and must outlive this object.
+  PositionReplica(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                  Callback<StreamId> on_written);
+
+  // Call once, before any other method.
+  void Open(Completion<> done);
+
+  [[nodiscard]] PositionStore& store() { return store_; }
+  [[nodiscard]] ClaimAcceptor& claims() { return claims_; }
+  [[nodiscard]] HintClient& hints() { return hints_; }
+
+  // Returns whether the disk has had a copy of its peers' records since the node was given its slot.
+  [[nodiscard]] bool HasCopiedRecords() const;
+
+  // Declares the record of `id` current, because its viewer has just reported its position.
+  void ConfirmRecord(StreamId id) {
+    if (!has_caught_up_) confirmed_ids_.insert(id);
+  }
+
+ private:
+  void AddMethods();
+  void HandleWrite(const proto::WriteStreams& request, const RpcResponder& responder);
+  void HandleRead(const proto::ReadStreams& request, const RpcResponder& responder);
+  void HandleScan(const proto::ScanStreams& request, const RpcResponder& responder);
+  void HandleFind(const proto::FindStreams& request, const RpcResponder& responder);
+  void HandleImport(const proto::ImportStreams& request, const RpcResponder& responder);
+  void RelayOperation(const proto::StreamOperation& operation, const RpcResponder& responder);
+
+  void HandleMembershipChange();
+  void HandleDataLoss();
+  void StartCatchUp();
+  [[nodiscard]] bool CanAnswerReads() const;
+  // Returns true if the catch-up is complete without one of the peers.
+  [[nodiscard]] bool MayOmitOnePeer() const;
+  void HandleCatchUpProgress();
+  void SetCatchUpMark(WallTime time);
+  void AdvanceCatchUpMark();
+
+  NodeContext context_;
+  Membership& membership_;
+  const proto::CatalogStamp& stamp_;
+  Callback<StreamId> on_written_;
+  PositionStore store_;
+  ClaimAcceptor claims_;
+  HintClient hints_;
+
+  std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
+  std::unique_ptr<PositionImporter> catch_up_;
+  bool has_caught_up_ = false;
+  std::set<StreamId> confirmed_ids_;  // The records that are current although the node has not caught up.
+  std::unique_ptr<Timer> mark_timer_;
+  std::map<uint64_t, PositionImporter> imports_;  // By the source's group id.
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,239 @@
+#include "node/positions/position_service.h"
+
+#include <deque>
+#include <set>
+#include <tuple>
+
+#include "node/positions/position_replica.h"
+#include "protocol/viewer_state.h"
+
+namespace stripecast {
+namespace {
+
+// From the first poll that reports a close. Longer than the owner's polling interval.
+constexpr Duration kCloseRetention = 2s;
+// Without a poll. The reservation expires in about that time anyway.
+constexpr Duration kUnreportedCloseRetention = 30s;
+// A revocation of a younger ticket is still in memory, or else in a recent file.
+constexpr Duration kMaxYoungTicketAge = 30min;
+
+// The owner writes sequence 0.
+uint64_t GetStoredSequence(uint64_t report_sequence) { return report_sequence + 1; }
+
+// Writes `report` into `record`, which has the resume epoch of `ticket`. Returns false if `record` has a later report.
+bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, proto::StreamRecord& record) {
+  const uint64_t sequence = GetStoredSequence(report.sequence);
+  const uint32_t mirror_level = std::max(ticket.mirror_level(), report.mirror_level);
+  if (std::tuple(report.generation, sequence, mirror_level) <=
+      std::tuple(record.generation(), record.sequence(), record.ticket().mirror_level())) {
+    return false;
+  }
+  const PositionVersion stored_version = GetPositionVersion(record);
+  PositionVersion version =
+      report.version.value_or(PositionVersion{ticket.resume_epoch(), report.generation, sequence});
+  version.epoch = std::min(version.epoch, ticket.resume_epoch());
+  record.mutable_ticket()->set_mirror_level(mirror_level);
+  record.set_generation(report.generation);
+  record.set_sequence(sequence);
+  if (version >= stored_version) record.set_position_us(report.media_time.count());
+  SetPositionVersion(std::max(version, stored_version), record);
+  record.set_is_paused(report.is_paused);
+  record.set_download_state(report.download_state);
+  return true;
+}
+
+char EncodeViewerState(const proto::StreamRecord& record, bool uses_look_ahead = false) {
+  return ViewerState{record.is_paused(), uses_look_ahead, record.ticket().mirror_level()}.Encode();
+}
+
+class PositionServiceImpl final : public PositionService {
+ public:
+  PositionServiceImpl(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
+                      Completion<> on_opened)
+      : loop_(context.runtime.loop),
+        membership_(membership),
+        replica_(context, membership, stamp, [this](StreamId id) { EvictFencedViewers(id); }),
+        log_(replica_.store().log()) {
+    context.rpc_server.AddMethod<proto::PollViewers>(Role::kServer,
+                                                     std::bind_front(&PositionServiceImpl::HandlePoll, this));
+    replica_.Open(std::move(on_opened));
+  }
+
+  [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
+
+  Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
+    const StreamId stream_id{ticket.stream_id()};
+    const PositionLog::EntryHandle entry = log_.FindEntry(stream_id);
+    const Result<> checked = entry ? CheckTicketEpoch(entry->record, ticket.resume_epoch()) : Result<>();
+    if (!checked) return ForwardError(checked);
+    if (!entry || replica_.store().MayHaveRecentRecord(stream_id)) LoadArchivedRecord(stream_id);
+    if (free_ids_.empty()) {
+      free_ids_.push_back(static_cast<AttachmentId>(attachments_.size()));
+      attachments_.emplace_back();
+    }
+    const AttachmentId id = free_ids_.back();
+    free_ids_.pop_back();
+    GetAttachment(id) = {stream_id, ticket.resume_epoch(), entry, entry ? EncodeViewerState(entry->record) : '\0'};
+    ids_by_stream_.emplace(stream_id, id);
+    return id;
+  }
+
+  void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) override {
+    const StreamId id{ticket.stream_id()};
+    const Duration age = loop_.GetWallTime().time_since_epoch() - Duration(ticket.resume_epoch());
+    const bool is_young = std::chrono::abs(age) < kMaxYoungTicketAge && !replica_.store().MayHaveRecentRecord(id);
+    if (is_young || log_.FindEntry(id)) return done({});
+    replica_.store().ReadRecords(
+        {id}, [epoch = ticket.resume_epoch(), done = std::move(done)](const Result<proto::StreamPage>& page) mutable {
+          // The owner's polls fence the viewer of a node that cannot read its archive.
+          if (!page) return done({});
+          proto::StreamRecord merged_record;
+          for (const proto::StreamRecord& record : page->records()) MergeStreamRecord(record, merged_record);
+          done(CheckTicketEpoch(merged_record, epoch));
+        });
+  }
+
+  void DetachViewer(AttachmentId id) override {
+    ids_by_stream_.erase({std::exchange(GetAttachment(id), {}).stream_id, id});
+    free_ids_.push_back(id);
+  }
+
+  [[nodiscard]] uint64_t GetMinGeneration(AttachmentId id, uint64_t generation, uint64_t sequence) const override {
+    const Attachment& attachment = attachments_[std::to_underlying(id)];
+    const PositionLog::EntryHandle entry = log_.FindEntry(attachment.stream_id);
+    if (!entry || entry->record.ticket().resume_epoch() != attachment.resume_epoch) return 0;
+    const proto::StreamRecord& record = entry->record;
+    return std::pair(record.generation(), record.sequence()) > std::pair(generation, GetStoredSequence(sequence))
+               ? record.generation() + 1
+               : 0;
+  }
+
+  void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
+                      Completion<> on_durable) override {
+    Attachment& attachment = GetAttachment(id);
+    PositionLog::EntryHandle& entry = attachment.entry;
+    if (!entry || entry->record.ticket().resume_epoch() < ticket.resume_epoch()) {
+      proto::StreamRecord initial_record;
+      *initial_record.mutable_ticket() = ticket;
+      initial_record.mutable_ticket()->clear_expiry_unix_s();
+      initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
+      SetPositionVersion({}, initial_record);
+      entry = log_.MergeRecord(initial_record);
+      EvictFencedViewers(attachment.stream_id);
+    }
+    proto::StreamRecord& record = entry->record;
+    const Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
+    SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
+    const uint32_t mirror_level = record.ticket().mirror_level();
+    if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
+      record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
+    }
+    const bool has_position = !report.version || report.version->epoch != 0;
+    if (checked && has_position) replica_.ConfirmRecord(attachment.stream_id);
+    attachment.state = EncodeViewerState(record, report.uses_look_ahead);
+    if (report.new_phase && checked) {
+      attachment.phase = report.new_phase;
+      attachment.reported_fence.reset();
+    }
+    if (report.is_closed && checked) RecordClose(attachment);
+    replica_.hints().AddRecord(attachment.stream_id, /*is_urgent=*/static_cast<bool>(on_durable));
+
+    if (!on_durable) return;
+    if (!checked) return PostResult(loop_, Completion<>(lifetime_.Bind(std::move(on_durable))), checked);
+    replica_.hints().SyncRecords(std::move(on_durable));
+  }
+
+  void SetEvictionHandler(Callback<StreamId, uint64_t, Error> handler) override { evict_ = std::move(handler); }
+
+ private:
+  struct Close {
+    StreamId id{};
+    uint64_t resume_epoch = 0;
+    TimePoint expiry_time;
+  };
+
+  struct Attachment {
+    StreamId stream_id{};  // 0 if the attachment's id is free.
+    uint64_t resume_epoch = 0;
+    PositionLog::EntryHandle entry;  // It may be null before the first report.
+    char state = 0;                  // As of the last report, so that a poll reads no record.
+    std::optional<TimePoint> phase;
+    std::optional<std::pair<uint64_t, uint64_t>> reported_fence;  // Of the owner that has `phase`.
+  };
+
+  Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
+
+  // A ticket can outlive the residency of the record that fences it.
+  void LoadArchivedRecord(StreamId id) {
+    replica_.store().ReadRecords({id}, [this, id](const Result<proto::StreamPage>& page) {
+      if (!page) return;
+      for (const proto::StreamRecord& record : page->records()) log_.MergeRecord(record);
+      EvictFencedViewers(id);
+    });
+  }
+
+  void EvictFencedViewers(StreamId id) {
+    const PositionLog::EntryHandle entry = log_.FindEntry(id);
+    if (!entry) return;
+    for (auto next = ids_by_stream_.lower_bound({id, {}}); next != ids_by_stream_.end() && next->first == id; ++next) {
+      const uint64_t epoch = GetAttachment(next->second).resume_epoch;
+      const Result<> checked = CheckTicketEpoch(entry->record, epoch);
+      if (!checked) loop_.Post(lifetime_.Bind([this, id, epoch, checked] { evict_(id, epoch, checked.error()); }));
+    }
+  }
+
+  void RecordClose(const Attachment& attachment) {
+    attachment.entry->record.set_released_epoch(attachment.resume_epoch);
+    log_.MarkChanged(attachment.entry);
+    ExpireCloses();
+    closes_.push_back({attachment.stream_id, attachment.resume_epoch, loop_.Now() + kUnreportedCloseRetention});
+    EvictFencedViewers(attachment.stream_id);
+  }
+
+  void ExpireCloses() {
+    while (!closes_.empty() && loop_.Now() > closes_.front().expiry_time) closes_.pop_front();
+  }
+
+  void HandlePoll(const proto::PollViewers& request, const RpcResponder& responder) {
+    const Result<> checked = replica_.claims().CheckOwner(request.fence());
+    if (!checked) return responder.Fail(ForwardError(checked));
+    log_.ObserveStartEpoch(request.start_epoch());
+    proto::ViewerList viewers;
+    const TimePoint now = loop_.Now();
+    const std::pair fence(request.fence().term(), request.fence().claim_number());
+    for (Attachment& attachment : attachments_) {
+      if (attachment.stream_id == StreamId{}) continue;
+      viewers.add_stream_ids(std::to_underlying(attachment.stream_id));
+      viewers.mutable_states()->push_back(attachment.state);
+      const bool is_reported = std::exchange(attachment.reported_fence, fence) == fence;
+      viewers.add_playheads_ms(is_reported ? 0 : (now - attachment.phase.value_or(now)) / 1ms);
+    }
+    ExpireCloses();
+    for (Close& close : closes_) {
+      close.expiry_time = std::min(close.expiry_time, now + kCloseRetention);
+      viewers.add_closed_stream_ids(std::to_underlying(close.id));
+      viewers.add_closed_epochs(close.resume_epoch);
+    }
+    responder.Reply(viewers);
+  }
+
+  EventLoop& loop_;
+  const Membership& membership_;
+  PositionReplica replica_;
+  PositionLog& log_;
+  std::vector<Attachment> attachments_;  // By AttachmentId.
+  std::vector<AttachmentId> free_ids_;
+  std::set<std::pair<StreamId, AttachmentId>> ids_by_stream_;
+  std::deque<Close> closes_;
+  Callback<StreamId, uint64_t, Error> evict_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<PositionService> PositionService::Open(NodeContext context, Membership& membership,
+                                                       const proto::CatalogStamp& stamp, Completion<> done) {
+  return std::make_unique<PositionServiceImpl>(context, membership, stamp, std::move(done));
+}
+
+}  // namespace stripecast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "io/pause_tolerant_timer.h"
+#include "node/push/unit_delivery.h"
+
+namespace stripecast {
+
+// Pushes this node's units of one stream on a timer, as the viewer's latest schedule dictates. Not thread-safe.
+class StreamPusher {
+ public:
+  // The referents of the arguments must outlive the pusher.
+  StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
+               SlotIndex own_slot, Channel& channel, SessionBudget& budget, bool requests_start_delays);
+
+  Result<> ApplyMessage(const proto::ViewerMessage& message);
+  // Measures whether `length` bytes, which the caller sends at once, reach the viewer.
+  void RecordProbe(size_t length) { flow_.RecordProbe(length); }
+
+  [[nodiscard]] const ReplicaLayout& replica() const { return *stream_.replica; }
+  [[nodiscard]] const proto::Schedule& schedule() const { return schedule_.schedule(); }
+  [[nodiscard]] const Timeline& timeline() const { return stream_.replica->manifest.timeline; }
+  // When the viewer reported its present stall; TimePoint::max() if it has not stalled.
+  [[nodiscard]] TimePoint stall_time() const { return stall_time_; }
+  // Returns whether the stream's units wait behind those of all streams that play on.
+  [[nodiscard]] bool IsDeferred() const;
+  // Returns whether the first unit of a start or seek is withheld; see StartPacer.
+  [[nodiscard]] bool IsStartDelayed() const { return loop_.Now() < crowd_member_.first_unit_time(); }
+
+ private:
+  void SendMessage(const proto::NodeMessage& message);
+  // Starts the pushes that are due, updates the priorities of the others, and sets the timer.
+  void UpdateDeliveries();
+
+  EventLoop& loop_;
+  SessionBudget& budget_;
+  TimePoint demotion_end_time_;  // Until then, the units of the current seek get only spare capacity.
+  TimePoint stall_time_ = TimePoint::max();
+  PushSchedule schedule_;
+  ReconstructionCache::Reader cache_reader_;
+  StartPacer::Member crowd_member_;
+  std::optional<CrowdDetector::Member> detector_member_;  // With an adaptive ticket.
+  EgressScheduler::Flow flow_;
+  PathPacer path_pacer_;
+  UnitDelivery::Stream stream_;
+  std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
+  PauseTolerantTimer timer_;                      // After a pause, the viewer has probably excluded this slot.
+};
+
+}  // namespace stripecast

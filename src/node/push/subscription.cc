@@ -1,0 +1,265 @@
+#include "node/push/subscription.h"
+
+#include "auth/ticket_renditions.h"
+#include "rpc/error_info.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+// A viewer writes to each of its nodes at least every 10 s. Pushes stop when its messages do.
+constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kActivationRetryInterval = 1s;
+// Keeps the viewer from reconnecting while the manifest loads.
+constexpr Duration kLoadingNoticeInterval = 200ms;
+constexpr Duration kDeferral = 1s;
+// A position report is parsed within it, without an allocation.
+constexpr size_t kArenaBlockLength = 1024;
+constexpr size_t kMaxOutputBacklog = size_t{32} << 20;
+// The packets that open and close a connection, and the headers of the first reply.
+constexpr size_t kConnectionOverheadBytes = 4 * kControlPacketLength;
+
+}  // namespace
+
+proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config) {
+  proto::GroupConfig viewer_config;
+  viewer_config.set_group(config.group());
+  viewer_config.set_version(config.version());
+  for (const auto& slot : config.slots()) viewer_config.add_slots()->set_viewer_address(slot.viewer_address());
+  return viewer_config;
+}
+
+Subscription::Subscription(const DeliveryContext& context, Owner& owner, uint64_t id,
+                           std::unique_ptr<Connection> connection)
+    : context_(context),
+      owner_(owner),
+      id_(id),
+      channel_(context.node.runtime.loop, std::move(connection)),
+      idle_timer_(context.node.runtime.loop.CreateTimer([this] { End(); })),
+      activation_timer_(context.node.runtime.loop.CreateTimer([this] { OnActivationTimerExpired(); })) {
+  channel_.SetHandler(*this, {.max_message_length = 8192});
+  idle_timer_->StartAfter(kHandshakeTimeout);
+}
+
+void Subscription::Notify(const proto::NodeMessage& message, bool is_probe) {
+  if (!pusher_) return;
+  if (is_probe) pusher_->RecordProbe(message.ByteSizeLong());
+  channel_.Send(message);
+}
+
+void Subscription::Reject(const Error& error) {
+  proto::NodeMessage message;
+  EncodeError(error, *message.mutable_rejection());
+  channel_.Send(message);
+  End();
+}
+
+void Subscription::AddToForecast(ExcessForecast& forecast) const {
+  if (!pusher_ || pusher_->schedule().generation() == 0) return;
+  forecast.AddStream(pusher_->replica().manifest, pusher_->replica().bytes_per_second, pusher_->schedule().next_unit());
+}
+
+void Subscription::OnFrame(ByteSpan bytes, Buffer /*payload*/) {
+  const TimePoint now = channel_.last_receive_time();
+  context_.data_path.egress().RecordControlPacket(now);
+  if (const auto charged = budget_ ? budget_->ChargeMessage(now) : Result<>(); !charged) return Reject(charged.error());
+  if (channel_.queued_byte_count() > kMaxOutputBacklog)
+    return Reject({ErrorCode::kResourceExhausted, "the viewer reads no replies"});
+  alignas(std::max_align_t) std::array<char, kArenaBlockLength> arena_block;  // NOLINT(*-member-init)
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto& message = *google::protobuf::Arena::CreateMessage<proto::ViewerMessage>(&arena);
+  if (!ParseMessage(bytes, message)) return Reject({ErrorCode::kInvalidArgument, "malformed message"});
+  idle_timer_->StartAt(now + kIdleTimeout);
+  if (message.is_probe() && is_authenticated_) SendNotice();
+  if (pusher_) return ApplyMessage(message);
+
+  deferred_message_ = message;
+  if (is_authenticated_) return;
+  if (const auto valid = Authenticate(deferred_message_.subscribe()); !valid) return Reject(valid.error());
+  channel_.MarkAuthenticated();
+  TryActivate();
+}
+
+void Subscription::OnClosed(const Error& /*error*/) { End(); }
+
+Result<> Subscription::Authenticate(const proto::Subscribe& request) {
+  if (auto valid = CheckProtocolVersion(request.protocol_version()); !valid) return valid;
+  auto ticket = VerifyTicket(context_.node.keys, request.ticket(), context_.node.runtime.loop.GetWallTime());
+  if (!ticket) return ForwardError(ticket);
+  auto selected = SelectRendition(*ticket, request.has_rendition() ? request.rendition() : ticket->rendition());
+  if (!selected || request.session_index() >= (ticket->is_adaptive() ? kMaxSessionCount : 1)) {
+    return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {} with session_index {}",
+                     request.rendition(), request.session_index());
+  }
+  const TimePoint now = channel_.last_receive_time();
+  budget_ = context_.session_budgets.GetBudget(
+      {StreamId{ticket->stream_id()}, ticket->resume_epoch(), request.session_index()}, now);
+  if (auto charged = budget_->ChargeSubscription(selected->rendition(),
+                                                 request.needs_timeline() || request.needs_media_description(), now);
+      !charged)
+    return charged;
+  signed_ticket_ = std::move(*ticket);
+  ticket_ = std::move(*selected);
+  request_ = request;
+  is_authenticated_ = true;
+  return {};
+}
+
+void Subscription::TryActivate() {
+  const std::optional<SlotIndex> slot = context_.membership.GetSlot();
+  if (!slot || context_.membership.GetGroupConfig().group() != ticket_.group()) {
+    return Reject({ErrorCode::kUnavailable, fmt::format("this node holds no slot of group {}", ticket_.group())});
+  }
+  if (!attachment_id_) {
+    const auto attached = context_.positions.AttachViewer(ticket_);
+    if (!attached) return HandleActivationError(attached.error());
+    attachment_id_ = *attached;
+    if (const auto claimed = owner_.ClaimStream(*this); !claimed) return Reject(claimed.error());
+  }
+  is_loading_ = true;
+  activation_timer_->StartAfter(kLoadingNoticeInterval);
+  context_.store.LoadReplica(ReplicaId{ticket_.replica_id()},
+                             lifetime_.Bind([this, own_slot = *slot](Result<ReplicaHandle> replica) {
+                               auto activate = [this, own_slot, replica = std::move(replica)](const Result<>& checked) {
+                                 is_loading_ = false;
+                                 if (!checked) return HandleActivationError(checked.error());
+                                 if (!replica) return HandleActivationError(replica.error());
+                                 Activate(*replica, own_slot);
+                               };
+                               context_.positions.CheckArchivedFence(ticket_, lifetime_.Bind(std::move(activate)));
+                             }));
+}
+
+void Subscription::HandleActivationError(const Error& error) {
+  if (error.code != ErrorCode::kUnavailable) return Reject(error);
+  proto::NodeMessage message;
+  EncodeError(error, *message.mutable_not_ready());
+  channel_.Send(message);
+  activation_timer_->StartAfter(kActivationRetryInterval);
+}
+
+void Subscription::OnActivationTimerExpired() {
+  if (!is_loading_) return TryActivate();
+  SendNotice();
+  activation_timer_->StartAfter(kLoadingNoticeInterval);
+}
+
+void Subscription::SendNotice() {
+  proto::NodeMessage message;
+  const bool is_group_late = context_.load_monitor.group_load().is_late;
+  message.mutable_notice()->set_is_group_late(is_group_late);
+  if (pusher_ && ((is_group_late && pusher_->IsDeferred()) || pusher_->IsStartDelayed()))
+    message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
+  channel_.Send(message);
+  context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
+}
+
+void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
+  if (request_.needs_media_description() &&
+      !context_.session_budgets.TryAcquireDescription(replica->manifest.media_description.size(),
+                                                      context_.data_path.egress().max_bytes_per_second(),
+                                                      context_.node.runtime.loop.Now())) {
+    SendNotice();
+    return activation_timer_->StartAfter(kLoadingNoticeInterval);
+  }
+  activation_timer_.reset();
+  proto::NodeMessage message;
+  proto::Subscribed& subscribed = *message.mutable_subscribed();
+  if (request_.needs_timeline()) replica->manifest.timeline.ToProto(*subscribed.mutable_timeline());
+  if (request_.needs_media_description()) {
+    subscribed.set_media_description(replica->manifest.media_description);
+  }
+  if (subscribed.ByteSizeLong() > 0)
+    budget_->ChargeDescription(ticket_.rendition(), subscribed.ByteSizeLong(), context_.node.runtime.loop.Now());
+  // An address that peers have learned from heartbeats does not raise the version, so the viewer's may be outdated.
+  *subscribed.mutable_view()->mutable_config() = MakeViewerConfig(context_.membership.GetGroupConfig());
+  subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
+  subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
+  // The sessions of an adaptive ticket order their positions themselves.
+  if (const proto::ViewerPosition& position = deferred_message_.position(); !ticket_.is_adaptive()) {
+    subscribed.set_min_position_generation(
+        context_.positions.GetMinGeneration(*attachment_id_, position.generation(), position.sequence()));
+  }
+  channel_.Send(message);
+  context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
+                                                  kConnectionOverheadBytes + message.ByteSizeLong());
+
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_,
+                                           request_.requests_start_delays());
+  ApplyMessage(std::exchange(deferred_message_, {}));
+}
+
+void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
+  if (message.has_experience()) context_.experience_inbox.AddReport(ticket_, message.experience());
+  const proto::Schedule& schedule = message.schedule();
+  if (message.has_position() && message.position().unit() < pusher_->timeline().unit_count()) RecordPosition(message);
+  if (schedule.state() == proto::Schedule::CLOSED) {
+    if (!message.has_position()) {  // The viewer has closed before it had the timeline.
+      proto::ViewerMessage report = message;
+      PositionVersion().ToProto(*report.mutable_position()->mutable_version());  // It keeps the stored position.
+      RecordPosition(report);
+    }
+    return End();
+  }
+  if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
+
+  const uint32_t available_level = GetAvailableMirrorLevel();
+  if (ticket_.has_prefix_xor() && available_level > schedule.mirror_level()) {
+    proto::NodeMessage notification;
+    notification.set_available_mirror_level(available_level);
+    channel_.Send(notification);
+  }
+}
+
+uint32_t Subscription::GetAvailableMirrorLevel() {
+  if (std::exchange(marker_digest_, context_.store.marker_digest()) != context_.store.marker_digest()) {
+    available_mirror_level_ = context_.store.GetMirrorLevel(ReplicaId{ticket_.replica_id()});
+  }
+  return available_mirror_level_;
+}
+
+void Subscription::RecordPosition(const proto::ViewerMessage& message) {
+  const proto::Schedule& schedule = message.schedule();
+  const proto::ViewerPosition& position = message.position();
+  Completion<> on_durable;
+  if (position.needs_acknowledgement()) {
+    on_durable = lifetime_.Bind([this, generation = position.generation()](const Result<>& result) {
+      proto::NodeMessage acknowledgement;
+      acknowledgement.set_durable_position_generation(generation);
+      if (result) channel_.Send(acknowledgement);
+    });
+  }
+  const uint32_t stored_level = std::max(ticket_.mirror_level(), GetAvailableMirrorLevel());
+  const uint32_t used_level =
+      schedule.next_unit() < schedule.mirror_change_unit() ? schedule.previous_mirror_level() : schedule.mirror_level();
+  const bool is_reserved_rendition = ticket_.rendition() == signed_ticket_.rendition();
+  const bool is_paused =
+      position.has_is_player_paused() ? position.is_player_paused() : schedule.state() == proto::Schedule::PAUSED;
+  std::optional<TimePoint> new_phase;
+  if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch() &&
+      schedule.state() == proto::Schedule::PLAYING) {
+    new_phase = channel_.last_receive_time() -
+                std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
+  }
+  const auto version =
+      position.has_version() ? std::optional(PositionVersion::FromProto(position.version())) : std::nullopt;
+  context_.positions.RecordPosition(*attachment_id_, signed_ticket_,
+                                    {.generation = position.generation(),
+                                     .sequence = position.sequence(),
+                                     .media_time = pusher_->timeline().GetStartTime(position.unit()),
+                                     .version = version,
+                                     .is_paused = is_paused,
+                                     .is_closed = schedule.state() == proto::Schedule::CLOSED,
+                                     .download_state = position.download_state(),
+                                     .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
+                                     .uses_look_ahead = IsLookAheadEnabled(schedule),
+                                     .new_phase = new_phase},
+                                    std::move(on_durable));
+}
+
+void Subscription::End() {
+  if (attachment_id_) context_.positions.DetachViewer(*attachment_id_);
+  owner_.OnEnded(*this);
+}
+
+}  // namespace stripecast

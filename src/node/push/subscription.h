@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+
+#include "node/push/excess_forecast.h"
+#include "node/push/stream_pusher.h"
+
+namespace stripecast {
+
+// Returns only the fields that a viewer needs, because each change goes out on every connection.
+proto::GroupConfig MakeViewerConfig(const proto::GroupConfig& config);
+
+// One viewer's connection to this node: checks its ticket, logs its positions and feeds its schedules to a
+// StreamPusher. Not thread-safe.
+class Subscription final : private Channel::Handler {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Called once the ticket is accepted. Fails if a later connection has presented it already.
+    virtual Result<> ClaimStream(Subscription& subscription) = 0;
+    // Must destroy the subscription.
+    virtual void OnEnded(Subscription& subscription) = 0;
+  };
+
+  Subscription(const DeliveryContext& context, Owner& owner, uint64_t id, std::unique_ptr<Connection> connection);
+
+  // Sends a message that may be dropped if the viewer is not subscribed.
+  // With `is_probe`, its delivery counts as evidence that this node reaches viewers.
+  void Notify(const proto::NodeMessage& message, bool is_probe);
+  // Tells the viewer why, and ends the subscription.
+  void Reject(const Error& error);
+  void AddToForecast(ExcessForecast& forecast) const;
+
+  [[nodiscard]] uint32_t session_index() const { return request_.session_index(); }
+  [[nodiscard]] bool IsStalledSince(TimePoint time) const { return pusher_ && pusher_->stall_time() <= time; }
+  [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+
+ private:
+  void OnFrame(ByteSpan bytes, Buffer payload) override;
+  void OnClosed(const Error& error) override;
+
+  Result<> Authenticate(const proto::Subscribe& request);
+  // Attaches the ticket and loads the replica; repeated until this node can serve the stream.
+  void TryActivate();
+  void HandleActivationError(const Error& error);
+  void Activate(const ReplicaHandle& replica, SlotIndex own_slot);
+  void OnActivationTimerExpired();
+  void SendNotice();
+  void ApplyMessage(const proto::ViewerMessage& message);
+  uint32_t GetAvailableMirrorLevel();
+  void RecordPosition(const proto::ViewerMessage& message);
+  void End();
+
+  const DeliveryContext& context_;
+  Owner& owner_;
+  uint64_t id_;
+  Channel channel_;
+  std::shared_ptr<SessionBudget> budget_;  // Set by the authentication.
+  std::unique_ptr<Timer> idle_timer_;
+
+  uint64_t clock_epoch_ = 0;    // Of the last position report.
+  uint64_t marker_digest_ = 0;  // When available_mirror_level_ was read.
+  uint32_t available_mirror_level_ = 0;
+  bool is_authenticated_ = false;
+  proto::Subscribe request_;
+  proto::Ticket signed_ticket_;
+  proto::Ticket ticket_;  // For the requested rendition; see SelectRendition.
+  std::optional<AttachmentId> attachment_id_;
+  bool is_loading_ = false;
+  std::unique_ptr<Timer> activation_timer_;
+  proto::ViewerMessage deferred_message_;  // The latest message before activation.
+  std::unique_ptr<StreamPusher> pusher_;
+  Lifetime lifetime_;
+};
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(packaging DIRECTORIES . dash hls segmenter DEPENDS stripecast_media)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "media/rendition_media.h"
+
+// What a player must be able to decode and display.
+namespace stripecast {
+
+// Returns the RFC 6381 codec string of `track`, such as "avc1.64001f". For an encrypted track it names the clear codec.
+std::string GetCodecString(const RenditionMedia& media, TrackIndex track);
+
+// A Dolby Vision extension of video that also plays without it.
+struct SupplementalCodec {
+  std::string codec;
+  std::string_view brand;
+};
+
+std::optional<SupplementalCodec> GetSupplementalCodec(const RenditionMedia& media);
+// Returns "SDR", "PQ" or "HLG".
+std::string_view GetVideoRange(const RenditionMedia& media);
+// Returns the complexity index of E-AC-3 with joint object coding (Dolby Atmos), or 0 for any other audio.
+uint32_t GetAudioObjectCount(const MovieTrack& track);
+
+}  // namespace stripecast

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "packaging/segmenter/rendition.h"
+
+namespace stripecast {
+
+// Returns a static MPD for the segments that the HLS playlists list. `base_url` leads from the manifest's own URL to
+// the playback's directory.
+std::string WriteDashManifest(const Presentation& presentation, std::string_view base_url);
+
+}  // namespace stripecast

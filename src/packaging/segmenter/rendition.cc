@@ -1,0 +1,254 @@
+#include "packaging/segmenter/rendition.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/sha256.h"
+#include "media/mp4/fragment_writer.h"
+
+namespace stripecast {
+namespace {
+
+constexpr Duration kMinSegmentDuration = 1s;
+constexpr Duration kMaxSegmentDuration = 12s;
+constexpr uint64_t kUnitOverhead = kMovieFragmentOverhead + kMaxTrackFragmentOverhead;
+constexpr Duration kMaxDenseUnitDuration = 3100ms;
+constexpr int kMaxPostponementCount = 4;
+constexpr int64_t kMaxDecoderDelay = 24;  // In frames: H.264's reordering, and a decoder's threads.
+
+// Returns, for each unit, whether a segment starts with it.
+std::vector<bool> FindSegmentStarts(const Timeline& timeline) {
+  std::vector<bool> starts(timeline.unit_count());
+  Duration segment_start_time{};
+  for (UnitIndex unit = 1; unit < timeline.unit_count(); ++unit) {
+    const Duration time = timeline.GetStartTime(unit);
+    if (std::min(time - segment_start_time, timeline.duration() - time) < kMinSegmentDuration) continue;
+    starts[unit] =
+        timeline.StartsOnKeyframe(unit) || timeline.GetEndTime(unit) - segment_start_time > kMaxSegmentDuration;
+    if (starts[unit]) segment_start_time = time;
+  }
+  return starts;
+}
+
+// The first titles of format version 1 do not count the headers of further track fragments in a unit. The headers of
+// the source, which are the unit's other bytes, bound those.
+uint64_t EstimateUncountedSize(const proto::MediaDescription& description, const proto::MediaTrack& track, int unit) {
+  if (description.format_version() != 1 || description.ts_stride() != 0 || description.unit_offsets_size() < 2)
+    return 0;
+  // The length of the last unit is not stored, so it is assumed to be like the one before.
+  const int known_unit = std::min(unit, description.unit_offsets_size() - 2);
+  auto header_size =
+      static_cast<int64_t>(description.unit_offsets(known_unit + 1) - description.unit_offsets(known_unit));
+  for (const proto::MediaTrack& other : description.tracks()) header_size -= other.byte_counts(known_unit);
+  return std::clamp<int64_t>(header_size, 0, int64_t{kMaxTrackFragmentOverhead} * (track.sample_counts(unit) - 1));
+}
+
+// With B-frames, the last frames that are decoded before a still picture are presented after it. A segment that started
+// with one would be listed too early by the picture's duration, and hls.js would shift its clock.
+bool MayStartAfterStillPicture(const proto::MediaTrack& video, uint32_t timescale, int unit) {
+  constexpr uint32_t kMaxReorderCount = 4;
+  if (video.edit_media_time() + video.presentation_offset() <= 0 || video.sample_counts(unit) > kMaxReorderCount)
+    return false;
+  int next_unit = unit + 1;
+  while (next_unit < video.sample_counts_size() && video.sample_counts(next_unit) == 0) ++next_unit;
+  return next_unit < video.sample_counts_size() && video.sample_counts(next_unit) > kMaxReorderCount &&
+         ConvertTicksToDuration(video.decode_times(next_unit) - video.decode_times(unit), timescale) >
+             kMaxDenseUnitDuration;
+}
+
+// A decoder returns a frame only after it has had a few more, and a player that has buffered a long frame requests
+// nothing. So inside a GOP, a video segment does not end with a still picture, unless many follow each other.
+std::vector<bool> PostponeAfterStillPictures(const Timeline& timeline, const proto::MediaTrack& video,
+                                             uint32_t timescale, std::vector<bool> starts) {
+  std::optional<int64_t> previous_ticks;   // Of the last unit with video.
+  int64_t frame_count = kMaxDecoderDelay;  // Since the last still picture.
+  int postponement_count = 0;
+  bool has_joined_gop = false;  // A segment joins only one, or a slide show would be a single segment.
+  for (int unit = 0; unit + 1 < std::ssize(starts); ++unit) {
+    const bool has_frames = video.sample_counts(unit) > 0;
+    if (has_frames) {
+      const int64_t ticks = video.decode_times(unit);
+      const int64_t step = ticks - std::exchange(previous_ticks, ticks).value_or(ticks);
+      if (ConvertTicksToDuration(step, timescale) > kMaxDenseUnitDuration) frame_count = 0;
+    }
+    const bool follows_still_picture = frame_count < kMaxDecoderDelay && !timeline.StartsOnKeyframe(unit);
+    frame_count += video.sample_counts(unit);
+    if (!starts[unit]) continue;
+    if (!has_frames || (follows_still_picture && ++postponement_count <= kMaxPostponementCount)) {
+      starts[unit] = false;
+      starts[unit + 1] = true;
+    } else if (!has_joined_gop && timeline.StartsOnKeyframe(unit) &&
+               MayStartAfterStillPicture(video, timescale, unit)) {
+      starts[unit] = false;
+      has_joined_gop = true;
+    } else {
+      postponement_count = 0;
+      has_joined_gop = false;
+    }
+  }
+  return starts;
+}
+
+std::vector<Segment> ListSegments(const proto::MediaDescription& description, const proto::MediaTrack& track,
+                                  const std::vector<bool>& starts) {
+  std::vector<Segment> segments;
+  bool is_start_due = false;
+  for (int unit = 0; unit < std::ssize(starts); ++unit) {
+    is_start_due = is_start_due || starts[unit];
+    if (track.sample_counts(unit) == 0) continue;
+    const int64_t ticks = std::max<int64_t>(0, track.decode_times(unit) + track.presentation_offset());
+    if (segments.empty() || (is_start_due && ticks > segments.back().start_ticks)) {
+      if (!segments.empty()) segments.back().end_ticks = ticks;
+      segments.push_back({.first_unit = static_cast<UnitIndex>(unit), .start_ticks = segments.empty() ? 0 : ticks});
+    }
+    is_start_due = false;
+    segments.back().last_unit = unit;
+    segments.back().size += track.byte_counts(unit) + kUnitOverhead + kMaxSampleOverhead * track.sample_counts(unit) +
+                            EstimateUncountedSize(description, track, unit);
+  }
+  segments.back().end_ticks = std::max(track.end_decode_time() + track.presentation_offset() + track.end_delay(),
+                                       segments.back().start_ticks + 1);
+  return segments;
+}
+
+SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale) {
+  const auto compute_bitrate = [timescale](uint64_t size, int64_t ticks) {
+    return static_cast<uint64_t>(std::ceil(8.0 * static_cast<double>(size) * timescale / static_cast<double>(ticks)));
+  };
+  SegmentList list{std::move(segments)};
+  uint64_t total_size = 0;
+  for (const Segment& segment : list.segments) {
+    const int64_t ticks = segment.end_ticks - segment.start_ticks;
+    list.max_duration = std::max(list.max_duration, ConvertTicksToDuration(ticks, timescale));
+    list.peak_bits_per_second = std::max(list.peak_bits_per_second, compute_bitrate(segment.size, ticks));
+    total_size += segment.size;
+  }
+  list.mean_bits_per_second = compute_bitrate(total_size, list.segments.back().end_ticks);
+  list.end_time = ConvertTicksToDuration(list.segments.back().end_ticks, timescale);
+  return list;
+}
+
+// Times are left out, because they shift with the first frame of each encode.
+std::string DigestSubtitles(const proto::SubtitleTrack& track) {
+  Sha256 hash;
+  hash.Update(AsBytes(track.label().SerializeAsString()));
+  for (const proto::SubtitleCue& cue : track.cues()) hash.Update(AsBytes(cue.text()));
+  return hash.FinishDigest();
+}
+
+// Returns, for each audio track, what other encodes of it share.
+std::vector<std::string> ListAudioKeys(const Rendition& rendition) {
+  std::vector<std::string> keys;
+  for (TrackIndex index = kVideoTrack + 1; index < rendition.media->track_count(); ++index) {
+    const proto::MediaTrack& track = rendition.media->GetTrack(index);
+    keys.push_back(fmt::format("{} {} {} {} {}", track.codec_name(), track.channel_count(), track.label().language(),
+                               fmt::join(track.label().roles(), ","), track.label().name()));
+  }
+  return keys;
+}
+
+std::vector<RenditionIndex> SortByBitrate(const Presentation& presentation) {
+  std::vector<RenditionIndex> indexes = presentation.ListRenditions();
+  std::ranges::stable_sort(indexes, {},
+                           [&](RenditionIndex index) { return presentation.renditions[index]->mean_bits_per_second; });
+  return indexes;
+}
+
+// Returns the union of the renditions' keys as indexes in the result of `list_keys`. A key occurs as often as in the
+// rendition that has it most often.
+std::vector<TrackLocation> UniteTracks(const Presentation& presentation, auto list_keys) {
+  std::vector<TrackLocation> locations;
+  std::set<std::pair<std::string, size_t>> listed_occurrences;
+  for (const RenditionIndex rendition : SortByBitrate(presentation)) {
+    const std::vector<std::string> keys = std::invoke(list_keys, *presentation.renditions[rendition]);
+    std::map<std::string, size_t> counts;
+    for (TrackIndex index = 0; index < keys.size(); ++index) {
+      if (listed_occurrences.emplace(keys[index], counts[keys[index]]++).second)
+        locations.push_back({rendition, index});
+    }
+  }
+  return locations;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, const std::string& media_description) {
+  auto media = RenditionMedia::Parse(media_description, timeline.unit_count());
+  if (!media) return ForwardError(media);
+  Rendition rendition{std::move(timeline), std::move(*media)};
+  const std::vector<bool> starts = FindSegmentStarts(rendition.timeline);
+  for (TrackIndex track = 0; track < rendition.media->track_count(); ++track) {
+    const proto::MediaTrack& media_track = rendition.media->GetTrack(track);
+    const uint32_t timescale = rendition.media->GetMovieTrack(track).timescale;
+    const std::vector<bool> track_starts =
+        track == kVideoTrack ? PostponeAfterStillPictures(rendition.timeline, media_track, timescale, starts) : starts;
+    rendition.tracks.push_back(
+        SummarizeSegments(ListSegments(rendition.media->description(), media_track, track_starts), timescale));
+    rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
+  }
+  std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),
+                         DigestSubtitles);
+  // The last video segment starts with a frame, at which both times are known, unless it is also the first.
+  const proto::MediaTrack& video = rendition.media->GetTrack(kVideoTrack);
+  const UnitIndex unit = rendition.tracks[kVideoTrack].segments.back().first_unit;
+  rendition.time_offset =
+      rendition.timeline.GetStartTime(unit) -
+      ConvertTicksToDuration(video.decode_times(static_cast<int>(unit)) + video.presentation_offset(),
+                             rendition.media->GetMovieTrack(kVideoTrack).timescale);
+  return std::make_shared<const Rendition>(std::move(rendition));
+}
+
+std::vector<RenditionIndex> Presentation::ListRenditions() const {
+  std::vector<RenditionIndex> indexes;
+  for (RenditionIndex index = 0; index < renditions.size(); ++index) {
+    if (renditions[index]) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+RenditionIndex Presentation::FindLowestRendition() const { return SortByBitrate(*this).front(); }
+
+std::vector<TrackLocation> Presentation::ListAudioTracks() const {
+  std::vector<TrackLocation> locations = UniteTracks(*this, ListAudioKeys);
+  for (TrackLocation& location : locations) location.track += kVideoTrack + 1;
+  return locations;
+}
+
+std::vector<const proto::SubtitleTrack*> Presentation::ListSubtitles() const {
+  std::vector<const proto::SubtitleTrack*> tracks;
+  for (const auto& [rendition, track] : UniteTracks(*this, &Rendition::subtitle_digests)) {
+    tracks.push_back(&GetMedia(rendition).description().subtitles(static_cast<int>(track)));
+  }
+  return tracks;
+}
+
+Duration Presentation::GetMaxSegmentDuration() const {
+  Duration duration{};
+  for (const RenditionIndex index : ListRenditions()) {
+    for (const SegmentList& track : renditions[index]->tracks) duration = std::max(duration, track.max_duration);
+  }
+  return duration;
+}
+
+std::map<Duration, Duration> Presentation::ListLongGops() const {
+  std::map<Duration, Duration> gops;
+  for (const RenditionIndex index : ListRenditions()) {
+    const Rendition& rendition = *renditions[index];
+    const Timeline& timeline = rendition.timeline;
+    for (const Segment& segment : std::span(rendition.tracks[kVideoTrack].segments).subspan(1)) {
+      if (timeline.StartsOnKeyframe(segment.first_unit)) continue;
+      const Duration start_time = timeline.GetStartTime(timeline.FindPreRollStart(segment.first_unit));
+      Duration& end_time = gops[rendition.ConvertToPresentationTime(start_time)];
+      end_time = std::max(end_time, rendition.ConvertToPresentationTime(timeline.GetEndTime(segment.last_unit)));
+    }
+  }
+  return gops;
+}
+
+Duration Presentation::GetDuration() const {
+  const Rendition& lowest = *renditions[FindLowestRendition()];
+  return std::ranges::max_element(lowest.tracks, {}, &SegmentList::end_time)->end_time;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,1 @@
+stripecast_add_library(rpc DEPENDS stripecast_auth stripecast_erasure stripecast_io TEST_DEPENDS stripecast_simulation)

@@ -1,9 +1,0 @@
-"""The types of the fixtures in tests/conftest.py."""
-
-from collections.abc import Callable
-from pathlib import Path
-
-from tests.cluster.local_cluster import LocalCluster
-
-MakeFilm = Callable[..., Path]
-StartCluster = Callable[..., LocalCluster]

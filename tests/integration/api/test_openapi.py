@@ -1,0 +1,76 @@
+"""docs/openapi.yaml against a running head-end."""
+
+import re
+from typing import Any
+
+import yaml  # type: ignore[import]
+
+from tests.support.fixture_types import MakeFilm
+from tests.support.local_cluster import LocalCluster
+from tests.support.programs import REPOSITORY
+
+DOCUMENT = yaml.safe_load((REPOSITORY / "docs" / "openapi.yaml").read_text())
+TYPE_NAMES: dict[type, set[str]] = {
+    bool: {"boolean"},
+    int: {"integer", "number"},
+    float: {"number"},
+    str: {"string"},
+    list: {"array"},
+    dict: {"object"},
+    type(None): {"null"},
+}
+
+
+def resolve_reference(node: Any) -> Any:
+    if "$ref" not in node:
+        return node
+    section, name = node["$ref"].split("/")[2:]
+    return DOCUMENT["components"][section][name]
+
+
+def check_value(value: Any, schema: Any, location: str) -> None:
+    """Stricter than JSON Schema: an object must have exactly the documented properties."""
+    schema = resolve_reference(schema["oneOf"][value is None] if "oneOf" in schema else schema)
+    if "enum" in schema:
+        assert value in schema["enum"], location
+        return
+    assert any(name in schema["type"] for name in TYPE_NAMES[type(value)]), location
+    if isinstance(value, list):
+        for item in value:
+            check_value(item, schema["items"], location)
+    elif isinstance(value, dict):
+        assert set(value) == set(schema["properties"]), location
+        for key, item in value.items():
+            check_value(item, schema["properties"][key], f"{location}.{key}")
+
+
+def test_each_operation_exists_with_its_roles(cluster: LocalCluster) -> None:
+    tokens = {role: cluster.issue_token(role) for role in ("backend", "ingest")}
+    for pattern, operations in DOCUMENT["paths"].items():
+        path, methods = re.sub(r"{\w+}", "unknown", pattern), operations.keys() - {"parameters"}
+        assert set(cluster.request("PATCH", path, role=None).headers["Allow"].lower().split(", ")) == methods
+        for method in methods:
+            schemes = operations[method].get("security", DOCUMENT["security"])
+            assert cluster.request(method.upper(), path, role=None).status == (401 if schemes else 200), path
+            for role, token in tokens.items():
+                is_allowed = cluster.request(method.upper(), path, token=token).status != 403
+                assert is_allowed == (not schemes or {role: []} in schemes), f"{method} {path} as {role}"
+
+
+def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    parameters = {"name": "film", "account": "17"}
+
+    def check_call(method: str, pattern: str, body: object = None) -> Any:
+        response = cluster.request(method, pattern.format_map(parameters), body)
+        documented = resolve_reference(DOCUMENT["paths"][pattern][method.lower()]["responses"][str(response.status)])
+        check_value(response.json, documented["content"]["application/json"]["schema"], pattern)
+        return response.json
+
+    cluster.run("ingest", make_film(), "--title", "film")
+    parameters["stream_id"] = check_call("POST", "/v1/streams", {"title": "film", "account": "17"})["stream_id"]
+    assert check_call("GET", "/v1/accounts/{account}/streams")["streams"]
+    for pattern in ("/v1/status", "/v1/titles", "/v1/titles/{name}", "/v1/catalog", "/v1/streams/{stream_id}"):
+        check_call("GET", pattern)
+    check_call("POST", "/v1/titles/{name}/ingests", {"rendition_count": 1, "replace": True})
+    check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
+    check_call("POST", "/v1/catalog/restore")
