@@ -5,11 +5,16 @@ import math
 import re
 from collections.abc import Collection
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 RECONSTRUCTION_MODES = ("full_chain", "fixed_collector", "rotating_collector")
-TARGET_PATTERN = re.compile(r"node:(\d+|\*)\.(\d+)|(spare|headend|metadata):(\d+)|(headend|metadata):(leader|all)|all")
+PLAYER_KINDS = ("library", "http_tuned", "http_default")
+TARGET_PATTERN = re.compile(
+    r"node:(\d+|\*)\.(\d+|\*)|(spare|host|gateway|headend|metadata):(\d+)"
+    r"|(?:headend|metadata):(?:leader|all)|gateway:all|all"
+)
 # The required and the optional keys of each action.
 ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "kill": (["target"], []),
@@ -28,6 +33,9 @@ ACTION_KEYS: dict[str, tuple[list[str], list[str]]] = {
     "ingest": (["titles"], []),
 }
 MIN_POSITIVE = 1e-6
+MAX_RENDITION_COUNT, MAX_AUDIO_TRACK_COUNT = 16, 16
+MIN_DUAL_PARITY_GROUP_SIZE = 7
+FRACTION_SUM_TOLERANCE = 0.01  # Three fractions of 0.333 are valid.
 PATH_COUNT = 5  # The action "congest" slows a fraction of this many paths, which the viewers' hosts share evenly.
 
 
@@ -47,6 +55,27 @@ class ClusterShape:
     cache_mib: float  # 0: unlimited.
     node_cores: int  # 0: the nodes share all cores with the other processes.
     reconstruction: str  # Empty: the servers' default.
+    parity_count: int
+    reserved_faults: int
+    nodes_per_host: int
+    gateways: int
+    gateway_link_mbit: float
+    gateway_cache_mib: float  # 0: the gateways' default.
+    gateway_cores: int  # 0: the gateways share all cores with the other processes.
+
+    @property
+    def slot_count(self) -> int:
+        return self.groups * self.group_size
+
+    @property
+    def holder_host_count(self) -> int:
+        """The hosts of the slots' first holders. Each has one link of `link_mbit`."""
+        return math.ceil(self.slot_count / self.nodes_per_host)
+
+    @property
+    def node_host_count(self) -> int:
+        """The hosts of the slots' first holders, and after them those of the spares."""
+        return self.holder_host_count + math.ceil(self.spares / self.nodes_per_host)
 
 
 @dataclass(frozen=True)
@@ -88,13 +117,21 @@ class Scenario:
     title_count: int
     mean_bitrate_mbit: float
     prepared_viewer_count: int  # The audience for which each title is prepared, or 0.
+    replica_count: int  # The groups that each title is in, at least, before the viewers start.
+    ladder: tuple[float, ...]  # Each lower rendition's share of the title's bitrate.
+    audio_track_count: int
     viewer_count: int
+    player_fractions: dict[str, float]  # Has each of PLAYER_KINDS whose fraction is positive.
     events: list[Event]  # In time order, with repetitions expanded.
     expectation: Expectation
 
     @property
     def offered_viewer_count(self) -> int:
         return self.viewer_count + sum(event.count for event in self.events)
+
+    @property
+    def http_player_fraction(self) -> float:
+        return sum(fraction for kind, fraction in self.player_fractions.items() if kind != "library")
 
     @property
     def congestions(self) -> list[Event]:
@@ -158,34 +195,73 @@ def parse_cluster(root: Section) -> ClusterShape:
     section = root.get_section(
         "cluster",
         ["groups", "group_size", "spares", "headends", "link_mbit"],
-        ["metadata_members", "disk_mib_s", "cache_mib", "node_cores", "reconstruction"],
+        ["metadata_members", "disk_mib_s", "cache_mib", "node_cores", "reconstruction", "nodes_per_host"]
+        + ["parity_count", "reserved_faults", "gateways", "gateway_link_mbit", "gateway_cache_mib", "gateway_cores"],
     )
+    link_mbit = section.get_number("link_mbit", MIN_POSITIVE)
+    parity_count = section.get_integer("parity_count", 1, 2, default=1)
     return ClusterShape(
         groups=section.get_integer("groups", 1),
-        group_size=section.get_integer("group_size", 3),
+        group_size=section.get_integer("group_size", 3 if parity_count == 1 else MIN_DUAL_PARITY_GROUP_SIZE),
         spares=section.get_integer("spares"),
         headends=section.get_integer("headends", 1),
         metadata_members=section.get_integer("metadata_members", 1, default=3),
-        link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
+        link_mbit=link_mbit,
         disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
         cache_mib=section.get_number("cache_mib", 1),
         node_cores=section.get_integer("node_cores", 1),
         reconstruction=section.get_choice("reconstruction", RECONSTRUCTION_MODES, ""),
+        parity_count=parity_count,
+        reserved_faults=section.get_integer("reserved_faults", 1, parity_count, default=parity_count),
+        nodes_per_host=section.get_integer("nodes_per_host", 1, 100, default=1),
+        gateways=section.get_integer("gateways"),
+        gateway_link_mbit=section.get_number("gateway_link_mbit", MIN_POSITIVE, default=link_mbit),
+        gateway_cache_mib=section.get_number("gateway_cache_mib", 1),
+        gateway_cores=section.get_integer("gateway_cores", 1),
     )
 
 
-def parse_viewers(root: Section) -> tuple[int, float]:
-    """Validates the viewers and returns their count and ramp_s."""
+def parse_ladder(library: Section) -> tuple[float, ...]:
+    shares = library.values.get("ladder", [])
+    if isinstance(shares, list) and len(shares) < MAX_RENDITION_COUNT:
+        if all(map(is_number, shares)) and all(high > low for high, low in pairwise([1, *shares, 0])):
+            return tuple(shares)
+    raise library.make_error("ladder", f"a list of at most {MAX_RENDITION_COUNT - 1} descending shares between 0 and 1")
+
+
+def parse_player_fractions(viewers: Section) -> dict[str, float]:
+    if "players" not in viewers.values:
+        return {"library": 1.0}
+    players = viewers.get_section("players", [], PLAYER_KINDS)
+    fractions = {kind: fraction for kind in PLAYER_KINDS if (fraction := players.get_number(kind, 0, 1))}
+    if abs(sum(fractions.values()) - 1) > FRACTION_SUM_TOLERANCE:
+        raise viewers.make_error("players", "fractions whose sum is 1")
+    return fractions
+
+
+def parse_viewers(root: Section) -> Section:
+    """Validates the keys that only stripecast-load reads."""
     rate_keys = ["zipf_exponent", "seeks_per_minute", "pauses_per_minute"]
     section = root.get_section(
-        "viewers", ["count", "ramp_s", "session_mean_s", "slow_fraction", *rate_keys], ["downlink_mbit"]
+        "viewers",
+        ["count", "ramp_s", "session_mean_s", "slow_fraction", *rate_keys],
+        ["downlink_mbit", "players", "abandon_fraction", "accounts", "max_streams"],
     )
     for key in rate_keys:
         section.get_number(key)
     section.get_number("session_mean_s", MIN_POSITIVE)
     section.get_number("downlink_mbit", MIN_POSITIVE)
     section.get_number("slow_fraction", 0, 1)
-    return section.get_integer("count"), section.get_number("ramp_s")
+    section.get_number("abandon_fraction", 0, 1)
+    return section
+
+
+def validate_accounts(viewers: Section, offered_viewer_count: int) -> None:
+    account_count, max_streams = viewers.get_integer("accounts", 1), viewers.get_integer("max_streams", 1)
+    if max_streams and not account_count:
+        raise ScenarioError(f"{viewers.path}.accounts: missing key, required with max_streams")
+    if max_streams and account_count * max_streams < offered_viewer_count:
+        raise viewers.make_error("accounts", f"enough for {offered_viewer_count} viewers with {max_streams=}")
 
 
 def parse_target(section: Section, cluster: ClusterShape) -> str:
@@ -193,13 +269,15 @@ def parse_target(section: Section, cluster: ClusterShape) -> str:
         return ""
     match = TARGET_PATTERN.fullmatch(str(section.values["target"]))
     if not match:
-        raise section.make_error("target", "node:GROUP.SLOT, spare:N, headend:N, metadata:N or all")
+        raise section.make_error("target", "node:GROUP.SLOT, spare:N, host:N, gateway:N, headend:N, metadata:N or all")
     group, slot, role, index = match.group(1, 2, 3, 4)
-    counts = {"spare": cluster.spares, "headend": cluster.headends, "metadata": cluster.metadata_members}
+    counts = {"spare": cluster.spares, "host": cluster.node_host_count, "gateway": cluster.gateways}
+    counts |= {"headend": cluster.headends, "metadata": cluster.metadata_members}
     for value, count in ((group, cluster.groups), (slot, cluster.group_size), (index, counts.get(role, 0))):
         if value not in (None, "*") and int(value) >= count:
             raise section.make_error("target", f"an index below {count} instead of {value}")
-    if section.values["action"] in ("corrupt", "fail_files") and match.string.startswith(("headend", "metadata")):
+    stores_units = not match.string.startswith(("gateway", "headend", "metadata"))
+    if section.values["action"] in ("corrupt", "fail_files") and not stores_units:
         raise section.make_error("target", "a server that stores units")
     return match.string
 
@@ -217,7 +295,7 @@ def parse_event(path: str, values: Any, cluster: ClusterShape, title_count: int,
         target=parse_target(section, cluster),
         for_s=section.get_number("for_s", MIN_POSITIVE),
         disk=section.get_choice("disk", ("keep", "empty", "stale"), "keep"),
-        peers=section.get_choice("from", ("all", "nodes", "headends", "viewers"), "all"),
+        peers=section.get_choice("from", ("all", "nodes", "headends", "gateways", "viewers"), "all"),
         one_way=section.get_flag("one_way"),
         link_mbit=section.get_number("link_mbit", MIN_POSITIVE),
         disk_mib_s=section.get_number("disk_mib_s", MIN_POSITIVE),
@@ -251,13 +329,16 @@ def parse_scenario(document: Any) -> Scenario:
     )
     cluster = parse_cluster(root)
     library = root.get_section(
-        "library", ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"], ["scene_s", "prepared_viewers"]
+        "library",
+        ["titles", "duration_s", "bitrate_mbit", "vbr_peak_ratio"],
+        ["scene_s", "prepared_viewers", "replicas", "ladder", "audio_tracks"],
     )
     library.get_number("scene_s", MIN_POSITIVE)
     library.get_range("duration_s")
     library.get_number("vbr_peak_ratio", 1)
     title_count = library.get_integer("titles", 1)
-    viewer_count, ramp_s = parse_viewers(root)
+    viewers = parse_viewers(root)
+    ramp_s = viewers.get_number("ramp_s")
     duration_s = root.get_number("duration_s", MIN_POSITIVE)
     measure_from_s = root.get_number("measure_from_s", 0, duration_s, default=min(ramp_s + 15, duration_s))
     if not isinstance(document.get("events", []), list):
@@ -267,7 +348,7 @@ def parse_scenario(document: Any) -> Scenario:
         for index, values in enumerate(document.get("events", []))
         for event in parse_event(f"scenario.events[{index}]", values, cluster, title_count, duration_s)
     ]
-    return Scenario(
+    scenario = Scenario(
         document=document,
         name=str(document["name"]),
         seed=root.get_integer("seed"),
@@ -277,10 +358,16 @@ def parse_scenario(document: Any) -> Scenario:
         title_count=title_count,
         mean_bitrate_mbit=sum(library.get_range("bitrate_mbit")) / 2,
         prepared_viewer_count=library.get_integer("prepared_viewers"),
-        viewer_count=viewer_count,
+        replica_count=library.get_integer("replicas", 1, cluster.groups, default=1),
+        ladder=parse_ladder(library),
+        audio_track_count=library.get_integer("audio_tracks", 0, MAX_AUDIO_TRACK_COUNT),
+        viewer_count=viewers.get_integer("count"),
+        player_fractions=parse_player_fractions(viewers),
         events=sorted(events, key=lambda event: event.at_s),
         expectation=parse_expectation(root),
     )
+    validate_accounts(viewers, scenario.offered_viewer_count)
+    return scenario
 
 
 def load_scenario(path: Path) -> Scenario:

@@ -11,6 +11,7 @@ from tools.checker.report import validate_expectation
 from tools.scenario.capacity_search import find_capacity
 from tools.scenario.command_line import add_directory_options, run_main
 from tools.scenario.configuration import RunOptions
+from tools.scenario.features import reject_missing_features
 from tools.scenario.scenario_run import ScenarioRun
 from tools.scenario.testbed import print_progress, run_on_testbed
 from tools.scenario_file import Scenario, ScenarioError, load_scenario, parse_scenario
@@ -98,6 +99,7 @@ def main() -> int:
         arguments.programs, arguments.data_directory, output_directory, arguments.tls, dict(arguments.set)
     )
     scenario = override_scenario(load_scenario(arguments.scenario), options.settings)
+    reject_missing_features(scenario)
     validate_expectation(scenario)
     arguments.report.parent.mkdir(parents=True, exist_ok=True)
     report = (run_capacity_search if arguments.find_capacity else run_scenario)(scenario, options, arguments.report)
