@@ -12,19 +12,25 @@ class Observations:
     tls: bool | None = None
     # Periods (start, end) in which no head-end was up.
     headend_outages: list[tuple[float, float]] = field(default_factory=list)
-    # Periods (group, start, end) in which two or more nodes of a group were faulty.
+    # Periods (start, end) in which no gateway was up.
+    gateway_outages: list[tuple[float, float]] = field(default_factory=list)
+    # Periods (group, start, end) in which more than `parity_count` nodes of a group were faulty.
     double_faults: list[tuple[int, float, float]] = field(default_factory=list)
     # Periods (group, start, end) in which too few nodes of a group were reachable for a read quorum.
     quorum_losses: list[tuple[int, float, float]] = field(default_factory=list)
     crashed_servers: list[str] = field(default_factory=list)
     lost_titles: int | None = None
+    unreadable_titles: int | None = None  # Unlike `lost_titles`, it includes the losses that faults excuse.
     wrong_read_backs: int = 0
     failed_ingests: int | None = None
+    # The sums of the link rates of the slot holders and of the gateways, if they differ from the scenario's.
+    node_links_mbit: float | None = None
+    gateway_links_mbit: float | None = None
 
     # Figures of the measurement window.
     host_cpu_s: float | None = None
     node_cpu_s: float | None = None
-    server_cpu_s: float | None = None
+    server_cpu_s: float | None = None  # Includes the gateways.
     reconstruction_mean_s: float | None = None
     max_reconstruction_ingress_ratio: float | None = None
     rebuild_mbit: float | None = None
@@ -34,6 +40,7 @@ class Observations:
     replica_overhead: float | None = None
     max_node_rss_mib: float | None = None
     max_headend_rss_mib: float | None = None
+    max_gateway_rss_mib: float | None = None
 
     # One row for each second, from a column name to its value.
     samples: list[dict[str, float]] = field(default_factory=list)

@@ -54,12 +54,22 @@ def count_admissions_during_stalls(tally: Tally) -> int:
     return admission_count
 
 
+def sum_link_rates(scenario: Scenario, observations: Observations) -> tuple[float, float]:
+    """Returns the Mbit/s of the links of all slot holders and of all gateways. A shared link counts once."""
+    cluster = scenario.cluster
+    node_mbit, gateway_mbit = observations.node_links_mbit, observations.gateway_links_mbit
+    if node_mbit is None:
+        node_mbit = math.ceil(cluster.groups * cluster.group_size / cluster.nodes_per_host) * cluster.link_mbit
+    return node_mbit, cluster.gateways * cluster.gateway_link_mbit if gateway_mbit is None else gateway_mbit
+
+
 def compute_figures(scenario: Scenario, tally: Tally, observations: Observations) -> Figures:
     def list_viewers(report_key: str) -> list[str]:
         return [violation.viewer for violation in tally.violations if violation.report_key == report_key]
 
     window, cluster = Window.from_scenario(scenario), scenario.cluster
-    raw_bits = cluster.groups * cluster.group_size * cluster.link_mbit * 1e6 * (window.end - window.efficiency_start)
+    node_links_mbit, gateway_links_mbit = sum_link_rates(scenario, observations)
+    efficiency_mbit, efficiency_s = tally.sums["efficiency_bytes"] * 8e-6, window.end - window.efficiency_start
     played_gbit = tally.sums["played_bytes"] * 8e-9
     return {
         "stalled_viewers": len(set(list_viewers("stalled_viewers"))),
@@ -67,6 +77,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "wrong_units": len(list_viewers("wrong_units")) + observations.wrong_read_backs,
         "position_violations": len(list_viewers("position_violations")),
         "lost_titles": observations.lost_titles,
+        "unreadable_titles": observations.unreadable_titles,
         "refused_admitted_viewers": len(set(list_viewers("refused_admitted_viewers"))),
         "unexcused_stalled_viewers": len(set(list_viewers("unexcused_stalled_viewers"))),
         "stalled_viewers_at_end": len(list_viewers("stalled_viewers_at_end")),
@@ -76,7 +87,11 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "played_units": tally.played_unit_count,
         "viewers_mean": compute_ratio(tally.sums["watched_us"] / 1e6, window.end - window.start),
         "refusal_count": tally.sums["refusals"],
-        "link_efficiency": compute_ratio(tally.sums["efficiency_bytes"] * 8, raw_bits),
+        "link_efficiency": compute_ratio(efficiency_mbit, node_links_mbit * efficiency_s),
+        "system_link_efficiency": compute_ratio(efficiency_mbit, (node_links_mbit + gateway_links_mbit) * efficiency_s),
+        "quality_share": compute_ratio(tally.sums["quality_bytes"], tally.sums["listed_quality_bytes"]),
+        "top_quality_share": compute_ratio(tally.sums["quality_bytes"], tally.sums["top_quality_bytes"]),
+        "gateway_byte_share": compute_ratio(tally.sums["gateway_bytes"], tally.sums["played_bytes"]),
         "min_slack_s": tally.min_slack_s if tally.min_slack_s < math.inf else None,
         "final_slack_p10_s": get_percentile(tally.final_slacks, 10),
         "start_wait_p50_s": get_percentile(tally.start_waits, 50),
@@ -99,6 +114,7 @@ def compute_figures(scenario: Scenario, tally: Tally, observations: Observations
         "replica_overhead": observations.replica_overhead,
         "max_node_rss_mib": observations.max_node_rss_mib,
         "max_headend_rss_mib": observations.max_headend_rss_mib,
+        "max_gateway_rss_mib": observations.max_gateway_rss_mib,
         "max_buffer_s": tally.maximums.get("max_buffer_s"),
         "max_play_delay_s": tally.maximums.get("max_play_delay_s"),
         "max_unpause_wait_s": tally.maximums.get("max_unpause_wait_s", 0),
