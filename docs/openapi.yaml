@@ -29,12 +29,14 @@ paths:
       summary: Sign a link for HLS, DASH and web players
       security: [{backend: []}]
       requestBody:
+        required: true
         content:
           application/json:
             schema:
               type: object
               properties:
-                title: {type: string, description: Omit it to permit the whole catalog.}
+                title: {type: string, description: Required unless all_titles is true.}
+                all_titles: {type: boolean, default: false, description: Permits the whole catalog. It excludes title.}
                 account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
                 max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
                 expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}

@@ -43,9 +43,18 @@ class GatewayImpl : public Gateway {
       AddPlaybackRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddLinkRoutes(**server, {shard.runtime, shard.keys, pool_, response_budget_});
       AddWebAssetRoutes(**server, "/player/", GetPlayerAssets());
-      AddMonitoringRoutes(**server, shard.runtime, [] { return true; });
+      AddHealthRoute(**server, shard.runtime, [] { return true; });
       servers_.push_back(std::move(*server));
     }
+    return {};
+  }
+
+  Result<> StartMetricsServer(Runtime runtime, const std::string& address) {
+    auto server = HttpServer::Listen(runtime, address);
+    if (!server) return ForwardError(server);
+    AddMetricsRoute(**server, runtime);
+    AddHealthRoute(**server, runtime, [] { return true; });
+    servers_.push_back(std::move(*server));
     return {};
   }
 
@@ -77,6 +86,9 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(Runtime runtime, const KeyRing& 
   if (!address) return ForwardError(address);
   auto gateway = std::make_unique<GatewayImpl>(runtime, keys, options, workers);
   if (const auto started = gateway->StartServers(*address); !started) return ForwardError(started);
+  if (options.metrics_listen.empty()) return gateway;
+  if (const auto started = gateway->StartMetricsServer(runtime, options.metrics_listen); !started)
+    return ForwardError(started);
   return gateway;
 }
 

@@ -12,6 +12,7 @@ namespace stripecast {
 struct GatewayOptions {
   std::string name;  // Stable across restarts; unique in the cluster.
   std::string listen = "127.0.0.1:7420";
+  std::string metrics_listen;  // Apart from `listen`, which is public. If it is empty, metrics are not served.
   std::vector<std::string> headends;
   // The rate of the gateway's link, each way. New playbacks are refused when their bitrates no longer fit.
   double link_mbit = 10'000;
@@ -25,6 +26,7 @@ struct GatewayOptions {
   void VisitFields(auto&& visit) {
     visit("name", name);
     visit("listen", listen, kListenSyntax);
+    visit("metrics_listen", metrics_listen, kListenSyntax);
     visit("headends", headends, kHttpServerSyntax);
     visit("link_mbit", link_mbit, 0.01);
     visit("takeover_reserve_mbit", takeover_reserve_mbit);

@@ -20,9 +20,9 @@ class HeadendImpl final : public Headend {
         context_{runtime, store, keys, *rpc_server_, *rpc_client_, api_},
         cluster_(context_, std::move(self), options_.spare_delay),
         cluster_routes_(context_, cluster_, options_.group_size) {
-    AddMonitoringRoutes(*http_server_, runtime, [this] {
-      return api_.is_available() && cluster_.view().IsLoaded() && catalog_store_.IsLoaded();
-    });
+    AddMetricsRoute(*http_server_, runtime);
+    AddHealthRoute(*http_server_, runtime,
+                   [this] { return api_.is_available() && cluster_.view().IsLoaded() && catalog_store_.IsLoaded(); });
   }
 
   Result<> StartServices() {

@@ -35,7 +35,8 @@ class NodeImpl final : public Node {
     auto http_server = HttpServer::Listen(runtime_, options_.http_listen);
     if (!http_server) return ForwardError(http_server);
     http_server_ = std::move(*http_server);
-    AddMonitoringRoutes(*http_server_, runtime_, [this] { return viewer_service_ && membership_->IsHealthy(); });
+    AddMetricsRoute(*http_server_, runtime_);
+    AddHealthRoute(*http_server_, runtime_, [this] { return viewer_service_ && membership_->IsHealthy(); });
     return {};
   }
 

@@ -27,7 +27,7 @@ bool IsStalled(const proto::Experience& experience) {
   return !experience.has_ended() && (wait.cause() == proto::Wait::STALL || wait.duration_ms() > kMaxNormalWaitMs);
 }
 
-void LogEndedStream(const proto::StreamExperience& stream, std::string_view title) {
+void LogEndedStream(const proto::StreamExperience& stream, std::string_view title, ViewingEstimate estimate) {
   const proto::Experience& experience = stream.experience();
   Json waits = Json::array();
   for (const proto::Wait& wait : ListValidWaits(experience.listed_waits())) {
@@ -35,12 +35,17 @@ void LogEndedStream(const proto::StreamExperience& stream, std::string_view titl
                      {"position_s", ConvertToSeconds(wait.position_ms())},
                      {"duration_s", ConvertToSeconds(wait.duration_ms())}});
   }
+  const auto format_reported_time = [&](uint64_t milliseconds) {
+    return estimate.covers_whole_stream ? Json() : Json(ConvertToSeconds(milliseconds));
+  };
   const Json record = {{"stream_id", FormatId(StreamId{stream.stream_id()})},
                        {"account", stream.account()},
                        {"title", title},
                        {"end", experience.has_ended() ? "closed" : "lost"},
-                       {"position_s", ConvertToSeconds(experience.position_ms())},
-                       {"watched_s", ConvertToSeconds(experience.watched_ms())},
+                       {"position_s", format_reported_time(experience.position_ms())},
+                       {"watched_s", format_reported_time(experience.watched_ms())},
+                       {"estimated_watched_s", ConvertToSeconds(estimate.watched_duration / 1ms)},
+                       {"is_estimated", estimate.covers_whole_stream},
                        {"start_wait_s", ConvertToSeconds(experience.start_wait_ms())},
                        {"seek_count", experience.seek_count()},
                        {"max_seek_wait_s", ConvertToSeconds(experience.max_seek_wait_ms())},

@@ -20,8 +20,14 @@ inline constexpr uint32_t kMaxSilentPollCount = 4 * kExperienceInterval / kExper
 // Returns whether the viewer has stalled, or has waited over 5 s for a start or seek.
 bool IsStalled(const proto::Experience& experience);
 
+// What a gateway has inferred from a player's requests before its first report.
+struct ViewingEstimate {
+  Duration watched_duration{};  // Not part of Experience.watched_ms.
+  bool covers_whole_stream = false;
+};
+
 // Logs the record "stream_ended", which docs/monitoring.md describes.
-void LogEndedStream(const proto::StreamExperience& stream, std::string_view title);
+void LogEndedStream(const proto::StreamExperience& stream, std::string_view title, ViewingEstimate estimate = {});
 
 prometheus::Counter& GetRefusalCounter(prometheus::Registry& registry, const std::string& resource);
 prometheus::Counter& GetStallCounter(prometheus::Registry& registry);

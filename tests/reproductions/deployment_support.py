@@ -68,7 +68,7 @@ class DeployedCluster:
                 f'{self.headend_settings}\n[etcd]\nendpoints = {endpoints}\npassword = "{self.password}"',
                 "node": f'listen = "{host}:7410"\nviewer_listen = "{host}:7411"\nhttp_listen = "{host}:7412"\n'
                 f'data_directory = "data/{name}"\nheadends = {headend_addresses}\nreserved_memory_mib = 8',
-                "gateway": f'listen = "{host}:7420"\nheadends = {headend_urls}',
+                "gateway": f'listen = "{host}:7420"\nmetrics_listen = "{host}:7421"\nheadends = {headend_urls}',
             }.get(name.split("-")[0])
             (self.directory / "data" / name).mkdir(parents=True, mode=0o700)
             if settings:

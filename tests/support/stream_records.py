@@ -3,6 +3,7 @@
 import json
 import re
 from typing import Any
+from urllib.parse import urlsplit
 
 from tests.support.local_cluster import LocalCluster
 
@@ -14,8 +15,15 @@ def read_ended_streams(cluster: LocalCluster, server_name: str) -> list[Any]:
     return [json.loads(json.loads(line)["message"].removeprefix(RECORD_PREFIX)) for line in lines]
 
 
+def get_metrics_url(cluster: LocalCluster, kind: str, server: Any) -> str:
+    """`server` is an entry under the key `kind` of the status."""
+    url = urlsplit(server["url"])
+    address = cluster.read_config(server["name"])["metrics_listen"] if kind == "gateways" else url.netloc
+    return f"{url.scheme}://{address}/metrics"
+
+
 def sum_metric(cluster: LocalCluster, kind: str, series: str) -> float:
     """Sums `series`, a name without its prefix and with any labels, over the running servers of a status key."""
-    urls = [f"{server['url']}/metrics" for server in cluster.get_status()[kind] if server["pid"]]
+    urls = [get_metrics_url(cluster, kind, server) for server in cluster.get_status()[kind] if server["pid"]]
     text = "".join(cluster.request("GET", url, role=None).body.decode() for url in urls)
     return sum(map(float, re.findall(rf"^stripecast_{re.escape(series)} (\S+)", text, re.MULTILINE)))

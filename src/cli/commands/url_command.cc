@@ -24,7 +24,7 @@ struct UrlCommand {
     if (gateway.empty()) ThrowError("no gateway is configured: pass --gateway URL");
 
     Json body = {{"account", account}, {"max_streams", max_streams}};
-    if (!title.empty()) body["title"] = title;
+    body.update(title.empty() ? Json{{"all_titles", true}} : Json{{"title", title}});
     if (expires_in_s > 0) body["expires_in_s"] = expires_in_s;
     const Json paths = session.CallApi({.method = "POST", .target = "/v1/urls", .body = body});
     const std::string url = JoinUrl(gateway, paths.at(is_page ? "page_path" : is_dash ? "dash_path" : "hls_path"));

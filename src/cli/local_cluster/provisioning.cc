@@ -136,6 +136,9 @@ class ConfigWriter {
       const toml::table previous = std::filesystem::exists(config_file) ? ReadTomlFile(config_file) : toml::table();
       toml::table config = previous.empty() ? MakeDaemonConfig(kind, process.name) : previous;
       if (const toml::table* settings = settings_[GetKindName(kind)].as_table()) MergeTable(config, *settings);
+      // Also for the gateways of a cluster that an earlier release has created.
+      if (kind == ProcessKind::kGateway && !config.contains("metrics_listen"))
+        config.insert("metrics_listen", ReserveAddress());
       if (config == previous) continue;
       WriteTomlFile(config_file, config);
       if (process.IsRunning()) spdlog::warn("{} is running; its new settings apply at its next start", process.name);

@@ -23,9 +23,12 @@ PlayerExperience::PlayerExperience(Runtime runtime, const proto::PlaybackClaims&
       update_time_(loop_.Now()) {}
 
 void PlayerExperience::RecordState(ViewingState state, Duration position) {
-  if (state != ViewingState::kSeeking) playhead_advance_ += std::max<Duration>(position - position_, 0s);
-  // The model may have played what the player had not.
-  if (!has_reports_) playhead_advance_ -= std::clamp<Duration>(position_ - position, 0s, playhead_advance_);
+  if (!has_reports_) {
+    AdvanceModel();
+    model_overshoot_ = std::clamp<Duration>(position_ - position, 0s, model_advance_);
+  } else if (state != ViewingState::kSeeking) {
+    reported_advance_ += std::max<Duration>(position - position_, 0s);
+  }
   has_reports_ = true;
   contact_time_ = loop_.Now();
   state_ = state;
@@ -64,7 +67,7 @@ void PlayerExperience::AdvanceModel() {
     if (state_ == ViewingState::kPlaying) {
       const Duration advance = std::min(elapsed, served_end_ - position_);
       position_ += advance;
-      playhead_advance_ += advance;
+      model_advance_ += advance;
     }
     if (state_ != ViewingState::kSeeking && position_ == served_end_) {
       state_ =
@@ -93,9 +96,11 @@ void PlayerExperience::LogRecord(bool is_closed) {
   stream.set_stream_id(claims_.stream_id());
   stream.set_account(claims_.link().account());
   proto::Experience& experience = *stream.mutable_experience() = recorder_.TakeReport();
-  experience.set_watched_ms(std::min<uint64_t>(experience.watched_ms(), playhead_advance_ / 1ms));
+  const Duration playing_duration = experience.watched_ms() * 1ms;
+  experience.set_watched_ms(std::clamp<Duration>(playing_duration - model_advance_, 0s, reported_advance_) / 1ms);
   experience.set_has_ended(is_closed);
-  LogEndedStream(stream, claims_.link().title());
+  LogEndedStream(stream, claims_.link().title(),
+                 {.watched_duration = model_advance_ - model_overshoot_, .covers_whole_stream = !has_reports_});
 }
 
 }  // namespace stripecast

@@ -38,13 +38,15 @@ class PlayerExperience {
   bool has_reports_ = false;
   ViewingState state_ = ViewingState::kSeeking;
   Duration position_{};
-  // How far the playhead has advanced outside seeks. It limits the watched time, which otherwise includes the delay
-  // until a wait is reported.
-  Duration playhead_advance_{};
+  // How far the reported playhead has advanced outside seeks. It limits the watched time, which otherwise includes the
+  // delay until a wait is reported.
+  Duration reported_advance_{};
   TimePoint contact_time_;  // Of the last report or video request.
 
   // The model.
   TimePoint update_time_;
+  Duration model_advance_{};
+  Duration model_overshoot_{};  // The part of `model_advance_` that lies beyond the first reported position.
   Duration served_end_{};
   std::optional<TimePoint> request_time_;  // Of the first request since the last response.
 };

@@ -12,9 +12,10 @@ namespace {
 class AccountTest : public StreamServiceTest {
  protected:
   proto::LinkClaims SignLink(uint32_t max_streams = 0) {
-    const std::string path = SendRequest({"POST", "/v1/urls", {{"account", "customer"}, {"max_streams", max_streams}}})
-                                 .value()
-                                 .at("page_path");
+    const std::string path =
+        SendRequest({"POST", "/v1/urls", {{"all_titles", true}, {"account", "customer"}, {"max_streams", max_streams}}})
+            .value()
+            .at("page_path");
     return VerifyLinkToken(keys, path.substr(path.find('#') + 1), client_process.loop().GetWallTime()).value();
   }
   ErrorCode CheckLink(const proto::LinkClaims& link) {

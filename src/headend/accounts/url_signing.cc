@@ -14,8 +14,13 @@ constexpr Duration kMaxUrlLifetime = std::chrono::days(30);
 Result<proto::LinkClaims> ParseLinkRequest(const ApiCall& call, EventLoop& loop) {
   const auto title = call.GetField<std::string>("title", "");
   if (!title) return ForwardError(title);
-  if (title->empty() && call.body().contains("title")) {
-    return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is empty; omit it to permit every title");
+  const auto permits_all_titles = call.GetField<bool>("all_titles", false);
+  if (!permits_all_titles) return ForwardError(permits_all_titles);
+  // A backend that lacks a value often omits its field, so an absent title must not widen the URL.
+  if (*permits_all_titles ? call.body().contains("title") : title->empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot sign a URL: give either a \"title\" that is not empty, or \"all_titles\": true to permit "
+                     "the whole catalog");
   }
   const auto account = call.GetField<std::string>("account", "");
   if (!account) return ForwardError(account);

@@ -86,7 +86,9 @@ class HttpClient {
 // Percent-encodes `text` for use as one path segment or query value.
 std::string EncodeUrlComponent(std::string_view text);
 
-// Adds GET /metrics, and GET /healthz, which answers 200 while `is_ready` returns true and 503 otherwise.
-void AddMonitoringRoutes(HttpServer& server, Runtime runtime, std::function<bool()> is_ready);
+// Adds GET /metrics, which needs no token, so `server` must not be public.
+void AddMetricsRoute(HttpServer& server, Runtime runtime);
+// Adds GET /healthz, which answers 200 while `is_ready` returns true and 503 otherwise.
+void AddHealthRoute(HttpServer& server, Runtime runtime, std::function<bool()> is_ready);
 
 }  // namespace stripecast

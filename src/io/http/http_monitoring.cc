@@ -11,10 +11,13 @@ HttpResponse MakePlainTextResponse(unsigned status, std::string_view text) {
 
 }  // namespace
 
-void AddMonitoringRoutes(HttpServer& server, Runtime runtime, std::function<bool()> is_ready) {
+void AddMetricsRoute(HttpServer& server, Runtime runtime) {
   server.AddRoute("GET", "/metrics", [runtime](const HttpRequest&, HttpResponder respond) {
     respond(MakePlainTextResponse(200, prometheus::TextSerializer().Serialize(runtime.metrics.Collect())));
   });
+}
+
+void AddHealthRoute(HttpServer& server, Runtime runtime, std::function<bool()> is_ready) {
   server.AddRoute(
       "GET", "/healthz", [runtime, is_ready = std::move(is_ready)](const HttpRequest&, HttpResponder respond) {
         if (runtime.transport.HasExpiredCertificate())

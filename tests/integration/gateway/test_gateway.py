@@ -91,7 +91,7 @@ def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalClus
     assert client.send_request(url.replace(link_token, playback_token)).status == 401
     assert client.send_request(url.replace("master.m3u8", "playbacks"), {"title": "other"}).status == 403
     for role, expected_status in ((None, 401), ("ingest", 403), ("backend", 200)):
-        assert cluster.request("POST", "/v1/urls", {}, role=role).status == expected_status
+        assert cluster.request("POST", "/v1/urls", {"title": "film"}, role=role).status == expected_status
     for path in ("1/0/0.m4s", "0/2/0.m4s", "0/0/8.m4s", "0/0/-1.m4s", "subtitles/0/cues.vtt"):
         assert client.send_request(path).status == 404
     assert client.send_request("position", {"position_s": "end"}).status == 400

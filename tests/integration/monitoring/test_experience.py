@@ -1,5 +1,7 @@
 """The metrics, status and log records of viewers' stalls and waits."""
 
+import os
+import signal
 import subprocess
 import time
 
@@ -8,7 +10,7 @@ import pytest
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient, ingest_film, issue_url
 from tests.support.polling import wait_until
-from tests.support.stream_records import read_ended_streams, sum_metric
+from tests.support.stream_records import get_metrics_url, read_ended_streams, sum_metric
 
 TITLE = 'Филм "1"'
 
@@ -67,3 +69,31 @@ def test_watched_time_excludes_waits_that_are_reported_late(start_cluster: Start
         player.report_position(position_s, state)
     [record] = wait_until(lambda: read_ended_streams(cluster, "gateway-0"), "the record is logged")
     assert record["watched_s"] == pytest.approx(0.5, abs=0.01)
+    assert record["estimated_watched_s"] == 0 and not record["is_estimated"]
+
+
+def test_downloads_do_not_count_as_watched(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    url = ingest_film(cluster, make_film())
+    silent_player, late_player = HlsClient(cluster, url), HlsClient(cluster, url)
+    for player in (silent_player, late_player):
+        for segment in range(8):
+            player.fetch_body(f"0/0/{segment}.m4s")
+    wait_until(lambda: sum_metric(cluster, "gateways", 'wait_seconds_count{cause="start"}') == 2, "both play")
+    late_player.report_position(15, "stopped")
+    wait_until(lambda: read_ended_streams(cluster, "gateway-0"), "the first record is logged")
+    os.kill(cluster.get_status()["gateways"][0]["pid"], signal.SIGTERM)
+    wait_until(lambda: len(read_ended_streams(cluster, "gateway-0")) == 2, "the second record is logged")
+
+    late_record, silent_record = read_ended_streams(cluster, "gateway-0")
+    assert late_record["watched_s"] == 0 and late_record["estimated_watched_s"] > 0
+    assert silent_record["is_estimated"] and silent_record["estimated_watched_s"] > 0
+    assert silent_record["watched_s"] is None and silent_record["position_s"] is None
+
+
+def test_gateway_serves_metrics_only_on_its_private_port(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    assert cluster.request("GET", f"{cluster.gateway_url}/metrics", role=None).status == 404
+    assert cluster.request("GET", f"{cluster.gateway_url}/healthz", role=None).status == 200
+    metrics_url = get_metrics_url(cluster, "gateways", cluster.get_status()["gateways"][0])
+    assert b"stripecast_gateway_playbacks" in cluster.request("GET", metrics_url, role=None).body

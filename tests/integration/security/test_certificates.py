@@ -76,7 +76,7 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(
     )
 
     def get_expiry_time() -> float:
-        metrics = fetch_response(config[key], "/metrics")
+        metrics = fetch_response(config.get("metrics_listen", config[key]), "/metrics")
         return float(re.findall(r"\nstripecast_certificate_expiry_timestamp_seconds (\S+)", metrics)[0])
 
     valid_certificate = certificate_file.read_bytes()

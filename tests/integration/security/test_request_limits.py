@@ -22,6 +22,10 @@ def test_unknown_inputs_and_oversized_documents_are_refused(start_cluster: Start
     body: object
     for method, path, body, expected_text in [
         ("POST", "/v1/urls", {"title_id": "1"}, 'unknown field "title_id"'),
+        ("POST", "/v1/urls", None, '"all_titles": true'),
+        ("POST", "/v1/urls", {"account": "alice"}, '"all_titles": true'),
+        ("POST", "/v1/urls", {"title": "", "all_titles": False}, '"all_titles": true'),
+        ("POST", "/v1/urls", {"title": "film", "all_titles": True}, "either"),
         ("POST", "/v1/urls?title=film", None, 'unknown query parameter "title"'),
         ("POST", "/v1/streams", {"title": "film", "acount": "a"}, 'unknown field "acount"'),
         ("POST", "/v1/catalog/rebalance", {"dry_run": True}, 'unknown field "dry_run"'),

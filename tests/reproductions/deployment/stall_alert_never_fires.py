@@ -30,7 +30,7 @@ def write_prometheus_config(cluster):
     servers = [f"{cluster.hosts[name]}:7401" for name in cluster.headends]
     servers += [f"{cluster.hosts[name]}:7412" for name in cluster.nodes]
     config = re.sub(r'\["headend-1.*\]', json.dumps(servers), config)
-    gateways = f'["{cluster.hosts["gateway-1"]}:7420"]\n    tls_config: {{ ca_file: ca/ca.crt }}'
+    gateways = f'["{cluster.hosts["gateway-1"]}:7421"]\n    tls_config: {{ ca_file: ca/ca.crt }}'
     config = re.sub(r'\["video.*\]', gateways, config)
     check_setup("example.net" not in config, "docs/monitoring.md has an unknown target")
     if IS_CONTROL and "scrape_interval" not in config:

@@ -20,7 +20,7 @@ with LocalCluster("--group-size", 3, "--spares", 0, "--gateways", 2) as cluster:
     time.sleep(3)
     check_setup(cluster.call_api("DELETE", f"/v1/streams/{playback.stream_id}")[0] == 200, "revocation")
     time.sleep(20)
-    reserved_rate = get_metric(addresses[0], "gateway_reserved_bits_per_second")
+    reserved_rate = get_metric(cluster.read_config("gateway-0")["metrics_listen"], "gateway_reserved_bits_per_second")
     playback.address = addresses[0]
     statuses = {uri: playback.fetch_file(uri)[0] for uri in ("master.m3u8", "0/0/init.mp4", "0/0/3.m4s")}
 exit_with_result(

@@ -12,7 +12,7 @@ from local_cluster import IS_CONTROL, LocalCluster, check_setup, exit_with_resul
 with LocalCluster("--spares", 8) as cluster:
     film = cluster.generate_film("film.mp4", 20, 0.3, 1)
     cluster.ingest_title("old", film)
-    link = cluster.call_api("POST", "/v1/urls", {})[1]
+    link = cluster.call_api("POST", "/v1/urls", {"all_titles": True})[1]
     check_setup(cluster.call_api("DELETE", "/v1/urls/" + link["link_id"])[0] == 200, "the revocation failed")
     cluster.run_cli("groups", "add", check=True)
     cluster.wait_for_redundancy(2)

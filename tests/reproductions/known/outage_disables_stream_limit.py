@@ -23,7 +23,7 @@ with LocalCluster("--groups", 2, "--group-size", 3, "--spares", 0) as cluster:
     for title in ("first", "second"):
         cluster.ingest_title(title, film)
         titles_by_group[cluster.list_replica_groups(title)[0]] = title
-    link = call_required_api(cluster, "POST", "/v1/urls", {"account": "customer", "max_streams": 1})
+    link = call_required_api(cluster, "POST", "/v1/urls", {"all_titles": True, "account": "customer", "max_streams": 1})
     playbacks = [LinkPlayback(cluster, link, title=titles_by_group[1])]
     playbacks[0].report_position(1, "paused")
     time.sleep(2)

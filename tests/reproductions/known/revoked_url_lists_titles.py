@@ -10,7 +10,7 @@ from local_cluster import IS_CONTROL, LocalCluster, exit_with_result, send_reque
 with LocalCluster("--group-size", 3, "--spares", 0) as cluster:
     film = cluster.generate_film("film.mp4", 6, 0.2, 1)
     cluster.ingest_title("earlier", film)
-    link = call_required_api(cluster, "POST", "/v1/urls", {})
+    link = call_required_api(cluster, "POST", "/v1/urls", {"all_titles": True})
     call_required_api(cluster, "DELETE", f"/v1/urls/{link['link_id']}")
     cluster.ingest_title("later", film)
     method, resource, body = ("POST", "playbacks", {"title": "later"}) if IS_CONTROL else ("GET", "titles", None)
