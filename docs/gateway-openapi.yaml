@@ -24,7 +24,12 @@ paths:
                   has_more: {type: boolean}
                   titles:
                     type: array
-                    items: {type: object, properties: {name: {type: string}, duration_s: {type: number}}}
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        first_version: {type: integer, description: Lower versions were a deleted title of this name.}
+                        duration_s: {type: number}
         default: &error {$ref: "openapi.yaml#/components/responses/Error"}
   /links/{token}/playbacks:
     parameters: [*token]
@@ -54,6 +59,7 @@ paths:
                 type: object
                 properties:
                   stream_id: {type: string}
+                  title_version: {type: integer}
                   position_s: {type: number, description: Where the player should start.}
                   duration_s: {type: number, description: Of the version that this playback has.}
                   long_gops:

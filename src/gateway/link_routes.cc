@@ -15,7 +15,9 @@ std::string FormatPlaybackUrl(const KeyRing& keys, const StartedPlayback& playba
 }
 
 Json DescribeTitle(const proto::TitleInfo& title) {
-  return {{"name", title.name()}, {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
+  return {{"name", title.name()},
+          {"first_version", title.first_version()},
+          {"duration_s", ToSeconds(Duration(title.renditions(0).duration_us()))}};
 }
 
 void SendTitles(Shard& shard, const PlayerCall& call, const proto::LinkClaims& link) {
@@ -64,6 +66,7 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
     for (const auto& [start_time, end_time] : started.files.presentation().ListLongGops())
       long_gops.push_back({{"start_s", ToSeconds(start_time)}, {"end_s", ToSeconds(end_time)}});
     call.ReplyJson({{"stream_id", FormatId(StreamId{started.claims.stream_id()})},
+                    {"title_version", started.claims.title_version()},
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"long_gops", long_gops},

@@ -13,6 +13,7 @@ from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
 from tests.support.backend import Backend
+from tests.support.etcd_faults import erase_etcd, start_without_nodes
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import ingest_film
 from tests.support.local_cluster import LocalCluster
@@ -179,3 +180,37 @@ def test_shows_full_disks_and_keeps_scrolling_and_selection(
     (tmp_path / "full").touch()
     wait_for_text(browser, "#banner.warning", "and 8 more are short of disk space")
     assert browser.execute_script(view_script) == expected_view
+
+
+def test_group_that_is_not_restored_after_a_loss_of_etcd_is_critical(
+    start_cluster: StartCluster, browser: Chrome, make_film: MakeFilm
+) -> None:
+    cluster = start_cluster(groups=3, group_size=3)
+    ingest_film(cluster, make_film())
+    url, nodes = cluster.run("dashboard").stdout.strip(), [cluster.get_node(2, slot) for slot in (0, 1)]
+    erase_etcd(cluster)
+    with start_without_nodes(cluster, nodes):
+        browser.get(url)
+        wait_for_text(browser, "#banner.critical", "group 2 is unavailable")
+        wait_for_text(browser, "#banner", "holding files of a group")
+        wait_for_text(browser, "#banner", "the state of the titles is unknown")
+    wait_for_text(browser, "#banner.ok", "healthy")
+
+
+def test_selected_text_follows_later_failures(start_cluster: StartCluster, browser: Chrome) -> None:
+    cluster = start_cluster(groups=2, group_size=3, settings={"headend.spare_delay_s": 600})
+    open_dashboard(browser, cluster)
+    first_name = cluster.kill_node(0, 0)["name"]
+    wait_for_text(browser, "#banner.critical strong", f"{first_name} is down")
+    browser.execute_script("getSelection().selectAllChildren(document.body)")
+    cluster.kill_node(0, 1)
+    wait_for_text(browser, "#banner strong", "group 0 is unavailable")
+    wait_for_text(browser, ".group:first-child .badge", "unavailable")
+
+
+def test_states_are_marked_as_outdated_without_etcd(start_cluster: StartCluster, browser: Chrome) -> None:
+    cluster = start_cluster(group_size=3)
+    open_dashboard(browser, cluster)
+    cluster.kill_all("metadata")
+    wait_for_text(browser, "#banner.critical strong", "may be outdated")
+    wait_for_text(browser, "main.stale", "node-0")

@@ -1,7 +1,9 @@
 """The catalog of the player page."""
 
 from pathlib import Path
+from typing import cast
 
+from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webdriver import WebDriver
 
@@ -37,3 +39,32 @@ def test_lists_and_filters_every_title(
         filter_input.send_keys(query)
         assert scroll_and_list_titles(browser) == expected_names
     assert browser.find_element(By.ID, "catalog-status").text == "No title matches the filter."
+
+
+def test_double_click_plays_the_card_of_its_first_click(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    paths = [tmp_path / f"Episode {number}.mp4" for number in range(1, 31)]
+    for path in paths:
+        path.write_bytes(make_film(16, 0.1).read_bytes())
+    cluster.run("ingest", *paths)
+    browser.set_window_size(500, 1000)
+    browser.get(issue_url(cluster, "--page"))
+    card = wait_until(lambda: browser.find_elements(By.XPATH, "//button[strong='Episode 30']"), "the cards load")[0]
+    browser.execute_script(
+        "scrollTo(0, document.body.scrollHeight); window.startCount = 0; const send = fetch;"
+        "window.fetch = (url, options) => { startCount += url.href.endsWith('/playbacks'); return send(url, options) }"
+    )
+    x, y = browser.execute_script("const box = arguments[0].getBoundingClientRect(); return [box.x, box.y]", card)
+
+    def send_click(click_count: int) -> None:
+        for event_type in ("mousePressed", "mouseReleased"):
+            event = {"type": event_type, "x": x + 20, "y": y + 20, "button": "left", "clickCount": click_count}
+            cast(Chrome, browser).execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+    send_click(1)
+    wait_until(lambda: browser.execute_script("return video.played.length > 0"), "the title plays")
+    assert browser.execute_script(f"return document.elementFromPoint({x + 20}, {y + 20}).closest('#titles button')")
+    send_click(2)
+    assert browser.execute_script("return [startCount, window['playing-title'].textContent]") == [1, "Episode 30"]

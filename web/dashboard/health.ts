@@ -81,9 +81,23 @@ function findViewerProblems(status: ClusterStatus): Problem[] {
   return problems;
 }
 
-/** Returns the problems, the most severe first. */
-export function findProblems(status: ClusterStatus, catalog: CatalogSummary): Problem[] {
+function findCatalogProblems(catalog: CatalogSummary | Error): Problem[] {
+  if (catalog instanceof Error)
+    return [{ severity: "warning", message: `the state of the titles is unknown: ${catalog.message}` }];
+  return Object.entries({
+    "titles with lost units": catalog.damaged_title_count - catalog.unavailable_title_count,
+    "titles in unavailable groups": catalog.unavailable_title_count,
+  })
+    .filter(([, count]) => count > 0)
+    .map(([description, count]) => ({ severity: "critical", message: `${description}: ${formatCount(count)}` }));
+}
+
+/** Returns the problems, the most severe first. `catalog` is an error if the head-end could not summarize it. */
+export function findProblems(status: ClusterStatus, catalog: CatalogSummary | Error): Problem[] {
   const problems = findViewerProblems(status);
+  // Other head-ends may still reach etcd, and change slots and owners without this one's knowledge.
+  const etcdMessage = "etcd is unavailable to this head-end, so the states below may be outdated";
+  if (!status.is_metadata_available) problems.unshift({ severity: "critical", message: etcdMessage });
   const addProblem = (severity: Severity, names: string[], description: string): void => {
     const subject = names.length > 3 ? `${names[0]} and ${names.length - 1} more` : names.join(", ");
     if (names.length > 0)
@@ -101,17 +115,16 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary): Pr
     findGroups((group) => group.redundancy === "unavailable"),
     "unavailable: several slots are faulty",
   );
-  for (const [description, count] of [
-    ["titles with lost units", catalog.damaged_title_count - catalog.unavailable_title_count],
-    ["titles in unavailable groups", catalog.unavailable_title_count],
-  ] as const) {
-    if (count > 0) problems.push({ severity: "critical", message: `${description}: ${formatCount(count)}` });
-  }
+  addProblem(
+    "critical",
+    status.unrestored_groups.map((group) => `group ${group}`),
+    "unavailable: no majority has answered since the loss of etcd",
+  );
+  problems.push(...findCatalogProblems(catalog));
   const downHeadends = status.headends.filter((headend) => headend.state === "down").map((headend) => headend.name);
   addProblem("critical", downHeadends, "down");
   const downGateways = status.gateways.filter((gateway) => gateway.state === "down").map((gateway) => gateway.name);
   addProblem(downGateways.length === status.gateways.length ? "critical" : "warning", downGateways, "down");
-  addProblem("critical", status.is_metadata_available ? [] : ["etcd"], "unavailable");
   for (const severity of ["critical", "warning"] as const) {
     addProblem(severity, findNodes("down", severity), "down");
     addProblem(severity, findNodes("suspected", severity), "unresponsive");
@@ -122,6 +135,8 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary): Pr
       "playing without redundancy",
     );
   }
+  addProblem("warning", findNodes("orphaned", "warning"), "holding files of a group that this head-end does not list");
+  addProblem("warning", findNodes("replaced", "warning"), "replaced and not yet free");
   addProblem(
     "warning",
     findGroups((group) => group.redundancy === "rebuilding"),
@@ -142,7 +157,7 @@ export function findProblems(status: ClusterStatus, catalog: CatalogSummary): Pr
     status.nodes.filter(isDiskFull).map((node) => node.name),
     "short of disk space",
   );
-  if (status.groups.length === 0)
+  if (status.groups.length + status.unrestored_groups.length === 0)
     problems.push({ severity: "warning", message: "no group is formed; run `stripecast groups add`" });
   return problems.sort((first, second) => compareSeverities(first.severity, second.severity));
 }

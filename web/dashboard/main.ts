@@ -12,11 +12,11 @@ const POLL_INTERVAL_MS = 1000;
 const CATALOG_POLL_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 3000;
 
-let catalog: CatalogSummary = { damaged_title_count: 0, unavailable_title_count: 0 };
+/** The result of the latest request. */
+let catalog: CatalogSummary | Error = new Error("it has not been read yet");
 
 function showBanner(severity: Severity, headline: string, detail: string): void {
   const banner = getElement("#banner");
-  if (banner.className !== severity) banner.replaceChildren(); // Selected text must not contradict the color.
   banner.className = severity;
   updateChildren(banner, [createElement("strong", "", headline), new Text(detail)]);
   document.title = severity === "ok" ? "Stripecast" : `⚠ ${headline} · Stripecast`;
@@ -56,7 +56,10 @@ async function fetchJson<T>(path: string): Promise<T | null> {
   const headers = { authorization: `Bearer ${encodeURIComponent(token)}` };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (response.ok) return (await response.json()) as T;
-  if (response.status !== 401 && response.status !== 403) throw new Error(`HTTP status ${response.status}`);
+  if (response.status !== 401 && response.status !== 403) {
+    const body = (await response.json().catch(() => ({}))) as { error?: { message: string } };
+    throw new Error(body.error?.message ?? `HTTP status ${response.status}`);
+  }
   sessionStorage.removeItem("token");
   showBanner("warning", "The token was rejected", "it needs the admin role and a current key");
   return null;
@@ -69,7 +72,7 @@ async function pollStatus(): Promise<void> {
     if (status) showStatus(status);
     getElement("#login").hidden = status !== null;
     content.hidden = status === null;
-    content.classList.toggle("stale", status?.is_starting === true);
+    content.classList.toggle("stale", status !== null && (status.is_starting || !status.is_metadata_available));
   } catch (error) {
     showBanner("critical", "This head-end does not answer", `the figures below are stale (${String(error)})`);
     content.classList.add("stale");
@@ -78,15 +81,12 @@ async function pollStatus(): Promise<void> {
 }
 
 async function pollCatalog(): Promise<void> {
-  // pollStatus reports a head-end that does not answer.
-  const summary = await fetchJson<CatalogSummary>("v1/catalog").catch(() => null);
-  catalog = summary ?? catalog;
-  setTimeout(() => void pollCatalog(), summary ? CATALOG_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
+  catalog = (await fetchJson<CatalogSummary>("v1/catalog").catch((error: unknown) => error as Error)) ?? catalog;
+  setTimeout(() => void pollCatalog(), catalog instanceof Error ? POLL_INTERVAL_MS : CATALOG_POLL_INTERVAL_MS);
 }
 
 getElement("#login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement<HTMLInputElement>("#token").value.trim());
 });
-void pollStatus();
-void pollCatalog();
+void pollCatalog().then(pollStatus);

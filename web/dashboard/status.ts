@@ -55,6 +55,8 @@ export interface ClusterStatus {
   gateways: GatewayStatus[];
   nodes: NodeStatus[];
   groups: GroupStatus[];
+  /** Groups that exist, but that `groups` lacks since a loss of etcd. */
+  unrestored_groups: number[];
   headends: { name: string; state: "up" | "down"; group_count: number }[];
   events: { time_unix_s: number; type: string; message: string }[];
 }

@@ -1,10 +1,5 @@
 // Applies a new rendering to the page. Nodes are reused, which keeps scroll offsets, tooltips and selected text.
 
-function isSelected(node: Node): boolean {
-  const selection = getSelection();
-  return selection !== null && !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(node);
-}
-
 /** Nodes with the same identity correspond in their order. An element that can move needs a `data-key`. */
 function getIdentity(node: Node): string {
   return `${node.nodeName} ${node instanceof HTMLElement ? (node.dataset.key ?? "") : ""}`;
@@ -12,8 +7,8 @@ function getIdentity(node: Node): string {
 
 function updateNode(node: Node, source: Node): void {
   if (!(node instanceof Element && source instanceof Element)) {
-    // Selected text keeps its value, so that it can be copied.
-    if (node.nodeValue !== source.nodeValue && !isSelected(node)) node.nodeValue = source.nodeValue;
+    // An assignment would end the selection of a text that has not changed.
+    if (node.nodeValue !== source.nodeValue) node.nodeValue = source.nodeValue;
     return;
   }
   for (const name of node.getAttributeNames()) if (!source.hasAttribute(name)) node.removeAttribute(name);

@@ -1,5 +1,7 @@
 export interface Title {
   name: string;
+  /** Lower versions belong to a deleted title of the same name. */
+  first_version: number;
   duration_s: number;
 }
 
@@ -17,6 +19,7 @@ export interface LongGop {
 
 export interface Playback {
   streamId: string;
+  titleVersion: number;
   positionSeconds: number;
   durationSeconds: number;
   longGops: LongGop[];
@@ -69,6 +72,7 @@ export async function startPlayback(title: string, streamId?: string): Promise<P
   try {
     const started = await requestJson<{
       stream_id: string;
+      title_version: number;
       position_s: number;
       duration_s: number;
       long_gops?: LongGop[];
@@ -76,6 +80,7 @@ export async function startPlayback(title: string, streamId?: string): Promise<P
     }>(new URL("playbacks", linkUrl), { title, stream_id: streamId, replaces_revoked_stream: true });
     return {
       streamId: started.stream_id,
+      titleVersion: started.title_version,
       positionSeconds: started.position_s,
       durationSeconds: started.duration_s,
       longGops: started.long_gops ?? [],

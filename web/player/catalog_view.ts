@@ -87,7 +87,7 @@ export class CatalogView {
     const caption = document.createElement("small");
     const progress = Object.assign(document.createElement("progress"), { max: title.duration_s });
     const updateProgress = (): void => {
-      const entry = this.history.getEntry(title.name);
+      const entry = this.history.getCurrentEntry(title);
       progress.value = entry?.positionSeconds ?? 0;
       const resumeText = entry && !entry.hasEnded ? ` · resume at ${formatTime(entry.positionSeconds)}` : "";
       caption.textContent = formatTime(title.duration_s) + resumeText;

@@ -1,18 +1,23 @@
 import { ApiError } from "./api.js";
 
 const MIN_RETRY_DELAY_SECONDS = 1;
+const RESUMED_ELSEWHERE = "It was resumed in another tab or on another device.";
 
 export class UnsupportedMediaError extends Error {}
+
+/** Another tab has started the same title. */
+export class SupersededError extends Error {}
 
 /** Returns whether the operation that threw `error` can succeed later without any action of the viewer. */
 export function isTransient(error: unknown): boolean {
   if (error instanceof ApiError) return error.status >= 500 || [408, 429].includes(error.status);
-  return !(error instanceof UnsupportedMediaError);
+  return !(error instanceof UnsupportedMediaError || error instanceof SupersededError);
 }
 
 /** Returns the cause and the remedy, for a viewer. */
 export function describeFailure(error: unknown): string {
   if (error instanceof UnsupportedMediaError) return "This browser cannot decode it. Use another browser or device.";
+  if (error instanceof SupersededError) return RESUMED_ELSEWHERE;
   if (error instanceof ApiError && error.code === "resource_exhausted") {
     return "The service is full. Keep this page open: it tries again by itself.";
   }
@@ -21,7 +26,7 @@ export function describeFailure(error: unknown): string {
   }
   if (error.status === 401) return "This link has expired or is not valid. Get a new link from your provider.";
   if (error.status === 404) return "It has been removed from the catalog. Choose another title.";
-  if (error.message.endsWith("resumed by another viewer")) return "It was resumed in another tab or on another device.";
+  if (error.message.endsWith("resumed by another viewer")) return RESUMED_ELSEWHERE;
   if (/^stream \w+ was revoked$/.test(error.message)) {
     return "Your account is playing on too many devices, or your provider has stopped this playback. You can try again.";
   }

@@ -1,11 +1,15 @@
-import type { Playback } from "./api.js";
+import type { Playback, Title } from "./api.js";
 import type { Choices } from "./menus.js";
 
 /** A unit and the reports that were stored without an acknowledgement before an outage. */
 const STORED_POSITION_TOLERANCE_SECONDS = 12;
+const KEY_PREFIX = "stripecast";
 
 export interface HistoryEntry {
+  /** The PlaybackSession that started last, in any tab. Only that one may change the entry. */
+  sessionId?: number;
   streamId: string;
+  titleVersion?: number;
   /** For the catalog's progress bars. A resume uses the position that the cluster has stored; see getResumePosition. */
   positionSeconds: number;
   /** The position of the last report that the gateway has acknowledged. */
@@ -18,7 +22,18 @@ export interface HistoryEntry {
 export class WatchHistory {
   onChange?: (title: string) => void;
 
-  constructor(private readonly account: string) {}
+  constructor(private readonly account: string) {
+    // The event reports the changes of other tabs.
+    window.addEventListener("storage", ({ key }) => {
+      if (key?.startsWith(`["${KEY_PREFIX}",`)) this.onChange?.((JSON.parse(key) as string[])[2]);
+    });
+  }
+
+  /** Omits an entry of a deleted title whose name `title` has taken. */
+  getCurrentEntry(title: Title): HistoryEntry | null {
+    const entry = this.getEntry(title.name);
+    return (entry?.titleVersion ?? Infinity) < title.first_version ? null : entry;
+  }
 
   getEntry(title: string): HistoryEntry | null {
     return JSON.parse(localStorage.getItem(this.getKey(title)) ?? "null") as HistoryEntry | null;
@@ -41,6 +56,6 @@ export class WatchHistory {
   }
 
   private getKey(title: string): string {
-    return JSON.stringify(["stripecast", this.account, title]);
+    return JSON.stringify([KEY_PREFIX, this.account, title]);
   }
 }

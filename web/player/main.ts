@@ -1,5 +1,6 @@
 import { listTitles, type TitlePage } from "./api.js";
 import { CatalogView } from "./catalog_view.js";
+import { cancelDisplacedClicks } from "./double_click.js";
 import { describeFailure, isTransient, waitBeforeRetry } from "./failures.js";
 import { WatchHistory } from "./history.js";
 import { MessageBox } from "./message_box.js";
@@ -43,6 +44,7 @@ async function loadCatalog(): Promise<void> {
   }
 }
 
+cancelDisplacedClicks();
 window.addEventListener("hashchange", () => location.reload());
 if (location.hash === "") messageBox.showMessage("This page needs a signed URL, which `stripecast url --page` prints.");
 else loadCatalog().catch(showFailure);

@@ -3,7 +3,7 @@ import { measureForwardBuffer } from "./buffer_target.js";
 import { attachDash } from "./dash_engine.js";
 import { getElement } from "./dom.js";
 import type { MenuSource } from "./engine.js";
-import { describeFailure, isTransient, UnsupportedMediaError, waitBeforeRetry } from "./failures.js";
+import { describeFailure, isTransient, SupersededError, UnsupportedMediaError, waitBeforeRetry } from "./failures.js";
 import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
@@ -30,6 +30,7 @@ export class PlaybackSession {
   private readonly format = getElement("format", HTMLSelectElement);
   private readonly messageBox = new MessageBox();
   private readonly lifetime = new AbortController();
+  private readonly id = Math.random();
   private readonly choices: Choices;
   private engineLifetime = new AbortController();
   /** Null until the engine has loaded a frame. Only then is the video element's state the viewer's. */
@@ -41,7 +42,6 @@ export class PlaybackSession {
   /** The element's time when the engine was attached. */
   private attachSeconds = 0;
   private storedSeconds: number;
-  private savedPositionSeconds: number | null = null;
   private isPaused = false;
   /** The element plays from a keyframe to the viewer's position. */
   private isPreRolling = false;
@@ -68,6 +68,7 @@ export class PlaybackSession {
     this.choices = history.getEntry(title)?.choices ?? {};
     this.positionSeconds = history.getResumePosition(title, playback);
     this.storedSeconds = playback.positionSeconds;
+    this.writeEntry(false);
     const { signal } = this.lifetime;
     const addListener = (target: EventTarget, types: string[], listener: () => void): void => {
       for (const type of types) target.addEventListener(type, listener, { signal });
@@ -206,7 +207,7 @@ export class PlaybackSession {
     const hasNewState = this.getState() !== this.reportedState;
     const needsReport = !this.isPaused || this.hasLastReportFailed;
     if (hasNewState || (needsReport && this.pendingReportCount < MAX_PENDING_PERIODIC_REPORTS)) this.reportState();
-    if (this.isPaused && !this.isPreRolling) return;
+    if (this.lifetime.signal.aborted || (this.isPaused && !this.isPreRolling)) return;
     if (this.video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.isRecovering) return;
     this.underrunSeconds += REPORT_INTERVAL_SECONDS;
     if (this.underrunSeconds < this.underrunTimeoutSeconds) return;
@@ -251,6 +252,7 @@ export class PlaybackSession {
     } catch (error) {
       // The playback's URL has expired, or its title was replaced or deleted.
       if (!hasStatus(error, 401, 404)) throw error;
+      if (this.isSuperseded()) throw new SupersededError();
       const { streamId } = this.playback;
       this.playback = await startPlayback(this.title, streamId);
       if (this.playback.streamId === streamId) return;
@@ -281,16 +283,27 @@ export class PlaybackSession {
     for (const id of MENU_IDS) renderMenu(id, this.renderedMenus[id]);
   }
 
+  /** The cluster does not fence this session if the other tab has started a new stream, as it does after the end. */
+  private isSuperseded(): boolean {
+    return (this.history.getEntry(this.title)?.sessionId ?? this.id) !== this.id;
+  }
+
   private saveEntry(): void {
-    const { positionSeconds, storedSeconds, choices } = this;
-    this.history.setEntry(this.title, {
-      streamId: this.playback.streamId,
-      positionSeconds,
-      storedSeconds,
-      hasEnded: this.video.ended,
-      choices,
-    });
-    this.savedPositionSeconds = positionSeconds;
+    if (!this.isSuperseded()) this.writeEntry(this.video.ended);
+  }
+
+  private writeEntry(hasEnded: boolean): void {
+    const { id: sessionId, positionSeconds, storedSeconds, choices } = this;
+    const { streamId, titleVersion } = this.playback;
+    const entry = { sessionId, streamId, titleVersion, positionSeconds, storedSeconds, hasEnded, choices };
+    this.history.setEntry(this.title, entry);
+  }
+
+  /** The cluster has refused a report for good, so nothing that the viewer did since the last stored one counts. */
+  private handleFencing(error: unknown): void {
+    this.onFailure(error);
+    this.positionSeconds = this.storedSeconds;
+    if (!this.isSuperseded()) this.writeEntry(false);
   }
 
   private getState(): PlayerState {
@@ -303,8 +316,8 @@ export class PlaybackSession {
 
   private reportState(state?: PlayerState): void {
     this.readVideoState();
-    // A tab that has stayed paused must not overwrite the entry of one that has played since.
-    if (this.positionSeconds !== this.savedPositionSeconds) this.saveEntry();
+    if (state === undefined && this.isSuperseded()) return this.onFailure(new SupersededError());
+    this.saveEntry();
     this.sendReport(state ?? this.getState());
   }
 
@@ -327,7 +340,7 @@ export class PlaybackSession {
       if (reportNumber === this.reportCount) this.hasLastReportFailed = isTransient(error);
       // The page's own resume ends its previous playback too. A recovery finds any other cause itself.
       if (this.isRecovering || playback !== this.playback) return;
-      if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.onFailure(error);
+      if (hasStatus(error, 403) && !this.lifetime.signal.aborted) this.handleFencing(error);
     });
   }
 }
