@@ -13,7 +13,7 @@ restored disk. A node that stops after the backup has a later version than the s
 **Rejected.** Deleting the versions in `catalog restore`: that command is optional, and the nodes may have caught up before it runs.
 
 **What remains.** Two disks are a read quorum. If they and etcd come from one backup, they are those of a power loss at that time, and the resume still starts at the old position.
-`DurableHintTest.ExpectedFailureABackupOfEtcdAndOfTwoDisksUndoesASeek` shows it.
+`DurableHintTest.ExpectedFailureSnapshotsOfEtcdAndOfTwoVolumesUndoASeek` shows it.
 
 **No fix is possible within the promises** for a cluster of one group; in a larger one, other groups or spares could witness the later write, which was not built. Preferring A below is a decision, and
 an exception to the rule of answering `unavailable` where an answer may be wrong. Take run A: a group of three loses power at time T, and node 1 stays dead. Run B is the same until T, when etcd and the disks of nodes 0 and 2
@@ -30,3 +30,33 @@ restore of most of a group beside a dead node, so A decides. Two narrower rules 
 **Cost.** A node that stops over a second before the others, as in a staggered loss of power, cannot catch up while another is dead. Idle streams then wait for that node or a spare.
 
 **Test.** `DurableHintTest.ABackupOfEtcdAndOfOneDiskUndoesNoSeek` fails for a group of three without the fix. It replaces the tester's script, whose delay of 2 s is too close to that limit for a loaded host.
+
+## S1: restored files (0.4)
+
+**Symptom.** All servers but a dead node were restored from one backup. A resume started at 50 s after an acknowledged seek to 11 s, also in a group of eight. 0.2.0 answered 503.
+
+**Wrong guess above.** "Every surviving byte is equal" holds for the files' contents, but not for their metadata, and backups of files are the common kind.
+
+**Fix.** Each frame of the log has a hash of both log files' inode numbers and birth times, and its own write time. A log whose files differ, or whose `ctime` is over 1 s later
+than its last frame, counts as restored. That state is in the catch-up mark, so it survives a second restart. Such a node omits a peer only if its current sources intersect
+every write quorum: five of eight, so two restored disks beside a dead node still give the right position. The same rule covers the second trigger, a disk of a group of
+three that was copied at the start of an outage of the head-ends.
+
+| Option | Result |
+|---|---|
+| Inode number alone | ext4 gives a new file the number that `rm` has just freed |
+| Inode number and birth time | Misses `cp` over the existing files and `rsync --inplace`, so the `ctime` rule was added |
+| `ctime` alone | Misses a copy that was made within 1 s of the last commit and later renamed into place |
+| An unchanging file whose `ctime` the log stores | Needs no clock, but `rsync` skips a file that has not changed |
+| A restored node always needs every peer | Two restored disks beside a dead node would block resumes that 0.3.0 answered correctly |
+
+**Cost.** Two `statx` calls at a start, and 16 bytes in each frame. A false alarm makes one catch-up wait for more peers, which shows only beside a dead node. Its causes are a moved directory, `chown`, a
+last write that was delayed by over 1 s or torn after an idle second, and a file server with another clock.
+
+**Tests.** `DurableHintTest.ABackup*GivesAnError`, `RestoredDiskTest`, `RestoreDetectionTest` and `tests/integration/streams/test_restored_disks.py`. The last fails on 0.3.0.
+
+**What no design can fix.** A snapshot of a volume or a machine keeps the metadata too. So does returning to the original directory after running on a copy. Take run A, in which
+all servers lose power at time T and node X stays dead. In run B, all volumes are snapshotted at T, a seek is acknowledged, X dies, and all other servers are reverted. What any surviving
+program can read is equal in both runs, the clock included, since an outage can last any time. The promise requires the position of T in A, and forbids it in B. In a group of three,
+B needs only one reverted volume if the head-ends and the third node stop at T: the seek must succeed on the two others, and nothing else runs that could witness it. Only state outside the reverted machines could tell the runs
+apart, such as a hardware counter or the viewer. A resume has only the stream id.

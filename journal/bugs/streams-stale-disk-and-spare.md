@@ -47,4 +47,5 @@ etcd. etcd gets two small writes a second for each group, and up to about 25 MB 
 
 **Test.** `known/stale_disk_and_spare_undo_seek.py` failed before and passes with the right position, and
 `hint_store_test.cc`. So does
-`known/stale_disk_after_power_loss_undoes_seek.py`. `DurableHintTest.ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndoASeek` shows the remainder.
+`known/stale_disk_after_power_loss_undoes_seek.py`. `DurableHintTest.ExpectedFailureVolumeSnapshotsFromTheStartOfAnOutageOfTheOwnerUndoASeek` shows the remainder; restored files are
+[detected since 0.4](streams-snapshot-validates-old-disk.md#s1-restored-files-04).

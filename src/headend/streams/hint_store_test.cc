@@ -119,6 +119,12 @@ class DurableHintTest : public StreamServiceTest, public testing::WithParamInter
       old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
   }
 
+  // As a backup of its files, which the node can tell from its original ones.
+  void BackUpFiles(SlotIndex slot) {
+    SimulatedProcess& process = nodes[0][slot]->process;
+    old_disks[slot] = process.host().file_system.CopyFiles(process.loop().GetWallTime());
+  }
+
   // Returns at the last acknowledgement.
   void SeekWithoutLastSlot() {
     nodes[0][group_size - 1].reset();
@@ -241,7 +247,28 @@ TEST_P(DurableHintTest, OldDisksGiveAnErrorAfterALossOfEtcd) {
   ExpectErrorUntilDeadNodeReturns();
 }
 
-TEST_P(DurableHintTest, ExpectedFailureABackupOfEtcdAndOfTwoDisksUndoesASeek) {
+TEST_P(DurableHintTest, ABackupOfEtcdAndOfAllOtherDisksGivesAnError) {
+  for (SlotIndex slot = 0; slot < group_size; ++slot) BackUpFiles(slot);
+  const MemoryDatabase snapshot = database;
+  world.RunFor(8s);
+  SeekWithoutLastSlot();
+  database = snapshot;
+  CyclePower();
+  old_disks.clear();
+  CyclePower();  // The nodes remember the restore.
+  ExpectErrorUntilDeadNodeReturns();
+}
+
+TEST_P(DurableHintTest, ABackupFromTheStartOfAnOutageOfTheOwnerGivesAnError) {
+  for (SlotIndex slot = 0; slot + 1 < group_size; ++slot) BackUpFiles(slot);
+  headends[0]->process.SetPaused(true);
+  SeekWithoutLastSlot();
+  CyclePower();
+  ExpectErrorUntilDeadNodeReturns();
+}
+
+// The surviving disks and etcd are those of a power loss at the time of the snapshots.
+TEST_P(DurableHintTest, ExpectedFailureSnapshotsOfEtcdAndOfTwoVolumesUndoASeek) {
   for (const SlotIndex slot : {0, 2}) old_disks[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
   const MemoryDatabase snapshot = database;
   world.RunFor(8s);
@@ -279,7 +306,7 @@ TEST_P(DurableHintTest, ABackupOfEtcdAndOfOneDiskUndoesNoSeek) {
 }
 
 // The surviving disks and etcd are those of a power loss at the time of the copy, after which the resume must succeed.
-TEST_P(DurableHintTest, ExpectedFailureDisksFromTheStartOfAnOutageOfTheOwnerUndoASeek) {
+TEST_P(DurableHintTest, ExpectedFailureVolumeSnapshotsFromTheStartOfAnOutageOfTheOwnerUndoASeek) {
   CopyDisks();
   headends[0]->process.SetPaused(true);
   SeekWithoutLastSlot();
@@ -297,6 +324,14 @@ TEST_P(DurableHintTest, ExpectedFailureADeadNodeBlocksResumesIfTheOwnerHadStoppe
   const Result<Admission> resume = ResumeStream(*admission);
   EXPECT_TRUE(resume ? resume->start_time == 500s : resume.error().code == ErrorCode::kUnavailable);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resume), "resume");
+}
+
+TEST_P(DurableHintTest, ARestoredDiskThatHasCaughtUpSurvivesAPowerLossWithOneNodeDead) {
+  BackUpFiles(0);
+  RestartNodes(GetSlotBit(0), [this](SlotIndex slot) { return old_disks.extract(slot).mapped(); });
+  world.RunFor(5s);
+  CyclePower();
+  EXPECT_EQ(ResumeStream(*admission).value().start_time, 500s);
 }
 
 TEST_P(DurableHintTest, AnOwnerThatStopsAnsweringDelaysASeekByLessThanHalfASecond) {
@@ -320,6 +355,30 @@ TEST_P(DurableHintTest, EtcdHasHintsOnlyWhileASlotLacksThem) {
   entry.set_is_removed(true);
   world.RunFor(2min);
   EXPECT_EQ(CountHintKeys(), 0);
+}
+
+// The parameter is the number of restored disks in a group of eight. They and the dead slot 0 had the last seek.
+class RestoredDiskTest : public StreamServiceTest, public testing::WithParamInterface<SlotIndex> {};
+
+INSTANTIATE_TEST_SUITE_P(DiskCounts, RestoredDiskTest, testing::Range<SlotIndex>(1, kGroupSize));
+
+TEST_P(RestoredDiskTest, AResumeBesideADeadNodeWaitsOnlyIfItMayHaveTheLastCopy) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 500s});
+  std::map<SlotIndex, SimulatedFileSystem> backups;
+  for (SlotIndex slot = 1; slot <= GetParam(); ++slot) {
+    backups[slot] = nodes[0][slot]->process.host().file_system.CopyFiles(client_process.loop().GetWallTime());
+  }
+  ReportPosition(admission, {.generation = 1, .media_time = 10s}, 0b1111);
+  nodes[0][0].reset();
+  RestartNodes(GetSlotBit(GetParam() + 1) - 2, [&](SlotIndex slot) { return backups.at(slot); });
+  world.RunFor(5s);
+  if (GetParam() >= 3) {
+    const Result<Admission> early_resume = ResumeStream(admission);
+    ASSERT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+    nodes[0][0].emplace(world, keys, configs[0], 0);
+  }
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 10s);
 }
 
 }  // namespace

@@ -8,12 +8,20 @@
 #include "base/buffer.h"
 #include "base/callback.h"
 #include "base/checksum.h"
+#include "base/time.h"
 
 namespace stripecast {
 
 struct FileInfo {
   std::string name;
   uint64_t size = 0;
+};
+
+// The metadata of a file that only the kernel sets.
+struct FileStatus {
+  uint64_t inode_number = 0;
+  WallTime birth_time;   // The epoch if the file system does not record it.
+  WallTime change_time;  // Of its data or its metadata.
 };
 
 struct DiskSpace {
@@ -38,6 +46,7 @@ class Disk {
   // Reads exactly `length` bytes and computes their checksum. A file that is too short is kDataLoss.
   virtual void Read(const std::string& path, uint64_t offset, size_t length, Completion<DiskRead> done) = 0;
   virtual void ReadFile(const std::string& path, Completion<Buffer> done) = 0;
+  virtual void GetFileStatus(const std::string& path, Completion<FileStatus> done) = 0;
   // Drops the file's cached descriptor and synced pages, so that later reads return what the device has under `path`.
   virtual void EvictFile(const std::string& path, Completion<> done) = 0;
   // Creates the file if it does not exist.

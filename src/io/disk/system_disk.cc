@@ -47,6 +47,20 @@ Result<std::vector<FileInfo>> ListFiles(const fs::path& directory) {
   return files;
 }
 
+WallTime ToWallTime(const statx_timestamp& time) {
+  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::floor<Duration>(time.tv_nsec * 1ns));
+}
+
+Result<FileStatus> ReadFileStatus(const fs::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
+    return MakeFileError("stat", path);
+  }
+  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
+  return FileStatus{status.stx_ino, has_birth_time ? ToWallTime(status.stx_btime) : WallTime(),
+                    ToWallTime(status.stx_ctime)};
+}
+
 // Reads, bulk writes and all other operations have separate workers, so that a log append and its sync never wait in a
 // queue behind media data.
 class SystemDisk final : public Disk {
@@ -63,6 +77,10 @@ class SystemDisk final : public Disk {
       const auto file = File::Open(path, O_RDONLY);
       return file ? (*file)->ReadAll() : ForwardError(file);
     });
+  }
+
+  void GetFileStatus(const std::string& path, Completion<FileStatus> done) override {
+    Submit(workers_, std::move(done), [path = directory_ / path] { return ReadFileStatus(path); });
   }
 
   void EvictFile(const std::string& path, Completion<> done) override {

@@ -35,10 +35,11 @@ PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Pl
 
 uint32_t PositionImporter::CountCopiedSources() const { return std::popcount(copied_slots_); }
 
+uint32_t PositionImporter::CountCurrentSources() const { return std::popcount(current_slots_); }
+
 bool PositionImporter::IsComplete() const {
   const uint32_t group_size = sources_.size() + std::popcount(plan_.skipped_slots);
-  return CountCopiedSources() == sources_.size() ||
-         std::cmp_greater_equal(std::popcount(current_slots_), GetReadQuorum(group_size));
+  return CountCopiedSources() == sources_.size() || CountCurrentSources() >= GetReadQuorum(group_size);
 }
 
 void PositionImporter::RequestPage(SlotIndex slot) {

@@ -26,6 +26,8 @@ class PositionImporter {
   PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_progress);
 
   [[nodiscard]] uint32_t CountCopiedSources() const;
+  // Counts those of them that had caught up.
+  [[nodiscard]] uint32_t CountCurrentSources() const;
   [[nodiscard]] bool IsComplete() const;
 
  private:

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "node/positions/position_frame.h"
+#include "node/positions/restore_detection.h"
 
 namespace stripecast {
 namespace {
@@ -26,36 +27,47 @@ const PositionLog::EntryHandle& GetOrCreateEntry(PositionLog::EntryMap& entries,
 PositionLog::PositionLog(EventLoop& loop, Disk& disk)
     : loop_(loop), disk_(disk), commit_timer_(loop.CreateTimer([this] { StartCommit(); })) {}
 
-void PositionLog::Recover(Completion<> done) { RecoverFile(0, std::move(done)); }
+void PositionLog::Recover(Completion<> done) { recovery_.AddTask(RecoverAndComplete(std::move(done))); }
 
-void PositionLog::RecoverFile(size_t file_index, Completion<> done) {
-  if (file_index == file_sizes_.size()) {
-    StartCommit();
-    return done({});
+Task<> PositionLog::RecoverAndComplete(Completion<> done) {
+  const Result<> recovered = co_await RecoverFiles();
+  PostResult(loop_, Completion<>(lifetime_.Bind(std::move(done))), recovered);
+  co_return {};
+}
+
+Task<> PositionLog::RecoverFiles() {
+  proto::PositionFrame last_frame;
+  std::array<FileStatus, 2> statuses;
+  for (size_t file_index = 0; file_index < statuses.size(); ++file_index) {
+    const std::string path = GetLogPath(file_index);
+    const auto file = co_await CallAsync<Buffer>(&Disk::ReadFile, disk_, path);
+    if (file) {
+      if (auto replayed = ReplayFile(file_index, file->span(), last_frame); !replayed) co_return replayed;
+    } else if (file.error().code == ErrorCode::kNotFound) {
+      // The first frame has the identity of both files. A failure shows again in its commit.
+      std::ignore = co_await CallAsync(&Disk::Write, disk_, path, 0, Buffer());
+    } else if (file.error().code == ErrorCode::kDataLoss) {
+      spdlog::warn("{}; peers will supply its records", file.error().message);
+    } else {
+      co_return ForwardError(file);
+    }
+    // The previous process may have ended before it had synced its checkpoint, and the next one overwrites the other
+    // file. A failure shows again in that commit, or else concerns a file that it supersedes.
+    std::ignore = co_await CallAsync(&Disk::SyncFile, disk_, path);
+    const auto status = co_await CallAsync<FileStatus>(&Disk::GetFileStatus, disk_, path);
+    statuses[file_index] = status.value_or(FileStatus());
   }
-  disk_.ReadFile(GetLogPath(file_index),
-                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<Buffer>& file) mutable {
-                   if (!file && file.error().code == ErrorCode::kDataLoss) {
-                     spdlog::warn("{}; peers will supply its records", file.error().message);
-                   } else if (!file && file.error().code != ErrorCode::kNotFound) {
-                     return done(ForwardError(file));
-                   }
-                   const Result<> replayed = file ? ReplayFile(file_index, file->span()) : Result<>();
-                   if (!replayed) return done(replayed);
-                   SyncRecoveredFile(file_index, std::move(done));
-                 }));
+  file_identity_ = HashFileIdentities(statuses);
+  if (catch_up_mark_.has_spare_copies() && WasLogRestored(statuses, last_frame)) {
+    spdlog::warn("the log in {} was copied or changed after its last commit; peers will supply its later records",
+                 kPositionDirectory);
+    catch_up_mark_.set_is_restored(true);
+  }
+  StartCommit();
+  co_return {};
 }
 
-// The previous process may have ended before it had synced its checkpoint, and the next one overwrites the other file.
-// A failure shows again in that commit, or else concerns a file that it supersedes.
-void PositionLog::SyncRecoveredFile(size_t file_index, Completion<> done) {
-  disk_.SyncFile(GetLogPath(file_index),
-                 lifetime_.Bind([this, file_index, done = std::move(done)](const Result<>&) mutable {
-                   RecoverFile(file_index + 1, std::move(done));
-                 }));
-}
-
-Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
+Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::PositionFrame& last_frame) {
   file_sizes_[file_index] = bytes.size();
   auto frame = ConsumePositionFrame(bytes);
   if (!frame && frame.error().code != ErrorCode::kDataLoss) return ForwardError(frame);
@@ -78,6 +90,7 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes) {
     // Earlier versions deleted records by the wall clock, which the mark shows.
     if (!frame->has_retention_clock()) frame->mutable_retention_clock()->set_unix_ms(catch_up_mark_.unix_ms());
     retention_clock_.RestoreState(frame->retention_clock());
+    last_frame = std::move(*frame);
   }
   return {};
 }
@@ -149,6 +162,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) {
   if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
   frame.set_disk_version(disk_version_);
+  frame.set_file_identity(file_identity_);
+  frame.set_write_unix_ms(loop_.GetWallTime().time_since_epoch() / 1ms);
   *frame.mutable_retention_clock() = retention_clock_.ReadState();
   if (claim_.number() != 0) *frame.mutable_claim() = claim_;
   return frame;

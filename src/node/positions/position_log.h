@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/task.h"
 #include "io/disk/disk.h"
 #include "io/event_loop.h"
 #include "node/positions/position_frame.pb.h"
@@ -32,7 +33,7 @@ class PositionLog {
 
   PositionLog(EventLoop& loop, Disk& disk);
 
-  // Call once, before any other method.
+  // Call once, before any other method. It sets is_restored in the mark of a log that was restored from a backup.
   void Recover(Completion<> done);
 
   [[nodiscard]] const EntryMap& entries() const { return entries_; }
@@ -75,9 +76,10 @@ class PositionLog {
   static constexpr Duration kCommitInterval = 400ms;
 
  private:
-  void RecoverFile(size_t file_index, Completion<> done);
-  void SyncRecoveredFile(size_t file_index, Completion<> done);
-  Result<> ReplayFile(size_t file_index, ByteSpan bytes);
+  Task<> RecoverAndComplete(Completion<> done);
+  Task<> RecoverFiles();
+  // Applies the frames of `bytes` unless a later checkpoint has been replayed, and moves the last one to `last_frame`.
+  Result<> ReplayFile(size_t file_index, ByteSpan bytes, proto::PositionFrame& last_frame);
   void ScheduleCommit();
   // Returns a frame with the pending changes, and clears them.
   std::string TakeChanges();
@@ -110,7 +112,9 @@ class PositionLog {
   uint64_t append_offset_ = 0;
   std::array<uint64_t, 2> file_sizes_{};
   std::array<bool, 2> is_name_durable_{};
+  uint64_t file_identity_ = 0;
   Lifetime lifetime_;
+  TaskGroup recovery_;
 };
 
 }  // namespace stripecast

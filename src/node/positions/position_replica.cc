@@ -187,9 +187,12 @@ void PositionReplica::StartCatchUp() {
 }
 
 bool PositionReplica::MayOmitOnePeer() const {
-  const bool uses_hints = UsesPositionHints(membership_.GetGroupConfig().slots_size());
-  return HasCopiedRecords() && store_.log().catch_up_mark().has_spare_copies() &&
-         (!uses_hints || hints_.disk_version().IsCurrent());
+  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  const proto::CatchUpMark& mark = store_.log().catch_up_mark();
+  if (!HasCopiedRecords() || !mark.has_spare_copies()) return false;
+  // Any number of peers may have been restored too, so the current ones must intersect every write quorum.
+  if (mark.is_restored()) return catch_up_->CountCurrentSources() + GetPositionWriteQuorum(group_size) > group_size;
+  return !UsesPositionHints(group_size) || hints_.disk_version().IsCurrent();
 }
 
 void PositionReplica::HandleCatchUpProgress() {

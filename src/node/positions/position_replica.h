@@ -16,10 +16,10 @@ namespace stripecast {
 // A node cannot tell a current disk from a stale one. After each start, each assignment to a slot and each loss of
 // archived records, it therefore copies from its peers before it answers a quorum read.
 //
-// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty
-// or of 0.2.0. A smaller group also needs evidence that the disk is not old. Otherwise the node needs the last peer.
-// Its group must admit viewers with that peer dead, so the node answers meanwhile, and marks the records that may be
-// stale. Not thread-safe.
+// All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty,
+// of 0.2.0, or restored from a backup together with too many of its peers. A smaller group also needs evidence that the
+// disk is not old. Otherwise the node needs the last peer. Its group must admit viewers with that peer dead, so the
+// node answers meanwhile, and marks the records that may be stale. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.

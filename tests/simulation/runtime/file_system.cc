@@ -40,10 +40,17 @@ Result<ByteSpan> SimulatedFileSystem::ReadFile(const std::string& path) const {
   return AsBytes((*inode)->data);
 }
 
-Result<> SimulatedFileSystem::Write(const std::string& path, uint64_t offset, ByteSpan data) {
+Result<FileStatus> SimulatedFileSystem::GetFileStatus(const std::string& path) const {
+  const auto inode = FindInode(path);
+  if (!inode) return ForwardError(inode);
+  return (*inode)->status;
+}
+
+Result<> SimulatedFileSystem::Write(const std::string& path, uint64_t offset, ByteSpan data, WallTime now) {
   if (is_read_only_) return MakeReadOnlyError(path);
   if (!names_.contains(path)) {
     if (auto created = ChangeNames(GetParent(path), {{path, std::make_shared<Inode>()}}); !created) return created;
+    names_.at(path)->status = names_.at(path)->synced_status = {.birth_time = now, .change_time = now};
   }
   Inode& inode = *names_.at(path);
   if (offset == 0) inode.is_readable = true;
@@ -52,6 +59,7 @@ Result<> SimulatedFileSystem::Write(const std::string& path, uint64_t offset, By
   if (!written.empty()) {
     WriteAt(inode.data, offset, written);
     inode.unsynced_writes.emplace_back(offset, written);
+    inode.status.change_time = now;
   }
   if (written.size() == data.size()) return {};
   return MakeError(ErrorCode::kResourceExhausted, "cannot write \"{}\": No space left on device", path);
@@ -62,6 +70,7 @@ Result<> SimulatedFileSystem::SyncFile(const std::string& path) {
   if (!inode) return ForwardError(inode);
   for (const auto& [offset, data] : std::exchange((*inode)->unsynced_writes, {}))
     WriteAt((*inode)->synced_data, offset, data);
+  (*inode)->synced_status = (*inode)->status;
   return {};
 }
 
@@ -119,15 +128,25 @@ void SimulatedFileSystem::LoseUnsyncedData(Random& random) {
     for (const auto& [offset, data] : std::exchange(inode->unsynced_writes, {}))
       ApplyTornWrite(inode->synced_data, offset, data, random);
     inode->data = inode->synced_data;
+    inode->status = inode->synced_status;
   }
 }
 
 SimulatedFileSystem SimulatedFileSystem::CreateSnapshot() const {
   SimulatedFileSystem snapshot;
   for (const auto& [name, inode] : names_)
-    snapshot.names_[name] = std::make_shared<Inode>(inode->is_directory, inode->data, inode->data);
+    snapshot.names_[name] =
+        std::make_shared<Inode>(inode->is_directory, inode->data, inode->data, inode->status, inode->status);
   snapshot.synced_names_ = snapshot.names_;
   return snapshot;
+}
+
+SimulatedFileSystem SimulatedFileSystem::CopyFiles(WallTime now) const {
+  SimulatedFileSystem copy = CreateSnapshot();
+  for (const auto& [name, inode] : copy.names_) {
+    inode->status = inode->synced_status = {.birth_time = now, .change_time = now};
+  }
+  return copy;
 }
 
 Result<std::shared_ptr<SimulatedFileSystem::Inode>> SimulatedFileSystem::FindInode(const std::string& path) const {

@@ -17,8 +17,9 @@ class SimulatedFileSystem {
 
   // The result is valid until the file next changes.
   [[nodiscard]] Result<ByteSpan> ReadFile(const std::string& path) const;
-  // A full disk keeps the part of `data` that fits.
-  Result<> Write(const std::string& path, uint64_t offset, ByteSpan data);
+  [[nodiscard]] Result<FileStatus> GetFileStatus(const std::string& path) const;
+  // A full disk keeps the part of `data` that fits. `now` is for the file's status.
+  Result<> Write(const std::string& path, uint64_t offset, ByteSpan data, WallTime now = {});
   Result<> SyncFile(const std::string& path);
   Result<> Rename(const std::string& old_path, const std::string& new_path);
   Result<> Remove(const std::string& path);
@@ -36,14 +37,18 @@ class SimulatedFileSystem {
   void MakeUnreadable(const std::string& path) { names_.at(path)->is_readable = false; }
   // Keeps a random subset of the unsynced sectors, and a random prefix of each directory's unsynced changes.
   void LoseUnsyncedData(Random& random);
-  // Returns an independent copy in which everything is synced.
+  // Returns an independent image of the volume, in which everything is synced.
   [[nodiscard]] SimulatedFileSystem CreateSnapshot() const;
+  // Like CreateSnapshot, but the files are new ones that were created at `now`, as by `cp`.
+  [[nodiscard]] SimulatedFileSystem CopyFiles(WallTime now) const;
 
  private:
   struct Inode {
     bool is_directory = false;
     std::string data;
     std::string synced_data;
+    FileStatus status;
+    FileStatus synced_status;
     std::vector<std::pair<uint64_t, std::string>> unsynced_writes;
     bool is_readable = true;
   };

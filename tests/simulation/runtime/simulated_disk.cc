@@ -31,6 +31,10 @@ class SimulatedDisk final : public Disk {
     });
   }
 
+  void GetFileStatus(const std::string& path, Completion<FileStatus> done) override {
+    PostResult(loop_, std::move(done), files_.GetFileStatus(path));
+  }
+
   // The simulated disk has no cache.
   void EvictFile(const std::string& path, Completion<> done) override {
     const auto data = files_.ReadFile(path);
@@ -38,7 +42,8 @@ class SimulatedDisk final : public Disk {
   }
 
   void Write(const std::string& path, uint64_t offset, Buffer data, Completion<> done) override {
-    Submit(data.size(), std::move(done), [=, this] { return files_.Write(path, offset, data.span()); });
+    Submit(data.size(), std::move(done),
+           [=, this] { return files_.Write(path, offset, data.span(), loop_.GetWallTime()); });
   }
   void SyncFile(const std::string& path, Completion<> done) override {
     Submit(0, std::move(done), [=, this] { return files_.SyncFile(path); });

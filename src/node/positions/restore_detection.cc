@@ -1,0 +1,36 @@
+#include "node/positions/restore_detection.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace stripecast {
+namespace {
+
+// From the encoding of a frame to its write. A longer delay only makes the next catch-up wait for more peers.
+constexpr Duration kMaxWriteDelay = 1s;
+
+}  // namespace
+
+uint64_t HashFileIdentities(std::span<const FileStatus> files) {
+  uint64_t hash = 0;
+  for (const FileStatus& file : files) {
+    hash = MixHash(MixHash(hash, file.inode_number), file.birth_time.time_since_epoch().count());
+  }
+  return hash | 1;
+}
+
+bool WasLogRestored(std::span<const FileStatus> files, const proto::PositionFrame& last_frame) {
+  const auto is_any_later = [files](WallTime FileStatus::* field, int64_t unix_ms) {
+    const WallTime max_time = WallTime(std::chrono::milliseconds(unix_ms)) + kMaxWriteDelay;
+    return std::ranges::any_of(files, [&](const FileStatus& file) { return file.*field > max_time; });
+  };
+  // 0.3.0 stored neither field. It created both files at its first start, and renewed the mark every five minutes.
+  if (last_frame.file_identity() == 0) {
+    return is_any_later(&FileStatus::birth_time, last_frame.catch_up_mark().unix_ms());
+  }
+  return last_frame.file_identity() != HashFileIdentities(files) ||
+         is_any_later(&FileStatus::change_time, last_frame.write_unix_ms());
+}
+
+}  // namespace stripecast
