@@ -1,6 +1,7 @@
 #include "protocol/catalog_stamp.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace stripecast {
@@ -14,22 +15,35 @@ auto FindWriter(const proto::CatalogStamp& stamp, uint64_t writer_id) {
                       [writer_id](const auto& writer) { return writer.writer_id() == writer_id; });
 }
 
-int FindEntryIndex(const proto::CatalogStamp& stamp, GroupIndex group) {
-  const auto& entries = stamp.groups();
-  const auto is_lower = [group](const proto::GroupEntry& entry) { return entry.group() < group; };
+GroupIndex GetKey(const proto::GroupEntry& entry) { return entry.group(); }
+StampKey GetKey(const proto::StampEntry& entry) { return {entry.kind(), entry.id(), entry.name()}; }
+
+auto GetVersion(const proto::GroupEntry& entry) {
+  return std::tuple(entry.epoch(), entry.is_removed(), entry.is_abandoned());
+}
+auto GetVersion(const proto::StampEntry& entry) { return std::tuple(entry.command(), entry.epoch(), entry.sequence()); }
+
+// Returns the index at which the sorted `entries` have `key`, or would have it.
+int FindIndex(const auto& entries, const auto& key) {
+  const auto is_lower = [&key](const auto& entry) { return GetKey(entry) < key; };
   return static_cast<int>(std::partition_point(entries.begin(), entries.end(), is_lower) - entries.begin());
 }
 
-int FindEntryIndex(const proto::CatalogStamp& stamp, const std::string& node_name) {
-  const auto& entries = stamp.nodes();
-  const auto is_lower = [&node_name](const proto::NodeEntry& entry) { return entry.name() < node_name; };
-  return static_cast<int>(std::partition_point(entries.begin(), entries.end(), is_lower) - entries.begin());
+const auto* FindEntry(const auto& entries, const auto& key) {
+  const int index = FindIndex(entries, key);
+  return index < entries.size() && GetKey(entries[index]) == key ? &entries[index] : nullptr;
 }
 
+// `should_replace` gets the version of `entry` and that of the present entry with its key.
 template <typename Entry>
-void InsertEntry(google::protobuf::RepeatedPtrField<Entry>& entries, int index, const Entry& entry) {
-  *entries.Add() = entry;
-  std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+void MergeEntry(google::protobuf::RepeatedPtrField<Entry>& entries, const Entry& entry, auto should_replace) {
+  const int index = FindIndex(entries, GetKey(entry));
+  if (index == entries.size() || GetKey(entries[index]) != GetKey(entry)) {
+    *entries.Add() = entry;
+    std::rotate(entries.pointer_begin() + index, entries.pointer_end() - 1, entries.pointer_end());
+  } else if (should_replace(GetVersion(entry), GetVersion(entries[index]))) {
+    entries[index] = entry;
+  }
 }
 
 }  // namespace
@@ -53,67 +67,51 @@ void AdvanceStamp(proto::CatalogStamp& stamp, uint64_t writer_id, uint64_t seque
 }
 
 const proto::GroupEntry* FindGroupEntry(const proto::CatalogStamp& stamp, GroupIndex group) {
-  const int index = FindEntryIndex(stamp, group);
-  return index < stamp.groups_size() && stamp.groups(index).group() == group ? &stamp.groups(index) : nullptr;
+  return FindEntry(stamp.groups(), group);
 }
 
 void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry) {
-  auto& entries = *stamp.mutable_groups();
-  const int index = FindEntryIndex(stamp, entry.group());
-  const proto::GroupEntry* present = FindGroupEntry(stamp, entry.group());
-  const auto get_rank = [](const proto::GroupEntry& ranked) {
-    return std::tuple(ranked.epoch(), ranked.is_removed(), ranked.is_abandoned());
-  };
-  if (present == nullptr) return InsertEntry(entries, index, entry);
-  proto::GroupEntry other = entry;
-  if (get_rank(entry) > get_rank(*present)) entries[index].Swap(&other);
-  if (other.group_id() == entries[index].group_id() && other.drain_command() > entries[index].drain_command()) {
-    entries[index].set_drain_command(other.drain_command());
-    entries[index].set_is_draining(other.is_draining());
-  }
+  MergeEntry(*stamp.mutable_groups(), entry, std::greater());
 }
 
-void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
+proto::StampEntry MakeStampEntry(const StampKey& key, uint64_t command) {
+  proto::StampEntry entry;
+  entry.set_kind(key.kind);
+  entry.set_id(key.id);
+  entry.set_name(std::string(key.name));
+  entry.set_command(command);
+  return entry;
+}
+
+const proto::StampEntry& GetStampEntry(const proto::CatalogStamp& stamp, const StampKey& key) {
+  const proto::StampEntry* entry = FindEntry(stamp.entries(), key);
+  return entry != nullptr ? *entry : proto::StampEntry::default_instance();
+}
+
+bool HasStampEntry(const proto::CatalogStamp& stamp, const StampKey& key) {
+  return FindEntry(stamp.entries(), key) != nullptr;
+}
+
+void MergeStampEntry(proto::CatalogStamp& stamp, const proto::StampEntry& entry) {
+  MergeEntry(*stamp.mutable_entries(), entry, std::greater_equal());
+}
+
+void MergeStampContents(proto::CatalogStamp& stamp, const proto::CatalogStamp& other) {
   for (const proto::GroupEntry& entry : other.groups()) MergeGroupEntry(stamp, entry);
-  stamp.set_rebalance_generation(std::max(stamp.rebalance_generation(), other.rebalance_generation()));
-  for (const uint64_t node_id : other.retired_node_ids()) AddRetiredNode(stamp, node_id);
-  stamp.set_rebalance_command(std::max(stamp.rebalance_command(), other.rebalance_command()));
-  stamp.set_preparation_command(std::max(stamp.preparation_command(), other.preparation_command()));
-  for (const proto::NodeEntry& entry : other.nodes()) MergeNodeEntry(stamp, entry);
-}
-
-bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id) {
-  return std::ranges::binary_search(stamp.retired_node_ids(), node_id);
-}
-
-void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id) {
-  if (IsNodeRetired(stamp, node_id)) return;
-  stamp.add_retired_node_ids(node_id);
-  std::sort(stamp.mutable_retired_node_ids()->begin(), stamp.mutable_retired_node_ids()->end());
-}
-
-const proto::NodeEntry* FindNodeEntry(const proto::CatalogStamp& stamp, const std::string& name) {
-  const int index = FindEntryIndex(stamp, name);
-  return index < stamp.nodes_size() && stamp.nodes(index).name() == name ? &stamp.nodes(index) : nullptr;
-}
-
-void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry) {
-  const int index = FindEntryIndex(stamp, entry.name());
-  const proto::NodeEntry* present = FindNodeEntry(stamp, entry.name());
-  if (present == nullptr) {
-    InsertEntry(*stamp.mutable_nodes(), index, entry);
-  } else if (std::pair(entry.epoch(), entry.sequence()) >= std::pair(present->epoch(), present->sequence())) {
-    *stamp.mutable_nodes(index) = entry;
-  }
+  for (const proto::StampEntry& entry : other.entries()) MergeStampEntry(stamp, entry);
 }
 
 uint64_t GetLastCommand(const proto::CatalogStamp& stamp) {
-  uint64_t command = std::max(stamp.rebalance_command(), stamp.preparation_command());
-  for (const proto::GroupEntry& entry : stamp.groups()) {
-    command = std::max({command, entry.removal_command(), entry.drain_command()});
-  }
-  for (const proto::NodeEntry& entry : stamp.nodes()) command = std::max(command, entry.retirement_command());
+  uint64_t command = 0;
+  for (const proto::GroupEntry& entry : stamp.groups()) command = std::max(command, entry.removal_command());
+  for (const proto::StampEntry& entry : stamp.entries()) command = std::max(command, entry.command());
   return command;
+}
+
+void SetRebalancing(proto::CatalogStamp& stamp, bool is_rebalancing) {
+  proto::StampEntry entry = MakeStampEntry({proto::StampEntry::REBALANCE_GENERATION});
+  entry.set_sequence(GetRebalanceGeneration(stamp) + (IsRebalancing(stamp) == is_rebalancing ? 2 : 1));
+  MergeStampEntry(stamp, entry);
 }
 
 }  // namespace stripecast

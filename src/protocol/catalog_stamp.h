@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "base/ids.h"
 #include "protocol/catalog.pb.h"
 
@@ -17,18 +19,39 @@ const proto::GroupEntry* FindGroupEntry(const proto::CatalogStamp& stamp, GroupI
 
 // Stores `entry` unless the one with its index is of a later epoch, or of the same epoch and at least as final.
 void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry);
-// Merges all that outlives an epoch: the group directory, the rebalance, the retired nodes and the node entries.
-void MergeGroupEntries(proto::CatalogStamp& stamp, const proto::CatalogStamp& other);
 
-bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id);
-void AddRetiredNode(proto::CatalogStamp& stamp, uint64_t node_id);
+// The key of a StampEntry. `name` must outlive it.
+struct StampKey {
+  StampKey(proto::StampEntry::Kind kind, uint64_t id = 0, std::string_view name = {})
+      : kind(kind), id(id), name(name) {}
+  StampKey(proto::StampEntry::Kind kind, std::string_view name) : StampKey(kind, 0, name) {}
+  auto operator<=>(const StampKey&) const = default;
 
-// Returns null if `stamp` does not list `name`.
-const proto::NodeEntry* FindNodeEntry(const proto::CatalogStamp& stamp, const std::string& name);
-// Stores `entry` unless the one with its name is later.
-void MergeNodeEntry(proto::CatalogStamp& stamp, const proto::NodeEntry& entry);
+  proto::StampEntry::Kind kind;
+  uint64_t id;
+  std::string_view name;
+};
+
+proto::StampEntry MakeStampEntry(const StampKey& key, uint64_t command = 0);
+// Returns an empty entry, whose version is below all others, if `stamp` has none with `key`.
+const proto::StampEntry& GetStampEntry(const proto::CatalogStamp& stamp, const StampKey& key);
+bool HasStampEntry(const proto::CatalogStamp& stamp, const StampKey& key);
+// Stores `entry` unless the one with its key has a higher version.
+void MergeStampEntry(proto::CatalogStamp& stamp, const proto::StampEntry& entry);
+// Merges all that outlives an epoch: the group directory and the entries.
+void MergeStampContents(proto::CatalogStamp& stamp, const proto::CatalogStamp& other);
 
 // Returns the highest command number in `stamp`.
 uint64_t GetLastCommand(const proto::CatalogStamp& stamp);
+
+inline bool IsNodeRetired(const proto::CatalogStamp& stamp, uint64_t node_id) {
+  return HasStampEntry(stamp, {proto::StampEntry::RETIRED_NODE, node_id});
+}
+inline uint64_t GetRebalanceGeneration(const proto::CatalogStamp& stamp) {
+  return GetStampEntry(stamp, {proto::StampEntry::REBALANCE_GENERATION}).sequence();
+}
+inline bool IsRebalancing(const proto::CatalogStamp& stamp) { return GetRebalanceGeneration(stamp) % 2 == 1; }
+// Starts a new rebalance, or ends the present one.
+void SetRebalancing(proto::CatalogStamp& stamp, bool is_rebalancing);
 
 }  // namespace stripecast

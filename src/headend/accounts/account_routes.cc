@@ -144,16 +144,10 @@ Task<Json> AccountRoutes::RevokeLink(ApiCall call) {
 Task<Json> AccountRoutes::SignLink(ApiCall call) {
   auto link = ParseLinkRequest(call, context_.loop);
   if (!link) co_return ForwardError(link);
-  const auto has_title = [&] {
-    return link->title().empty() || HasCurrentVersion(context_.catalog.FindByName(link->title()));
-  };
-  if (!has_title()) {
+  if (!link->title().empty() && !context_.catalog.LookUpTitle(link->title())) {
     const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
-    if (!confirmed && !has_title()) co_return ForwardError(confirmed);
-    if (!has_title()) {
-      const Result<> known = context_.catalog.CheckTitleIsKnown(link->title());
-      co_return known ? MakeTitleNotFoundError(link->title()) : ForwardError(known);
-    }
+    const auto title = context_.catalog.LookUpTitle(link->title());
+    if (!title) co_return confirmed ? ForwardError(title) : ForwardError(confirmed);
   }
   const auto time_unix_ms = co_await directory_.ChooseSigningTime(link->account());
   if (!time_unix_ms) co_return ForwardError(time_unix_ms);

@@ -4,6 +4,9 @@
 
 #include <numeric>
 
+#include "protocol/catalog_stamp.h"
+#include "protocol/catalog_stamp_migration.h"
+
 namespace stripecast {
 namespace {
 
@@ -16,6 +19,14 @@ enum class Sequence : uint64_t {};
 std::unexpected<Error> ReportUnknownFormat(const std::string& key) {
   spdlog::error("the etcd key {} is malformed or has a format version above {}", key, kCatalogFormatVersion);
   return MakeError(ErrorCode::kInternal, "cannot read the catalog: the etcd key {} has an unknown format", key);
+}
+
+// The result depends only on the stored value, so all head-ends agree on it until the next transaction stores it.
+void MigrateState(proto::CatalogState& state) {
+  MigrateStamp(*state.mutable_stamp());
+  if (state.is_rebalancing()) SetRebalancing(*state.mutable_stamp(), true);
+  state.clear_is_rebalancing();
+  state.DiscardUnknownFields();
 }
 
 }  // namespace
@@ -43,7 +54,8 @@ Task<CatalogChanges> CatalogReader::ReadChanges(uint64_t known_sequence) {
   if (!changes.state.ParseFromString(changes.state_value) || changes.state.format_version() > kCatalogFormatVersion) {
     co_return ReportUnknownFormat(kCatalogStateKey);
   }
-  changes.state.DiscardUnknownFields();
+  if (!changes.state_value.empty() && changes.state.format_version() < kCatalogFormatVersion)
+    MigrateState(changes.state);
   changes.first_page = std::move(*page);
   co_return changes;
 }

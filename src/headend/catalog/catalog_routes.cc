@@ -7,6 +7,7 @@
 
 #include "headend/placement/move_planner.h"
 #include "io/loop_tasks.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 
@@ -49,19 +50,17 @@ Result<Json> HandleList(const CatalogContext& context, const ApiCall& call) {
 Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
   const std::string name = call.GetParameter("name");
   if (const auto valid = ValidateTitleName(name); !valid) return ForwardError(valid);
-  const proto::TitleRecord* title = context.store.FindByName(name);
-  if (title == nullptr) return MakeTitleNotFoundError(name);
-  if (const auto known = CheckCurrentVersionIsKnown(*title); !known) return ForwardError(known);
-  const proto::TitleInfo* version = FindCurrentVersion(*title);
-  if (version == nullptr) return MakeTitleNotFoundError(name);
+  const auto found = context.store.LookUpTitle(name);
+  if (!found) return ForwardError(found);
+  const proto::TitleRecord& title = **found;
   const auto is_in_restored_group = [&context](const proto::ReplicaRecord& replica) {
     const GroupView* group = context.cluster.FindGroup(replica.info().group());
     return IsPublished(replica) && group != nullptr && context.IsRestored(*group);
   };
-  if (std::ranges::none_of(title->replicas(), is_in_restored_group)) {
+  if (std::ranges::none_of(title.replicas(), is_in_restored_group)) {
     if (const auto complete = context.CheckComplete(); !complete) return ForwardError(complete);
   }
-  return ConvertMessageToJson(context.LocateVersion(*title, *version));
+  return ConvertMessageToJson(context.LocateVersion(title, *FindCurrentVersion(title)));
 }
 
 Result<Json> HandleSummary(const CatalogContext& context, const ApiCall& /*call*/) {
@@ -123,11 +122,11 @@ CatalogRoutes::CatalogRoutes(const CatalogContext& context, RollbackDetector& de
 
 Task<> CatalogRoutes::StartRebalance(ApiCall call, uint64_t command) {
   const CatalogStore::StateEdit start_rebalance = [this, command](CatalogStore::StateDraft& draft) {
+    proto::CatalogStamp& stamp = *draft.state.mutable_stamp();
+    const StampKey key{proto::StampEntry::REBALANCE_REQUEST};
     // Otherwise, a rebalance has started since the client took its number.
-    if (command > draft.state.stamp().rebalance_command()) {
-      SetRebalancing(true, draft.state);
-      draft.state.mutable_stamp()->set_rebalance_command(command);
-    }
+    if (command > GetStampEntry(stamp, key).command()) SetRebalancing(stamp, true);
+    MergeStampEntry(stamp, MakeStampEntry(key, command));
     return context_.CheckComplete();
   };
   Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, start_rebalance);
@@ -175,10 +174,6 @@ Task<> CatalogRoutes::AnswerCall(ApiCall call, Handler handler, Requirement requ
     prepared = co_await detector_.CompareWithMajority();
   }
   Result<Json> response = prepared ? handler(context_, call) : ForwardError(prepared);
-  if (!response && response.error().code == ErrorCode::kNotFound) {
-    if (const auto known = context_.store.CheckTitleIsKnown(call.GetParameter("name")); !known)
-      response = ForwardError(known);
-  }
   response ? call.Reply(std::move(*response)) : call.Fail(ForwardError(response));
   co_return {};
 }
@@ -213,7 +208,7 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   const size_t lost_count = CountDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged));
   summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
-  summary.set_is_rebalancing(IsRebalancing(context.store.state()));
+  summary.set_is_rebalancing(IsRebalancing(context.store.state().stamp()));
   MovePlan plan = PlanMoves(GetGroupSpaces(context.cluster.GetGroups(), index), index, /*is_rebalancing=*/false,
                             context.loop.GetWallTime());
   for (const auto& [group_index, group] : context.cluster.GetGroups()) {

@@ -58,9 +58,11 @@ class CatalogServiceImpl final : public CatalogService {
   void MonitorCatalog() {
     monitoring_timer_->StartAfter(kMonitoringInterval);
     if (!context_.store.IsLoaded()) return;
-    MigrateRecords(context_);
     repair_service_.RecordDamage();
-    orphan_collector_.CollectOrphans();
+    if (context_.store.CheckComplete()) {
+      MigrateRecords(context_);
+      orphan_collector_.CollectOrphans();
+    }
     const proto::CatalogSummary summary = SummarizeCatalog(context_);
     SetGauge("catalog_titles", "Published titles.", summary.title_count());
     SetGauge("catalog_damaged_titles", "Titles with a rendition that has no intact replica.",

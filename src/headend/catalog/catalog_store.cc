@@ -41,8 +41,13 @@ void CatalogStore::UpdateTitle(std::string name, TitleEdit edit, Completion<> do
 }
 
 void CatalogStore::UpdateNamedTitle(std::string name, bool prefers_exact_name, TitleEdit edit, Completion<> done) {
+  const TitleEdit checked_edit = [this, edit = std::move(edit)](Draft& draft) {
+    Result<> known = CheckComplete();
+    if (known) known = CheckCurrentVersionIsKnown(draft.title);
+    return known ? edit(draft) : known;
+  };
   QueueUpdate([this, name = std::move(name), prefers_exact_name,
-               edit = std::move(edit)] { return AddEditToBatch(ResolveName(name, prefers_exact_name), edit); },
+               checked_edit] { return AddEditToBatch(ResolveName(name, prefers_exact_name), checked_edit); },
               std::move(done));
 }
 
@@ -213,10 +218,10 @@ Task<Revision> CatalogStore::StartEpoch(const CatalogChanges& changes, std::span
   state.set_catalog_id(loop_.GenerateRandom());
   proto::CatalogStamp& new_stamp = *state.mutable_stamp();
   new_stamp.set_epoch(changes.state.stamp().epoch() + 1);
-  MergeGroupEntries(new_stamp, changes.state.stamp());
+  MergeStampContents(new_stamp, changes.state.stamp());
   for (const proto::CatalogStamp& stamp : stamps) {
     new_stamp.set_epoch(std::max(new_stamp.epoch(), stamp.epoch() + 1));
-    MergeGroupEntries(new_stamp, stamp);
+    MergeStampContents(new_stamp, stamp);
   }
   spdlog::warn("etcd was wiped or restored from a snapshot; restoring the catalog from the nodes in epoch {}",
                new_stamp.epoch());

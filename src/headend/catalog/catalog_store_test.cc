@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "metadata/memory_store.h"
+#include "protocol/catalog_stamp.h"
+#include "tests/compatibility/stored_stamp.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {
@@ -163,6 +165,50 @@ TEST_F(CatalogStoreTest, ANodesStampDiscardsARestoredSnapshotButNotALaterCatalog
   ASSERT_TRUE(restarted.RefreshCatalog());
   EXPECT_TRUE(restarted.catalog.index().entries().empty());
   EXPECT_FALSE(restarted.catalog.CheckEpoch(0));
+}
+
+TEST_F(CatalogStoreTest, MigratesTheStateOfFormatVersion2) {
+  proto::CatalogState stored;
+  stored.set_format_version(2);
+  ASSERT_TRUE(stored.mutable_stamp()->ParseFromString(GetStampOfVersion030()));
+  ASSERT_TRUE(database.Commit({.mutations = {{kCatalogStateKey, stored.SerializeAsString()}}}));
+  ASSERT_TRUE(first.RefreshCatalog());
+  EXPECT_TRUE(IsNodeRetired(first.catalog.state().stamp(), 5));
+  ASSERT_TRUE(first.UpdateTitle("a"));
+  ASSERT_TRUE(second.RefreshCatalog());
+  EXPECT_EQ(second.catalog.state().format_version(), kCatalogFormatVersion);
+  EXPECT_EQ(GetLastCommand(second.catalog.state().stamp()), 104);
+  EXPECT_EQ(GetRebalanceGeneration(second.catalog.state().stamp()), 3);
+}
+
+TEST_F(CatalogStoreTest, MigratesTheRebalanceOfVersion020) {
+  proto::CatalogState stored;
+  stored.set_format_version(2);
+  stored.set_is_rebalancing(true);
+  ASSERT_TRUE(database.Commit({.mutations = {{kCatalogStateKey, stored.SerializeAsString()}}}));
+  ASSERT_TRUE(first.RefreshCatalog());
+  EXPECT_TRUE(IsRebalancing(first.catalog.state().stamp()));
+}
+
+TEST_F(CatalogStoreTest, ALookupAnswersAbsentOnlyIfNoNodeCanHaveTheTitle) {
+  const auto get_error_code = [this](const auto& key) { return first.catalog.LookUpTitle(key).error().code; };
+  ASSERT_TRUE(first.UpdateTitle("deleted"));
+  const TitleId deleted_id{first.catalog.FindByName("deleted")->title_id()};
+  EXPECT_TRUE(first.catalog.LookUpTitle(deleted_id));
+  EXPECT_EQ(get_error_code("deleted"), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(TitleId{1}), ErrorCode::kUnavailable);
+
+  const auto mark_complete = [](CatalogStore::StateDraft& draft) {
+    draft.state.set_is_complete(true);
+    return Result<>();
+  };
+  ASSERT_TRUE(world.Await([&](auto done) { first.catalog.UpdateState(mark_complete, done); }));
+  first.catalog.MarkComparedWithWitnesses();
+  EXPECT_EQ(get_error_code("deleted"), ErrorCode::kNotFound);
+  EXPECT_EQ(get_error_code(TitleId{1}), ErrorCode::kNotFound);
+  EXPECT_EQ(get_error_code("other"), ErrorCode::kUnavailable);
+  first.catalog.MarkComparedWithMajority();
+  EXPECT_EQ(get_error_code("other"), ErrorCode::kNotFound);
 }
 
 }  // namespace

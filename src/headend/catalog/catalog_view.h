@@ -17,8 +17,17 @@ class CatalogView {
   // False until the catalog has the titles of the group with this id, after a start or a loss of etcd.
   [[nodiscard]] virtual bool IsGroupRestored(uint64_t group_id) const = 0;
 
-  // Each returns null if there is no record. A record is valid until the caller returns to the event loop. A deleted
-  // title has a record with no current version.
+  // Answers *found* with the record, *absent* with kNotFound, and *unknown* with kUnavailable while the title may have
+  // yet to be restored from the nodes. Use it wherever absence is reported, after Refresh. By name, only a title with a
+  // current version is found; by id, a deleted one is too. A record is valid until the caller returns to the event
+  // loop.
+  [[nodiscard]] Result<const proto::TitleRecord*> LookUpTitle(std::string_view name) const;
+  [[nodiscard]] Result<const proto::TitleRecord*> LookUpTitle(TitleId id) const;
+  // Returns the answer of LookUpTitle for a `name` that has no current version.
+  [[nodiscard]] std::unexpected<Error> ExplainMissingTitle(std::string_view name) const;
+
+  // Each returns null if this copy has no record, which does not prove absence. A deleted title has a record with no
+  // current version.
   [[nodiscard]] virtual const proto::TitleRecord* FindByName(std::string_view name) const = 0;
   [[nodiscard]] virtual const proto::TitleRecord* FindById(TitleId id) const = 0;
   [[nodiscard]] virtual const proto::TitleRecord* FindByReplica(ReplicaId id) const = 0;
@@ -34,11 +43,6 @@ class CatalogView {
   [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }
   // Also fails while etcd may have lost the first version of a title, which only unreachable nodes would show.
   [[nodiscard]] virtual Result<> CheckAllTitlesAreKnown() const { return CheckComplete(); }
-  // Check it before reporting that the title `name` does not exist.
-  [[nodiscard]] Result<> CheckTitleIsKnown(std::string_view name) const {
-    const proto::TitleRecord* title = FindByName(name);
-    return title != nullptr && title->last_version() != 0 ? CheckComplete() : CheckAllTitlesAreKnown();
-  }
 };
 
 }  // namespace stripecast

@@ -80,9 +80,7 @@ void IngestRoutes::AddRoute(const std::string& method, ApiEndpoint endpoint, Rol
     const auto response = std::make_shared<Json>();
     const auto edit = [this, handler, call, name, response](Draft& draft) -> Result<> {
       *name = draft.title.name();
-      Result<> complete = context_.CheckComplete();
-      if (complete) complete = CheckCurrentVersionIsKnown(draft.title);
-      Result<Json> result = complete ? handler(call, draft) : ForwardError(complete);
+      Result<Json> result = handler(call, draft);
       if (!result) return ForwardError(result);
       *response = std::move(*result);
       return {};
@@ -185,8 +183,8 @@ Result<Json> IngestRoutes::HandleDelete(const ApiCall& call, Draft& draft) {
     return MakeError(ErrorCode::kInvalidArgument, "the parameter \"version\" must be a positive integer");
   }
   if (const auto known = CheckOrderIsKnown(draft.title); !known) return ForwardError(known);
-  if (const auto known = context_.store.CheckTitleIsKnown(draft.title.name()); !known) return ForwardError(known);
-  if (version == 0 || version > draft.title.last_version()) return MakeTitleNotFoundError(draft.title.name());
+  if (version == 0 || version > draft.title.last_version())
+    return context_.store.ExplainMissingTitle(draft.title.name());
   if (version == GetNamedVersion(draft.title)) {
     draft.title.clear_current_version();
     draft.title.clear_lost_version();

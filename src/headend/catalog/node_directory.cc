@@ -2,29 +2,27 @@
 
 #include <ranges>
 
+#include "base/task_completion.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
 
 using StateDraft = CatalogStore::StateDraft;
+using Entry = proto::StampEntry;
 
-// `node` is a NodeProperties or a SlotAssignment. Returns whether the entry of `name` has changed.
-bool SetNodeEntry(proto::CatalogState& state, const std::string& name, const auto& node, uint64_t command = 0) {
-  const proto::NodeEntry* present = FindNodeEntry(state.stamp(), name);
-  proto::NodeEntry entry = present != nullptr ? *present : proto::NodeEntry();
-  if (entry.node_id() == node.node_id() && entry.mount_point() == node.mount_point() &&
-      entry.retirement_command() >= command) {
-    return false;
-  }
-  entry.set_name(name);
-  entry.set_node_id(node.node_id());
-  entry.set_mount_point(node.mount_point());
-  entry.set_retirement_command(std::max(entry.retirement_command(), command));
+// `node` is a NodeProperties or a SlotAssignment.
+void SetMountPoint(proto::CatalogState& state, const std::string& name, const auto& node) {
+  Entry entry = MakeStampEntry({Entry::MOUNT_POINT, name});
   entry.set_epoch(state.stamp().epoch());
   entry.set_sequence(state.sequence());
-  MergeNodeEntry(*state.mutable_stamp(), entry);
-  return true;
+  entry.set_node_id(node.node_id());
+  entry.set_mount_point(node.mount_point());
+  MergeStampEntry(*state.mutable_stamp(), entry);
+}
+
+void AddRetiredNode(proto::CatalogState& state, uint64_t node_id) {
+  MergeStampEntry(*state.mutable_stamp(), MakeStampEntry({Entry::RETIRED_NODE, node_id}));
 }
 
 }  // namespace
@@ -33,7 +31,8 @@ NodeDirectory::NodeDirectory(const CatalogContext& context, ClusterController& c
     : context_(context), controller_(controller), detector_(detector) {
   controller.SetRetirementGuards({[&store = context.store](Completion<> done) { store.Refresh(std::move(done)); },
                                   [this](const proto::NodeProperties& node, uint64_t command, Completion<> done) {
-                                    retirements_.AddTask(StoreRetirement(node, command, std::move(done)));
+                                    retirements_.AddTask(
+                                        ReportCompletion(StoreRetirement(node, command), std::move(done)));
                                   }});
 }
 
@@ -46,28 +45,16 @@ void NodeDirectory::StartStep() {
   }
 }
 
-Task<> NodeDirectory::StoreRetirement(proto::NodeProperties node, uint64_t command, Completion<> done) {
+Task<> NodeDirectory::StoreRetirement(const proto::NodeProperties& node, uint64_t command) {
   // The disk may have registered under another name.
   const bool is_disk_retired = controller_.state().records.FindNode(NodeId{node.node_id()}) == nullptr;
   const CatalogStore::StateEdit add_node = [node, command, is_disk_retired](StateDraft& draft) {
-    if (is_disk_retired) AddRetiredNode(*draft.state.mutable_stamp(), node.node_id());
-    SetNodeEntry(draft.state, node.name(), node, command);
+    if (is_disk_retired) AddRetiredNode(draft.state, node.node_id());
+    MergeStampEntry(*draft.state.mutable_stamp(), MakeStampEntry({Entry::RETIRED_NAME, node.name()}, command));
+    SetMountPoint(draft.state, node.name(), node);
     return Result<>();
   };
-  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, add_node);
-  if (result && context_.cluster.GetGroups().empty()) {
-    const auto stored = co_await detector_.ExchangeStamp({}, /*includes_spares=*/true);
-    if (!stored) result = ForwardError(stored);
-  } else if (result) {
-    result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-    if (result) result = detector_.CheckQuorum();
-  }
-  const proto::NodeEntry* entry = FindNodeEntry(context_.store.state().stamp(), node.name());
-  if (result && (entry == nullptr || entry->retirement_command() < command)) {
-    result = MakeError(ErrorCode::kUnavailable, "etcd was rolled back during the retirement of {}; retry", node.name());
-  }
-  done(std::move(result));
-  co_return {};
+  return detector_.UpdateDurableState(add_node);
 }
 
 Task<> NodeDirectory::SyncRetiredNodes() {
@@ -87,32 +74,31 @@ Task<> NodeDirectory::SyncRetiredNodes() {
   }
   if (unlisted_ids.empty()) co_return {};
   const CatalogStore::StateEdit add_ids = [unlisted_ids](StateDraft& draft) {
-    for (const uint64_t id : unlisted_ids) AddRetiredNode(*draft.state.mutable_stamp(), id);
+    for (const uint64_t id : unlisted_ids) AddRetiredNode(draft.state, id);
     return Result<>();
   };
-  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, add_ids);
-  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-  co_return result;
+  co_return co_await detector_.UpdateDurableState(add_ids);
 }
 
 Task<> NodeDirectory::SyncMountPoints() {
   proto::CatalogState state = context_.store.state();
-  if (!UpdateNodeEntries(state)) co_return {};
+  if (!UpdateMountPoints(state)) co_return {};
   const CatalogStore::StateEdit update_entries = [this](StateDraft& draft) {
-    UpdateNodeEntries(draft.state);
+    UpdateMountPoints(draft.state);
     return Result<>();
   };
-  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, update_entries);
-  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-  co_return result;
+  co_return co_await detector_.UpdateDurableState(update_entries);
 }
 
-bool NodeDirectory::UpdateNodeEntries(proto::CatalogState& state) const {
+bool NodeDirectory::UpdateMountPoints(proto::CatalogState& state) const {
   const ClusterState& cluster = controller_.state();
   bool has_changed = false;
   const auto update_entry = [&](const std::string& name, const auto& node) {
-    if (node.mount_point().empty() && FindNodeEntry(state.stamp(), name) == nullptr) return;
-    has_changed |= SetNodeEntry(state, name, node);
+    const Entry& entry = GetStampEntry(state.stamp(), {Entry::MOUNT_POINT, name});
+    const bool is_same_node = entry.node_id() == node.node_id() || entry.kind() == Entry::UNSPECIFIED;
+    if (is_same_node && entry.mount_point() == node.mount_point()) return;
+    SetMountPoint(state, name, node);
+    has_changed = true;
   };
   std::set<std::string_view> holder_names;
   for (const proto::GroupConfig* config : cluster.GetGroupConfigs()) {
@@ -125,14 +111,15 @@ bool NodeDirectory::UpdateNodeEntries(proto::CatalogState& state) const {
       }
     }
   }
-  const int entry_count = state.stamp().nodes_size();
-  EraseIf(*state.mutable_stamp()->mutable_nodes(), [&](const proto::NodeEntry& entry) {
-    return entry.retirement_command() == 0 && holder_names.contains(entry.name());
+  const proto::CatalogStamp previous = state.stamp();
+  EraseIf(*state.mutable_stamp()->mutable_entries(), [&](const Entry& entry) {
+    return entry.kind() == Entry::MOUNT_POINT && holder_names.contains(entry.name()) &&
+           !HasStampEntry(previous, {Entry::RETIRED_NAME, entry.name()});
   });
-  has_changed |= state.stamp().nodes_size() != entry_count;
+  has_changed |= state.stamp().entries_size() != previous.entries_size();
   for (const auto& [name, record] : cluster.records.nodes) {
     const proto::NodeProperties& node = record.value.properties();
-    const bool needs_entry = !holder_names.contains(name) || FindNodeEntry(state.stamp(), name) != nullptr;
+    const bool needs_entry = !holder_names.contains(name) || HasStampEntry(state.stamp(), {Entry::MOUNT_POINT, name});
     if (needs_entry && !cluster.LacksListedMount(node)) update_entry(name, node);
   }
   return has_changed;

@@ -15,12 +15,12 @@ class NodeDirectory {
   void StartStep();
 
  private:
-  Task<> StoreRetirement(proto::NodeProperties node, uint64_t command, Completion<> done);
+  Task<> StoreRetirement(const proto::NodeProperties& node, uint64_t command);
   // Copies retirements from the cluster's records to the stamp, and back after a loss of etcd.
   Task<> SyncRetiredNodes();
   Task<> SyncMountPoints();
-  // Brings the node entries of `state` up to date with the cluster's records, and returns whether any has changed.
-  bool UpdateNodeEntries(proto::CatalogState& state) const;
+  // Brings the mount points of `state` up to date with the cluster's records, and returns whether any has changed.
+  bool UpdateMountPoints(proto::CatalogState& state) const;
 
   const CatalogContext& context_;
   ClusterController& controller_;

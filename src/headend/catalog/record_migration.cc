@@ -1,12 +1,8 @@
 #include "headend/catalog/record_migration.h"
 
-#include "headend/placement/move_planner.h"
-
 namespace stripecast {
 
 void MigrateRecords(const CatalogContext& context) {
-  if (!context.CheckComplete()) return;
-  const auto ignore_result = [](const Result<>&) {};
   // The command number is part of a marker, which therefore gets a new revision.
   const auto number_preparation = [](CatalogStore::Draft& draft) {
     if (draft.title.prepared_viewer_count() != 0 && draft.title.preparation_command() == 0) {
@@ -16,13 +12,8 @@ void MigrateRecords(const CatalogContext& context) {
   };
   for (const std::string& name : context.store.index().prepared_names()) {
     if (context.store.index().FindByExactName(name)->preparation_command() != 0) continue;
-    context.store.UpdateTitle(name, number_preparation, ignore_result);
+    context.store.UpdateTitle(name, number_preparation, [](const Result<>&) {});
   }
-  const auto stamp_rebalance = [](CatalogStore::StateDraft& draft) {
-    if (draft.state.is_rebalancing()) SetRebalancing(true, draft.state);
-    return Result<>();
-  };
-  if (context.store.state().is_rebalancing()) context.store.UpdateState(stamp_rebalance, ignore_result);
 }
 
 }  // namespace stripecast

@@ -5,6 +5,7 @@
 #include "headend/placement/move_planner.h"
 #include "headend/recovery/marker_evidence.h"
 #include "metadata/group_fence.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 namespace {
@@ -207,7 +208,7 @@ void ReplicaReconciler::FinishCopy(ReplicaId id, uint64_t assignment_hash, const
     if (!result) {
       if (IsMove(copy) && result.error().code == ErrorCode::kResourceExhausted) {
         RecordRefusedMove(copy.info().group(), context_.loop.GetWallTime(), draft.title,
-                          context_.store.state().stamp().rebalance_generation());
+                          GetRebalanceGeneration(context_.store.state().stamp()));
       }
       RecordRefusal(result.error(), copy.info().group(), /*mirror_level=*/0, draft.title);
       return copy.set_state(proto::REPLICA_STATE_DELETED);

@@ -254,12 +254,13 @@ Task<> ClusterRoutes::CommitRetirement(std::string name, uint64_t command) {
   if (get_revision() != revision) co_return MakeError(ErrorCode::kUnavailable, "{} has just changed; retry", name);
 
   // A node that has joined under the name since then is not the one that the command meant.
-  const proto::NodeEntry* entry = FindNodeEntry(state.get_catalog_stamp(), name);
-  if (entry != nullptr && command <= entry->retirement_command()) {
+  const uint64_t last_command =
+      GetStampEntry(state.get_catalog_stamp(), {proto::StampEntry::RETIRED_NAME, name}).command();
+  if (command <= last_command) {
     const auto record = state.records.nodes.find(name);
     if (record != state.records.nodes.end() && !record->second.value.is_retired() &&
         !IsNodeRetired(state.get_catalog_stamp(), record->second.value.properties().node_id())) {
-      co_return CheckCommandOrder(command, entry->retirement_command());
+      co_return CheckCommandOrder(command, last_command);
     }
   }
   const auto update = PlanNodeRetirement(state, name, loop_.Now());

@@ -209,8 +209,8 @@ Duration ClusterState::GetPeerClockOffset(const proto::SlotAssignment& slot,
 }
 
 bool ClusterState::LacksListedMount(const proto::NodeProperties& node) const {
-  const proto::NodeEntry* entry = FindNodeEntry(get_catalog_stamp(), node.name());
-  return entry != nullptr && entry->node_id() != node.node_id() && LacksMount(node, entry->mount_point());
+  const proto::StampEntry& entry = GetStampEntry(get_catalog_stamp(), {proto::StampEntry::MOUNT_POINT, node.name()});
+  return entry.node_id() != node.node_id() && LacksMount(node, entry.mount_point());
 }
 
 std::vector<Spare> ClusterState::GetSpares(TimePoint now) const {

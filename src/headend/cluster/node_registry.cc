@@ -94,7 +94,9 @@ Result<> CheckMountPoint(const ClusterState& state, const proto::RegisterNode& r
     expected = record->second.value.properties().mount_point();
   }
   // Unlike a node's record, the stamp and a group's configuration survive the loss of etcd.
-  if (state.LacksListedMount(node)) expected = FindNodeEntry(state.get_catalog_stamp(), node.name())->mount_point();
+  if (state.LacksListedMount(node)) {
+    expected = GetStampEntry(state.get_catalog_stamp(), {proto::StampEntry::MOUNT_POINT, node.name()}).mount_point();
+  }
   for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
     for (const proto::SlotAssignment& slot : config->slots()) {
       if (slot.node_name() == node.name()) expected = slot.mount_point();

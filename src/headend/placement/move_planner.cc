@@ -157,16 +157,6 @@ class MovePlanner {
 
 }  // namespace
 
-bool IsRebalancing(const proto::CatalogState& state) {
-  return state.is_rebalancing() || state.stamp().rebalance_generation() % 2 == 1;
-}
-
-void SetRebalancing(bool is_rebalancing, proto::CatalogState& state) {
-  const uint64_t generation = state.stamp().rebalance_generation() + 1;
-  state.mutable_stamp()->set_rebalance_generation(generation + ((generation % 2 == 1) == is_rebalancing ? 0 : 1));
-  state.clear_is_rebalancing();
-}
-
 void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation) {
   EraseIf(*title.mutable_refused_moves(),
           [group](const proto::RefusedMove& earlier) { return earlier.group() == group; });

@@ -23,10 +23,6 @@ struct MovePlan {
   std::map<GroupIndex, std::string> drain_obstacles;
 };
 
-bool IsRebalancing(const proto::CatalogState& state);
-// Starts a new rebalance, or ends the present one.
-void SetRebalancing(bool is_rebalancing, proto::CatalogState& state);
-
 // Makes a drain avoid `group` for `title` for two minutes, after which space may have been freed. The rebalance
 // of `rebalance_generation` never repeats the move: copies that take longer to fail would take turns without end.
 void RecordRefusedMove(GroupIndex group, WallTime now, proto::TitleRecord& title, uint64_t rebalance_generation = 0);

@@ -1,6 +1,7 @@
 #include "headend/placement/preparation_routes.h"
 
 #include "base/task_completion.h"
+#include "protocol/catalog_stamp.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
@@ -9,21 +10,15 @@ namespace {
 constexpr const char* kPattern = "/v1/titles/{name}/preparation";
 constexpr uint32_t kMaxViewerCount = 10'000'000;
 
-Result<> CheckTitle(const CatalogContext& context, const std::string& name, const proto::TitleRecord* title) {
-  if (auto valid = ValidateTitleName(name); !valid) return valid;
-  if (auto known = context.store.CheckTitleIsKnown(name); !known) return known;
-  if (title != nullptr && title->current_version() != 0) return {};
-  if (title != nullptr && IsReinstatementPending(*title)) return CheckCurrentVersionIsKnown(*title);
-  return MakeTitleNotFoundError(name);
-}
-
 // Returns a completion that answers `call` with the state of its title's preparation.
 Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& planner, const ApiCall& call) {
   return [&context, &planner, call](Result<> result) {
     const std::string name = call.GetParameter("name");
-    const proto::TitleRecord* title = context.store.FindByName(name);
-    if (result) result = CheckTitle(context, name, title);
-    if (!result) return call.Fail(ForwardError(result));
+    if (result) result = ValidateTitleName(name);
+    if (result) result = context.CheckComplete();
+    const auto found = result ? context.store.LookUpTitle(name) : ForwardError(result);
+    if (!found) return call.Fail(ForwardError(found));
+    const proto::TitleRecord* title = *found;
     planner.FetchPreparationStatus(
         TitleId{title->title_id()},
         [call, name, viewer_count = title->prepared_viewer_count()](const Result<PreparationStatus>& status) {
@@ -41,19 +36,18 @@ Completion<> ReplyWithStatus(const CatalogContext& context, ReplicaPlanner& plan
 // Succeeds once the nodes have markers with the new count, so that it survives a loss of etcd.
 Task<> SetViewerCount(const CatalogContext& context, MarkerSender& marker_sender, std::string name,
                       uint32_t viewer_count, uint64_t command) {
-  const CatalogStore::TitleEdit edit = [&context, viewer_count, command](CatalogStore::Draft& draft) {
-    Result<> result = CheckTitle(context, draft.title.name(), &draft.title);
-    if (result) result = context.CheckComplete();
+  if (auto valid = ValidateTitleName(name); !valid) co_return valid;
+  const CatalogStore::TitleEdit edit = [&context, viewer_count, command](CatalogStore::Draft& draft) -> Result<> {
+    if (draft.title.current_version() == 0) return context.store.ExplainMissingTitle(draft.title.name());
     const bool is_repetition = draft.title.prepared_viewer_count() == viewer_count;
-    if (result) result = CheckCommandOrder(command, draft.title.preparation_command(), is_repetition);
+    Result<> result = CheckCommandOrder(command, draft.title.preparation_command(), is_repetition);
     if (command != draft.title.preparation_command()) draft.title.clear_refused_additions();
     draft.title.set_prepared_viewer_count(viewer_count);
     draft.title.set_preparation_command(command);
     return result;
   };
   const CatalogStore::StateEdit record_command = [command](CatalogStore::StateDraft& draft) {
-    proto::CatalogStamp& stamp = *draft.state.mutable_stamp();
-    stamp.set_preparation_command(std::max(stamp.preparation_command(), command));
+    MergeStampEntry(*draft.state.mutable_stamp(), MakeStampEntry({proto::StampEntry::PREPARATION_REQUEST}, command));
     return Result<>();
   };
   Result<> updated = co_await CallAsync(&CatalogStore::UpdateState, context.store, record_command);

@@ -4,6 +4,7 @@
 
 #include "headend/placement/policy/load_forecast.h"
 #include "metadata/group_fence.h"
+#include "protocol/catalog_stamp.h"
 
 namespace stripecast {
 namespace {
@@ -111,10 +112,10 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (!actions.empty()) LogActions(snapshot, actions);
 
   const CatalogIndex& index = context_.store.index();
-  const bool is_rebalancing = IsRebalancing(context_.store.state());
+  const bool is_rebalancing = IsRebalancing(context_.store.state().stamp());
   const MovePlan move_plan =
       PlanMoves(GetGroupSpaces(context_.cluster.GetGroups(), index), index, is_rebalancing, context_.loop.GetWallTime(),
-                context_.store.state().stamp().rebalance_generation());
+                GetRebalanceGeneration(context_.store.state().stamp()));
 
   const Duration interval = std::max(kMinRoundInterval, kIntervalPerRendition * std::ssize(snapshot.renditions));
   const auto on_recorded =
@@ -131,8 +132,9 @@ void ReplicaPlanner::RunRound(const proto::DemandReport& report) {
   if (now - *balanced_since_ < kMinBalancedDuration) return on_recorded({});
   balanced_since_.reset();
   context_.store.UpdateState(
-      [generation = context_.store.state().stamp().rebalance_generation()](CatalogStore::StateDraft& draft) {
-        if (draft.state.stamp().rebalance_generation() == generation) SetRebalancing(false, draft.state);
+      [generation = GetRebalanceGeneration(context_.store.state().stamp())](CatalogStore::StateDraft& draft) {
+        if (GetRebalanceGeneration(draft.state.stamp()) == generation)
+          SetRebalancing(*draft.state.mutable_stamp(), false);
         return Result<>();
       },
       on_recorded);

@@ -108,7 +108,7 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
   MergeGroupEntry(scan.known_groups, entry);
   const CatalogStore::StateEdit add_group = [&store = context_.store, scan](CatalogStore::StateDraft& draft) {
     if (!store.HasMarkersOfGroup(scan.group.group_id())) {
-      MergeGroupEntries(*draft.state.mutable_stamp(), scan.known_groups);
+      MergeStampContents(*draft.state.mutable_stamp(), scan.known_groups);
       draft.state.add_restored_group_ids(scan.group.group_id());
       if (std::popcount(scan.read_slots) < scan.group.slots_size()) {
         draft.state.add_partly_read_group_ids(scan.group.group_id());
@@ -123,7 +123,7 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
 Task<> CatalogRestorer::ReadMarkers(Scan& scan, SlotIndex slot) {
   const std::function<void(proto::MarkerPage&)> add_page = [&scan](proto::MarkerPage& page) {
     for (auto& marker : *page.mutable_markers()) scan.AddMarker(std::move(marker));
-    MergeGroupEntries(scan.known_groups, page.stamp());
+    MergeStampContents(scan.known_groups, page.stamp());
   };
   const Result<> listed = co_await ListSlotMarkers(context_, scan.group, slot, add_page);
   if (listed) scan.read_slots |= GetSlotBit(slot);

@@ -24,22 +24,13 @@ Task<> DrainRecorder::StoreOnNodes(proto::GroupConfig config) {
     if (IsStoredByMajority(config)) co_return {};
     co_await SleepFor(context_.loop, kMajorityPollInterval);
   }
-  const CatalogStore::StateEdit set_flag = [config](CatalogStore::StateDraft& draft) {
-    for (proto::GroupEntry& entry : *draft.state.mutable_stamp()->mutable_groups()) {
-      if (entry.group_id() != config.group_id() || entry.drain_command() >= config.drain_command()) continue;
-      entry.set_drain_command(config.drain_command());
-      entry.set_is_draining(config.is_draining());
-    }
+  proto::StampEntry drain = MakeStampEntry({proto::StampEntry::DRAIN, config.group_id()}, config.drain_command());
+  drain.set_is_enabled(config.is_draining());
+  const CatalogStore::StateEdit add_drain = [drain](CatalogStore::StateDraft& draft) {
+    MergeStampEntry(*draft.state.mutable_stamp(), drain);
     return Result<>();
   };
-  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, set_flag);
-  if (result) result = co_await CallAsync(&RollbackDetector::ConfirmState, detector_);
-  if (result) result = detector_.CheckQuorum();
-  if (!result) co_return result;
-  const proto::GroupEntry* entry = FindGroupEntry(context_.store.state().stamp(), config.group());
-  if (entry != nullptr && entry->drain_command() >= config.drain_command()) co_return {};
-  co_return MakeError(ErrorCode::kUnavailable, "no majority of the nodes of group {} has stored its drain flag; retry",
-                      config.group());
+  co_return co_await detector_.UpdateDurableState(add_drain);
 }
 
 // A report lacks a configuration if that equals the head-end's record.
@@ -54,17 +45,15 @@ bool DrainRecorder::IsStoredByMajority(const proto::GroupConfig& config) const {
 
 void DrainRecorder::RestoreDrains() {
   if (commits_.running_count() != 0) return;
-  for (const proto::GroupEntry& entry : context_.store.state().stamp().groups()) {
-    const GroupView* group = context_.cluster.FindGroup(entry.group());
-    if (group == nullptr || !group->is_owned || group->config.group_id() != entry.group_id() ||
-        group->config.drain_command() >= entry.drain_command()) {
-      continue;
-    }
+  for (const auto& [index, group] : context_.cluster.GetGroups()) {
+    const proto::StampEntry& drain =
+        GetStampEntry(context_.store.state().stamp(), {proto::StampEntry::DRAIN, group.config.group_id()});
+    if (!group.is_owned || group.config.drain_command() >= drain.command()) continue;
     // The view may be older than the record, on whose revision the commit is conditional.
-    const proto::GroupConfig* recorded = controller_.state().records.FindGroup(entry.group());
-    if (recorded == nullptr || HashGroupConfig(*recorded) != HashGroupConfig(group->config)) continue;
-    GroupChange change = PlanDrain(*group, entry.is_draining());
-    change.config.set_drain_command(entry.drain_command());
+    const proto::GroupConfig* recorded = controller_.state().records.FindGroup(index);
+    if (recorded == nullptr || HashGroupConfig(*recorded) != HashGroupConfig(group.config)) continue;
+    GroupChange change = PlanDrain(group, drain.is_enabled());
+    change.config.set_drain_command(drain.command());
     commits_.AddTask(CallAsync(&ClusterController::CommitChange, controller_, change));
   }
 }

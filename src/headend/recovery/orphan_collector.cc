@@ -12,7 +12,7 @@ constexpr Duration kRequestTimeout = 5s;
 }  // namespace
 
 void OrphanCollector::CollectOrphans() {
-  if (erasures_.running_count() != 0 || !context_.CheckComplete()) return;
+  if (erasures_.running_count() != 0) return;
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
     if (!group.is_owned) continue;
     std::set<ReplicaId> ids;

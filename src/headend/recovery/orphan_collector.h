@@ -11,7 +11,7 @@ class OrphanCollector {
  public:
   OrphanCollector(const CatalogContext& context, RollbackDetector& detector) : context_(context), detector_(detector) {}
 
-  // Call it periodically.
+  // Call it periodically while the catalog is complete.
   void CollectOrphans();
 
  private:

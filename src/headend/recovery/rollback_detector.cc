@@ -50,6 +50,20 @@ Task<> RollbackDetector::ConfirmLatestState() {
   co_return result ? CheckQuorum() : result;
 }
 
+Task<> RollbackDetector::UpdateDurableState(CatalogStore::StateEdit edit) {
+  const uint64_t epoch = context_.store.state().stamp().epoch();
+  Result<> result = co_await CallAsync(&CatalogStore::UpdateState, context_.store, edit);
+  if (result && context_.cluster.GetGroups().empty()) {
+    const auto stored = co_await ExchangeStamp({}, /*includes_spares=*/true);
+    if (!stored) result = ForwardError(stored);
+  } else if (result) {
+    result = co_await CallAsync(&RollbackDetector::ConfirmState, this);
+    if (result) result = CheckQuorum();
+  }
+  // Another head-end may have started a later epoch from stamps that lack the edit.
+  co_return result ? context_.store.CheckEpoch(epoch) : result;
+}
+
 bool RollbackDetector::IsConfirmed(uint64_t sequence) const {
   const proto::CatalogState& state = context_.store.state();
   return state.is_complete() && state.catalog_id() == confirmed_catalog_id_ && sequence <= confirmed_sequence_;

@@ -29,6 +29,9 @@ class RollbackDetector {
   void ConfirmState(Completion<> done);
   // Succeeds if the catalog is complete and has every change that was acknowledged before this call.
   Task<> ConfirmLatestState();
+  // Runs `edit`, and succeeds once the resulting stamp is on a quorum of the witnesses, where it outlives etcd. While
+  // there is no group, it goes to the spares that answer.
+  Task<> UpdateDurableState(CatalogStore::StateEdit edit);
 
   // Returns whether the present catalog's state at `sequence` is confirmed.
   [[nodiscard]] bool IsConfirmed(uint64_t sequence) const;

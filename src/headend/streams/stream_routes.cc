@@ -28,9 +28,9 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
     return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
   }
   if (request.title().empty()) return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is required");
-  const proto::TitleRecord* title = catalog.FindByName(request.title());
-  const proto::TitleInfo* version = title == nullptr ? nullptr : FindCurrentVersion(*title);
-  if (version == nullptr) return MakeError(ErrorCode::kNotFound, "title \"{}\" does not exist", request.title());
+  const auto title = catalog.LookUpTitle(request.title());
+  if (!title) return ForwardError(title);
+  const proto::TitleInfo* version = FindCurrentVersion(**title);
   if (request.title_version() != 0 && request.title_version() != version->version()) {
     return MakeError(ErrorCode::kNotFound, "the current version of \"{}\" is {}, not {}", request.title(),
                      version->version(), request.title_version());
@@ -43,7 +43,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   ticket.set_link_id(request.link_id());
   ticket.set_issue_unix_ms(request.link_signed_unix_ms());
   ticket.set_max_streams(request.max_streams());
-  ticket.set_title_id(title->title_id());
+  ticket.set_title_id((*title)->title_id());
   ticket.set_title_version(version->version());
   ticket.set_rendition(request.rendition());
   ticket.set_has_prefix_xor(request.has_prefix_xor());
@@ -159,9 +159,8 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
   if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
   auto record = MakeInitialRecord(context_.catalog, request);
   if (record) return AdmitStream(call, request, std::move(*record));
-  if (record.error().code != ErrorCode::kNotFound) return call.Fail(ForwardError(record));
-  router_.ConfirmCatalog(lifetime_.Bind([this, call, request](Result<> complete) {
-    if (complete) complete = context_.catalog.CheckTitleIsKnown(request.title());
+  if (record.error().code == ErrorCode::kInvalidArgument) return call.Fail(ForwardError(record));
+  router_.ConfirmCatalog(lifetime_.Bind([this, call, request](const Result<>& complete) {
     auto current_record = complete ? MakeInitialRecord(context_.catalog, request) : ForwardError(complete);
     if (!current_record) return call.Fail(ForwardError(current_record));
     AdmitStream(call, request, std::move(*current_record));
@@ -299,9 +298,8 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
 RecordCompletion StreamRoutes::ReplyWithInfo(const ApiCall& call, bool needs_title) {
   return [this, call, needs_title](const Result<proto::StreamRecord>& record) {
     if (!record) return call.Fail(ForwardError(record));
-    if (needs_title && context_.catalog.FindById(TitleId{record->ticket().title_id()}) == nullptr) {
-      if (const auto complete = context_.catalog.CheckComplete(); !complete) return call.Fail(ForwardError(complete));
-    }
+    const auto title = context_.catalog.LookUpTitle(TitleId{record->ticket().title_id()});
+    if (needs_title && !title && title.error().code != ErrorCode::kNotFound) return call.Fail(ForwardError(title));
     call.Reply(DescribeStream(context_.catalog, *record));
   };
 }

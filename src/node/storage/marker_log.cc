@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/catalog_stamp_migration.h"
 #include "rpc/channel.h"
 
 namespace stripecast {
@@ -58,6 +59,7 @@ Task<> MarkerLog::LoadMarkers() {
     if (marker.is_continued()) continue;
     for (proto::ReplicaMarker& loaded : std::exchange(batch, {})) markers_[GetReplicaId(loaded)] = std::move(loaded);
   }
+  MigrateStamp(stamp_);
   for (const auto& [id, loaded] : markers_) digest_ ^= HashMarker(loaded);
   record_count_ = file->records.size();
   file_length_ = bytes->size();
@@ -92,7 +94,7 @@ Result<> MarkerLog::MergeStamp(const proto::CatalogStamp& stamp) {
                      stamp.epoch(), stamp_.epoch());
   }
   proto::CatalogStamp merged = is_newer ? stamp : stamp_;
-  MergeGroupEntries(merged, is_newer ? stamp_ : stamp);
+  MergeStampContents(merged, is_newer ? stamp_ : stamp);
   if (merged.SerializeAsString() == stamp_.SerializeAsString()) return {};
   stamp_ = std::move(merged);
   AppendStampRecord(stamp_, unwritten_records_);

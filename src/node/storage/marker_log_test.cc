@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
+#include "tests/compatibility/stored_stamp.h"
 #include "tests/simulation/runtime/simulated_process.h"
 
 namespace stripecast {
@@ -144,6 +146,17 @@ TEST_F(MarkerLogTest, RefusesDivergedAndEarlierCatalogsAfterAPowerLoss) {
   CyclePower();
   EXPECT_FALSE(log_->MergeStamp(stored));
   EXPECT_TRUE(log_->markers().empty());
+}
+
+TEST_F(MarkerLogTest, MigratesAStampOfVersion030) {
+  proto::ReplicaMarker record;
+  ASSERT_TRUE(record.mutable_stamp()->ParseFromString(GetStampOfVersion030()));
+  std::string file = EncodeFileHeader("stripecast-markers");
+  AppendRecord(record.SerializeAsString(), file);
+  ASSERT_TRUE(RunTask(CallAsync(ReplaceFile, process_->disk(), "markers.log", Buffer::CopyFrom(AsBytes(file)))));
+  CyclePower();
+  EXPECT_TRUE(IsNodeRetired(log_->stamp(), 5));
+  EXPECT_EQ(GetLastCommand(log_->stamp()), 104);
 }
 
 }  // namespace
