@@ -5,7 +5,7 @@ import math
 import re
 from collections.abc import Collection
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 from typing import Any
 
@@ -76,6 +76,14 @@ class ClusterShape:
     def node_host_count(self) -> int:
         """The hosts of the slots' first holders, and after them those of the spares."""
         return self.holder_host_count + math.ceil(self.spares / self.nodes_per_host)
+
+    def list_slots(self, selector: str) -> list[tuple[int, int]]:
+        """Returns the group and slot indexes that `selector`, the GROUP.SLOT of a target, names."""
+        groups, slots = (
+            range(count) if text == "*" else [int(text)]
+            for text, count in zip(selector.split("."), (self.groups, self.group_size))
+        )
+        return list(product(groups, slots))
 
 
 @dataclass(frozen=True)

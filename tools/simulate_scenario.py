@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from tools.checker.run_directory import RunDirectory, check_run
-from tools.scenario.load_tool import estimate_peak_mbit
+from tools.scenario.load_sizing import estimate_peak_mbit
 from tools.scenario.processes import read_log_tail
 from tools.scenario_file import Event, Scenario, ScenarioError, load_scenario, parse_scenario
 
@@ -46,8 +46,21 @@ class NetworkConditions:
 
 
 def is_supported(event: Event) -> bool:
-    has_supported_target = not event.target or event.target.startswith("node:")
+    has_supported_target = not event.target or (event.target.startswith("node:") and not event.target.endswith("*"))
     return has_supported_target and event.action not in ("corrupt", "fail_files", "ingest") and event.disk != "stale"
+
+
+def list_unsupported_features(scenario: Scenario) -> list[str]:
+    used_keys = {
+        "viewers.players": scenario.http_player_fraction > 0,
+        "cluster.parity_count": scenario.cluster.parity_count > 1,
+        "cluster.nodes_per_host": scenario.cluster.nodes_per_host > 1,
+        "library.replicas": scenario.replica_count > 1,
+        "library.ladder": bool(scenario.ladder),
+        "library.audio_tracks": scenario.audio_track_count > 0,
+    }
+    events = [f"{event.action} {event.target}" for event in scenario.events if not is_supported(event)]
+    return [key for key, is_used in used_keys.items() if is_used] + events
 
 
 def choose_scale(scenario: Scenario) -> float:
@@ -117,8 +130,8 @@ def simulate_files(arguments: argparse.Namespace, output_directory: Path) -> boo
     with ThreadPoolExecutor(arguments.jobs) as executor:
         runs = {}
         for scenario in map(load_scenario, arguments.files):
-            if unsupported := [event for event in scenario.events if not is_supported(event)]:
-                print(f"{scenario.name}: skipped, cannot simulate {unsupported[0].action} {unsupported[0].target}")
+            if unsupported := list_unsupported_features(scenario):
+                print(f"{scenario.name}: skipped, cannot simulate {unsupported[0]}")
                 continue
             first_seed = scenario.seed if arguments.first_seed is None else arguments.first_seed
             scale = arguments.scale or choose_scale(scenario)

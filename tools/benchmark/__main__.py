@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from tools.benchmark.peer_trial import add_openssl_option
 from tools.scenario.command_line import REPOSITORY, add_directory_options, run_main
 from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
 from tools.scenario.testbed import print_progress
@@ -72,6 +73,8 @@ class CapacitySearch:
     async def _run_trial(self, count: int, seed: int) -> Report:
         """Reuses the report of an earlier invocation if the output directory has it."""
         scheme = "https" if self._arguments.tls else "http"
+        openssl_directory = self._system == "nginx" and self._arguments.openssl_library_directory
+        scheme += "-other-openssl" if openssl_directory else ""
         name = f"{self._system}-{scheme}-{self._arguments.link_mbit}-{self._fault}-{count}-{seed}"
         scenario_path, report_path, log_path = (
             self._arguments.output / f"{name}.{suffix}" for suffix in ("scenario.json", "json", "log")
@@ -92,6 +95,7 @@ class CapacitySearch:
                 else ["tools.benchmark.peer_trial", self._system]
             )
             flags = [f"--programs={self._arguments.programs}", f"--data-directory={self._arguments.data_directory}"]
+            flags += [f"--openssl-library-directory={openssl_directory}"] if openssl_directory else []
             flags += ["--tls"] if self._arguments.tls else []
             command = [sys.executable, "-m", *runner, scenario_path, f"--report={report_path}", *flags]
             await wait_for_exit(start_process(command, log_path))
@@ -124,6 +128,7 @@ def main() -> int:
     )
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="use TLS and HTTPS")
     parser.add_argument("--link-mbit", type=int, default=BASE_LINK_MBIT, help="with 10000, also give --jobs 1")
+    add_openssl_option(parser)
     add_directory_options(parser)
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)

@@ -5,10 +5,13 @@ import math
 import secrets
 import subprocess
 from abc import ABC, abstractmethod
+from pathlib import Path
 
 from tools.scenario.configuration import Configurator
 from tools.scenario.processes import Command, wait_until
 from tools.scenario.server import Server
+from tools.scenario.testbed import print_progress
+from tools.scenario_file import ScenarioError
 
 PORT = 9000
 MBIT_PER_NGINX_WORKER = 2500
@@ -49,6 +52,17 @@ class Nginx(Peer):
     store_flags = ("--two-copies",)
     progress_timeout_s = 1
 
+    def __init__(self, servers: list[Server], configurator: Configurator, openssl_directory: Path | None) -> None:
+        """`openssl_directory` contains the libssl.so.3 and libcrypto.so.3 that replace those of the system."""
+        super().__init__(servers, configurator)
+        self._program: Command = ["nginx"]
+        if openssl_directory:
+            if not (openssl_directory / "libssl.so.3").exists():
+                raise ScenarioError(f"--openssl-library-directory {openssl_directory} contains no libssl.so.3")
+            self._program = ["env", f"LD_LIBRARY_PATH={openssl_directory.resolve()}", "nginx"]
+        version_text = subprocess.run([*self._program, "-V"], capture_output=True, text=True).stderr
+        print_progress("; ".join(version_text.splitlines()[:2]))
+
     def configure_server(self, server: Server) -> Command:
         modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         tls_directives = ""
@@ -60,9 +74,10 @@ class Nginx(Peer):
         (server.data_directory / "nginx.conf").write_text(
             f"""daemon off; user root; pid nginx.pid; error_log stderr;
             worker_processes {math.ceil(server.host.link_mbit / MBIT_PER_NGINX_WORKER)};
-            events {{ worker_connections 15000; }}
+            events {{ worker_connections 13000; }}
             http {{
-                sendfile on; tcp_nopush on; access_log off; open_file_cache max=1000; keepalive_requests 100000;
+                sendfile on; tcp_nopush on; access_log off; etag off; keepalive_requests 100000;
+                open_file_cache max=6000 inactive=1h; open_file_cache_valid 1h;
                 keepalive_timeout 1h; {" ".join(f"{module}_temp_path temporary;" for module in modules)}
                 server {{
                     listen {server.host.address}:{PORT} backlog=4096 reuseport {"ssl" if tls_directives else ""};
@@ -73,8 +88,8 @@ class Nginx(Peer):
             }}"""
         )
         # In a PID namespace, the workers end with their master.
-        prefix = ["prlimit", "--nofile=16384", "unshare", "--pid", "--fork", "--kill-child"]
-        return [*prefix, "nginx", "-e", "stderr", "-p", server.data_directory, "-c", "nginx.conf"]
+        prefix = ["prlimit", "--nofile=20000", "unshare", "--pid", "--fork", "--kill-child"]
+        return [*prefix, *self._program, "-e", "stderr", "-p", server.data_directory, "-c", "nginx.conf"]
 
     async def prepare_upload(self) -> None:
         for server in self.servers:
@@ -134,6 +149,3 @@ class Minio(Peer):
         """MinIO acknowledges a PUT that has reached only seven of eight drives."""
         shard_lists = [sorted(server.data_directory.glob("video/*/xl.meta")) for server in self.servers]
         return len({tuple(path.parent.name for path in paths) for paths in shard_lists}) == 1
-
-
-PEERS: dict[str, type[Nginx | Minio]] = {"nginx": Nginx, "minio": Minio}

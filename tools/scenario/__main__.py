@@ -2,41 +2,18 @@
 
 import argparse
 import json
-import tomllib
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from tools.checker.report import validate_expectation
 from tools.scenario.capacity_search import find_capacity
-from tools.scenario.command_line import add_directory_options, run_main
+from tools.scenario.command_line import add_run_options, override_scenario, run_main
 from tools.scenario.configuration import RunOptions
 from tools.scenario.features import reject_missing_features
 from tools.scenario.scenario_run import ScenarioRun
 from tools.scenario.testbed import print_progress, run_on_testbed
-from tools.scenario_file import Scenario, ScenarioError, load_scenario, parse_scenario
-
-
-def parse_setting(text: str) -> tuple[str, Any]:
-    """Reads the value as TOML, or else as a string."""
-    key, separator, value = text.partition("=")
-    if not separator or not key.startswith(("node.", "headend.", "scenario.")):
-        raise argparse.ArgumentTypeError(f"{text!r} is not node.KEY=VALUE, headend.KEY=VALUE or scenario.KEY=VALUE")
-    try:
-        return key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        return key, value
-
-
-def override_scenario(scenario: Scenario, settings: dict[str, Any]) -> Scenario:
-    root = {"scenario": json.loads(json.dumps(scenario.document))}
-    for key, value in settings.items():
-        *section_names, name = key.split(".")
-        section = root
-        for section_name in section_names:
-            section = section.setdefault(section_name, {})
-        section[name] = value
-    return parse_scenario(root["scenario"])
+from tools.scenario_file import Scenario, ScenarioError, load_scenario
 
 
 def run_scenario(scenario: Scenario, options: RunOptions, report_path: Path) -> dict[str, Any]:
@@ -76,16 +53,7 @@ def create_parser() -> argparse.ArgumentParser:
     )
     parser.add_argument("--find-capacity", action="store_true", help="search for the most viewers that pass")
     parser.add_argument("--keep", type=Path, metavar="DIRECTORY", help="a new directory for the logs and histories")
-    parser.add_argument("--tls", action="store_true", help="encrypt every connection")
-    parser.add_argument(
-        "--set",
-        type=parse_setting,
-        action="append",
-        default=[],
-        metavar="KEY=VALUE",
-        help="override node.KEY, headend.KEY or scenario.KEY, such as scenario.viewers.count=100; repeatable",
-    )
-    add_directory_options(parser)
+    add_run_options(parser)
     return parser
 
 

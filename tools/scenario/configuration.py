@@ -1,7 +1,8 @@
 """Writes the secrets and configuration files of a scenario's servers and builds their commands."""
 
+import hashlib
 import json
-import secrets
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ Settings = dict[str, Any]
 
 RPC_PORT, VIEWER_PORT, HTTP_PORT = 7400, 7401, 7402
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
+KEY_FILE_NAME = "cluster.key"
 # The share of cluster.cache_mib, a node's whole memory, that its unit cache gets.
 UNIT_CACHE_SHARE = 0.25
 
@@ -25,7 +27,19 @@ class RunOptions:
     data_directory: Path
     output_directory: Path | None  # Keeps the logs and histories.
     uses_tls: bool
-    settings: Settings  # Keys start with "node." or "headend.".
+    settings: Settings  # Keys start with "node.", "headend." or "gateway.".
+    secrets_directory: Path | None = None  # From create_secrets; by default the run has new secrets.
+
+
+def create_secrets(program_directory: Path, directory: Path) -> None:
+    """Creates `directory` with the cluster's keys and a certificate authority."""
+    directory.mkdir(mode=0o700)
+    run_command([program_directory / "stripecast", "keys", "generate", "--key-file", directory / KEY_FILE_NAME])
+    run_command([program_directory / "stripecast", "certificates", "create-ca", directory])
+
+
+def list_listen_settings(server: Server) -> Settings:
+    return {"listen": server.get_endpoint(RPC_PORT), "http_listen": server.get_endpoint(HTTP_PORT)}
 
 
 class Configurator:
@@ -33,28 +47,30 @@ class Configurator:
         self._shape = shape
         self._options = options
         self._directory = directory
-        self._key_file = directory / "cluster.key"
-        self._etcd_password = secrets.token_hex()
+        self._key_file = directory / KEY_FILE_NAME
         self.scheme = "https" if options.uses_tls else "http"
         self.ca_file = directory / "ca.crt" if options.uses_tls else None
         self.token_file = directory / "admin.token"
-        directory.mkdir()
-        self._run_cli("keys", "generate", "--key-file", self._key_file)
+        if options.secrets_directory:
+            shutil.copytree(options.secrets_directory, directory)
+        else:
+            create_secrets(options.program_directory, directory)
         self.token_file.write_text(self._run_cli("token", "admin", "--key-file", self._key_file).strip())
-        if options.uses_tls:
-            self._run_cli("certificates", "create-ca", directory)
 
     def list_client_flags(self, headends: list[Server]) -> list[str]:
         """Returns the flags with which the CLI and stripecast-load find the cluster."""
         return [
-            *(f"--headend={self.scheme}://{headend.host.address}:{HTTP_PORT}" for headend in headends),
+            *(f"--headend={self.scheme}://{headend.get_endpoint(HTTP_PORT)}" for headend in headends),
             f"--token-file={self.token_file}",
             f"--ca-file={self.ca_file}" if self.ca_file else "--tls=off",
         ]
 
+    def list_gateway_flags(self, gateways: list[Server]) -> list[str]:
+        return [f"--gateway={self.scheme}://{gateway.get_endpoint(HTTP_PORT)}" for gateway in gateways]
+
     def configure_etcd(self, member: Server, members: list[Server]) -> Command:
         def get_url(server: Server, port: int) -> str:
-            return f"{self.scheme}://{server.host.address}:{port}"
+            return f"{self.scheme}://{server.get_endpoint(port)}"
 
         flags = {
             "name": member.name,
@@ -77,31 +93,40 @@ class Configurator:
     def configure_headend(self, headend: Server, members: list[Server]) -> Command:
         settings = {
             "group_size": self._shape.group_size,
-            "etcd.endpoints": [f"{member.host.address}:{ETCD_CLIENT_PORT}" for member in members],
-            "etcd.password": self._etcd_password,
+            "etcd.endpoints": [member.get_endpoint(ETCD_CLIENT_PORT) for member in members],
+            "etcd.password": hashlib.sha256(self._key_file.read_bytes()).hexdigest(),
         }
         if self._shape.reconstruction:
             settings["admission.reconstruction"] = self._shape.reconstruction
-        return self._configure_daemon("headend", headend, settings)
+        return self._configure_daemon("headend", headend, settings | list_listen_settings(headend))
 
     def configure_node(self, node: Server, headends: list[Server]) -> Command:
         settings = {
             "data_directory": str(node.data_directory),
-            "viewer_listen": f"{node.host.address}:{VIEWER_PORT}",
-            "headends": [f"{headend.host.address}:{RPC_PORT}" for headend in headends],
-            "link_mbit": self._shape.link_mbit,
+            "viewer_listen": node.get_endpoint(VIEWER_PORT),
+            "headends": [headend.get_endpoint(RPC_PORT) for headend in headends],
+            "link_mbit": self._shape.link_mbit / self._shape.nodes_per_host,
         }
         if self._shape.disk_mib_s:
             settings["disk_mib_s"] = self._shape.disk_mib_s
         if self._shape.cache_mib:
             settings["cache_mib"] = settings["reserved_memory_mib"] = round(self._shape.cache_mib * UNIT_CACHE_SHARE)
-        return self._configure_daemon("node", node, settings)
+        return self._configure_daemon("node", node, settings | list_listen_settings(node))
+
+    def configure_gateway(self, gateway: Server, headends: list[Server]) -> Command:
+        link_mbit, gateway_count = self._shape.gateway_link_mbit, self._shape.gateways
+        settings = {
+            "listen": gateway.get_endpoint(HTTP_PORT),
+            "key_file": self._directory / f"gateway-{KEY_FILE_NAME}",
+            "headends": [headend.get_endpoint(HTTP_PORT) for headend in headends],
+            "link_mbit": link_mbit,
+            "takeover_reserve_mbit": link_mbit / gateway_count if gateway_count > 1 else 0,
+        }
+        return self._configure_daemon("gateway", gateway, settings)
 
     def _configure_daemon(self, role: str, server: Server, role_settings: Settings) -> Command:
         settings: Settings = {
             "name": server.name,
-            "listen": f"{server.host.address}:{RPC_PORT}",
-            "http_listen": f"{server.host.address}:{HTTP_PORT}",
             "key_file": self._key_file,
             "tls.mode": "always" if self.ca_file else "off",
         }

@@ -1,12 +1,12 @@
-"""Tracks which faults are in effect, and so which promises they suspend."""
+"""Derives from a run's timeline which faults were in effect, and so which promises they suspended."""
 
 from collections import Counter
 from dataclasses import dataclass
-from itertools import permutations
 
 from tools.checker.observations import Observations
-from tools.scenario.cluster import Cluster, Slot
-from tools.scenario.server import Server
+from tools.scenario.layout import list_names
+from tools.scenario.timeline import Entry, FaultEnd, FaultStart, GatewayAnswer, RunEnd, ServerStart, Slot, StatusAnswer
+from tools.scenario_file import ClusterShape
 
 # The time after which a head-end's status reflects a node's restart.
 STATUS_DELAY_S = 3.0
@@ -14,16 +14,19 @@ STATUS_DELAY_S = 3.0
 
 @dataclass(eq=False)
 class Fault:
-    server: Server
+    start: FaultStart
     slot: Slot | None
-    blocks_requests: bool
-    destroys_data: bool
     end_time: float | None = None
     inactive_time: float = 0  # The last status request in which the slot's holder was not active.
+    is_repaired: bool = False
 
     @property
     def recovery_time(self) -> float:
         return max(self.end_time or 0, self.inactive_time)
+
+    @property
+    def is_permanent(self) -> bool:
+        return self.start.destroys_data or (self.start.kills_process and self.end_time is None)
 
 
 def list_groups(slots: set[Slot], min_slot_count: int) -> set[int]:
@@ -47,93 +50,126 @@ class PeriodRecorder:
         self._starts = {group: self._starts.get(group, now) for group in groups}
 
 
+class OutageRecorder:
+    """Appends (start, end) to `periods` when an outage ends."""
+
+    def __init__(self, periods: list[tuple[float, float]]) -> None:
+        self._periods = periods
+        self.start_time: float | None = None
+
+    def begin_outage(self, now: float) -> None:
+        if self.start_time is None:
+            self.start_time = now
+
+    def end_outage(self, now: float) -> None:
+        """Ignores the answer to a request that was sent before the outage."""
+        if self.start_time is not None and self.start_time < now:
+            self._periods.append((self.start_time, now))
+            self.start_time = None
+
+
 class FaultLedger:
     """A slot is faulty from a fault's start until its holder, the same node or a spare, is active and has no fault."""
 
-    def __init__(self, cluster: Cluster, observations: Observations) -> None:
-        self._cluster = cluster
-        self._observations = observations
+    def __init__(self, shape: ClusterShape) -> None:
+        self.entries: list[Entry] = []
+        self.holders: dict[Slot, str] = {}
+        self.observations = Observations()  # Has the periods and figures that follow from `entries`.
+        self.headend_outage = OutageRecorder(self.observations.headend_outages)
+        self.gateway_outage = OutageRecorder(self.observations.gateway_outages)
+        self._shape = shape
         self._faults: list[Fault] = []
-        self._repaired_faults: set[Fault] = set()
-        self._double_faults = PeriodRecorder(observations.double_faults)
-        self._quorum_losses = PeriodRecorder(observations.quorum_losses)
-        self.outage_start: float | None = None  # Set while no head-end is up.
-        # (group, fault) for each fault during which the data of another slot of that group was destroyed.
-        self._second_faults: set[tuple[int, Fault]] = set()
+        self._double_faults = PeriodRecorder(self.observations.double_faults)
+        self._quorum_losses = PeriodRecorder(self.observations.quorum_losses)
+        # Each set has the simultaneous faults of one group, of which at least one destroyed data.
+        self._damage_sets: set[tuple[int, frozenset[Fault]]] = set()
 
-    def begin_faults(
-        self, now: float, servers: list[Server], blocks_requests: bool, destroys_data: bool
-    ) -> list[Fault]:
-        slots = {server: slot for slot, server in self._cluster.holders.items()}
-        faults = [Fault(server, slots.get(server), blocks_requests, destroys_data) for server in servers]
-        self._faults += faults
-        if self.outage_start is None and not self._has_control_plane():
-            self.outage_start = now
-        self._update_groups(now)
-        return faults
+    def add_entry(self, entry: Entry) -> None:
+        """Only the ends of faults and the starts of servers may follow RunEnd."""
+        self.entries.append(entry)
+        match entry:
+            case FaultStart():
+                self._begin_fault(entry)
+            case FaultEnd() | ServerStart():
+                for fault in self._faults:
+                    if fault.end_time is None and entry.ends_fault(fault.start):
+                        fault.end_time = entry.time
+            case StatusAnswer():
+                self._apply_status(entry)
+            case GatewayAnswer() if self._count_reachable("gateway", self._shape.gateways):
+                self.gateway_outage.end_outage(entry.time)
+            case RunEnd():
+                self._end_run(entry)
 
-    def list_reachable(self, servers: list[Server]) -> list[Server]:
-        blocked = {fault.server for fault in self._faults if fault.blocks_requests and fault.end_time is None}
-        return [server for server in servers if server not in blocked]
+    def list_unreachable_servers(self) -> set[str]:
+        return {fault.start.server for fault in self._faults if fault.start.blocks_requests and fault.end_time is None}
 
-    def list_faulty_slots(self) -> set[Slot]:
-        return {slot for slot, _ in self._list_slot_faults()}
+    def list_killed_servers(self) -> set[str]:
+        return {fault.start.server for fault in self._faults if fault.start.kills_process and fault.end_time is None}
 
     def list_groups_beyond_parity(self) -> set[int]:
-        """Returns the groups that lost data while a second slot had lost data too, or was dead for good."""
+        """Returns the groups that lost data while more than `parity_count` slots had lost data or stayed dead."""
         return {
             group
-            for group, fault in self._second_faults
-            if fault.destroys_data or (fault.end_time is None and not fault.server.process)
+            for group, faults in self._damage_sets
+            if len({fault.slot for fault in faults if fault.is_permanent}) > self._shape.parity_count
         }
 
-    def record_status(self, request_time: float) -> None:
-        """Call when a head-end has answered the status request that was sent at `request_time`."""
-        if self.outage_start is not None and self.outage_start < request_time and self._has_control_plane():
-            self._end_outage(request_time)
-        active_names = {node["name"] for node in self._cluster.status["nodes"] if node["state"] == "active"}
+    def _begin_fault(self, start: FaultStart) -> None:
+        slot = next((slot for slot, holder in self.holders.items() if holder == start.server), None)
+        self._faults.append(Fault(start, slot))
+        if not self._has_control_plane():
+            self.headend_outage.begin_outage(start.time)
+        if self._shape.gateways and not self._count_reachable("gateway", self._shape.gateways):
+            self.gateway_outage.begin_outage(start.time)
+        self._update_groups(start.time)
+
+    def _apply_status(self, status: StatusAnswer) -> None:
+        self.holders |= {(group, slot): holder for group, slot, holder in status.new_holders}
+        if self._has_control_plane():
+            self.headend_outage.end_outage(status.time)
         recovery_times: dict[int, float] = {}
         for slot, fault in self._list_slot_faults():
-            holder = self._cluster.holders[slot]
-            has_ended = fault.end_time is not None and request_time > fault.end_time + STATUS_DELAY_S
-            if holder.name not in active_names:
-                fault.inactive_time = request_time
-            elif has_ended or holder != fault.server:
-                self._repaired_faults.add(fault)
-                recovery_time = fault.recovery_time if holder == fault.server else request_time
+            is_same_holder = self.holders[slot] == fault.start.server
+            has_ended = fault.end_time is not None and status.time > fault.end_time + STATUS_DELAY_S
+            if self.holders[slot] in status.inactive_holders:
+                fault.inactive_time = status.time
+            elif has_ended or not is_same_holder:
+                fault.is_repaired = True
+                recovery_time = fault.recovery_time if is_same_holder else status.time
                 recovery_times[slot[0]] = max(recovery_times.get(slot[0], 0), recovery_time)
-            if fault.end_time is not None and holder == fault.server:
+            if fault.end_time is not None and is_same_holder:
                 catch_up_s = fault.recovery_time - fault.end_time
-                self._observations.max_catch_up_s = max(self._observations.max_catch_up_s or 0, catch_up_s)
-        self._update_groups(request_time, recovery_times)
+                self.observations.max_catch_up_s = max(self.observations.max_catch_up_s or 0, catch_up_s)
+        self._update_groups(status.time, recovery_times)
 
-    def close_periods(self, now: float) -> None:
-        self._end_outage(now)
-        self._double_faults.set_groups(set(), now)
-        self._quorum_losses.set_groups(set(), now)
+    def _end_run(self, end: RunEnd) -> None:
+        for outage in (self.headend_outage, self.gateway_outage):
+            outage.end_outage(end.time)
+        for recorder in (self._double_faults, self._quorum_losses):
+            recorder.set_groups(set(), end.time)
+        unreachable_servers = self.list_unreachable_servers()
+        degraded_groups = {group for (group, _), holder in self.holders.items() if holder in unreachable_servers}
+        self.observations.degraded_groups_at_end = self._shape.groups - len(set(end.full_groups) - degraded_groups)
+
+    def _count_reachable(self, role: str, count: int) -> int:
+        return len(set(list_names(role, count)) - self.list_unreachable_servers())
 
     def _has_control_plane(self) -> bool:
-        members = self._cluster.members
-        has_etcd_quorum = 2 * len(self.list_reachable(members)) > len(members)
-        return has_etcd_quorum and bool(self.list_reachable(self._cluster.headends))
+        member_count = self._shape.metadata_members
+        has_etcd_quorum = 2 * self._count_reachable("etcd", member_count) > member_count
+        return has_etcd_quorum and self._count_reachable("headend", self._shape.headends) > 0
 
     def _list_slot_faults(self) -> list[tuple[Slot, Fault]]:
-        return [(fault.slot, fault) for fault in self._faults if fault.slot and fault not in self._repaired_faults]
+        return [(fault.slot, fault) for fault in self._faults if fault.slot and not fault.is_repaired]
 
     def _update_groups(self, now: float, recovery_times: dict[int, float] | None = None) -> None:
-        slot_faults = self._list_slot_faults()
-        self._double_faults.set_groups(list_groups(self.list_faulty_slots(), 2), now, recovery_times)
-        self._second_faults |= {
-            (slot[0], fault)
-            for (damaged_slot, damage), (slot, fault) in permutations(slot_faults, 2)
-            if damage.destroys_data and slot[0] == damaged_slot[0] and slot != damaged_slot
-        }
-        # A read quorum exists unless a whole write quorum is unreachable; see docs/positions.md.
-        write_quorum = min(3, self._cluster.shape.group_size - 1)
-        blocked_slots = {slot for slot, fault in slot_faults if fault.blocks_requests}
-        self._quorum_losses.set_groups(list_groups(blocked_slots, write_quorum), now)
-
-    def _end_outage(self, now: float) -> None:
-        if self.outage_start is not None:
-            self._observations.headend_outages.append((self.outage_start, now))
-            self.outage_start = None
+        slot_faults, parity_count = self._list_slot_faults(), self._shape.parity_count
+        faulty_slots = {slot for slot, _ in slot_faults}
+        self._double_faults.set_groups(list_groups(faulty_slots, parity_count + 1), now, recovery_times)
+        for group in {slot[0] for slot, fault in slot_faults if fault.start.destroys_data}:
+            self._damage_sets.add((group, frozenset(fault for slot, fault in slot_faults if slot[0] == group)))
+        # A read quorum is all nodes but `parity_count` + 1, and at least two; see docs/positions.md.
+        min_blocked_count = min(parity_count + 2, self._shape.group_size - 1)
+        blocked_slots = {slot for slot, fault in slot_faults if fault.start.blocks_requests}
+        self._quorum_losses.set_groups(list_groups(blocked_slots, min_blocked_count), now)

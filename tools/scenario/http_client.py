@@ -4,7 +4,7 @@ import asyncio
 import json
 import re
 import ssl
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -22,16 +22,24 @@ class HttpClient:
 
     async def send_request(self, server: Server, path: str, body: Any = None, timeout_s: float = 2) -> str | None:
         """Sends a POST if there is a `body` and a GET otherwise. Returns None after any failure."""
-        return await asyncio.to_thread(self._send_blocking_request, server.host.address, path, body, timeout_s)
+        return await asyncio.to_thread(self._send_blocking_request, server, path, body, timeout_s)
 
     async def fetch_metrics(self, server: Server) -> dict[str, float]:
         text = await self.send_request(server, "/metrics") or ""
         return {name: float(value) for name, value in UNLABELED_METRIC_PATTERN.findall(text)}
 
-    def _send_blocking_request(self, address: str, path: str, body: Any, timeout_s: float) -> str | None:
-        connection = HTTPConnection(address, HTTP_PORT, timeout=timeout_s)
+    async def is_listening(self, server: Server) -> bool:
+        with suppress(OSError):
+            connection = asyncio.open_connection(server.host.address, server.get_port(HTTP_PORT))
+            _, writer = await asyncio.wait_for(connection, timeout=1)
+            writer.close()
+            return True
+        return False
+
+    def _send_blocking_request(self, server: Server, path: str, body: Any, timeout_s: float) -> str | None:
+        connection = HTTPConnection(server.get_endpoint(HTTP_PORT), timeout=timeout_s)
         if self._tls_context:
-            connection = HTTPSConnection(address, HTTP_PORT, timeout=timeout_s, context=self._tls_context)
+            connection = HTTPSConnection(server.get_endpoint(HTTP_PORT), timeout=timeout_s, context=self._tls_context)
         try:
             with closing(connection):
                 if body is None:

@@ -5,26 +5,19 @@ import json
 import math
 import os
 import subprocess
-import time
 from collections.abc import Collection
 from dataclasses import dataclass
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 
-from tools.scenario.network import Host, set_link_rate
+from tools.scenario.layout import plan_viewer_hosts
+from tools.scenario.load_sizing import estimate_reserved_mib
+from tools.scenario.network import Host
 from tools.scenario.processes import read_log_tail, start_process, wait_for_exit, wait_until
 from tools.scenario.testbed import Testbed
-from tools.scenario_file import PATH_COUNT, Event, Scenario, ScenarioError
+from tools.scenario_file import PATH_COUNT, Event, ScenarioError
 
-VIEWER_STARTUP_S = 0.5
-DESCRIPTORS_PER_SHARD = 15_000
-# The load that keeps a viewer process below about half of a core.
-MBIT_PER_SHARD = 1500
-VIEWERS_PER_SHARD = 400
-DOWNLINK_COST_FACTOR = 2  # An emulated downlink reads in small pieces.
-# Resident memory for each viewer, in seconds of its media: a prefix XOR, a share of the units in flight, fragmentation.
-RESERVED_MEDIA_S, RESERVED_MEDIA_WITHOUT_PREFIX_S = 2.8, 0.6
-SESSION_MIB = 0.04  # The state of a viewer and its connections. Reserved memory has huge pages.
+VIEWER_STARTUP_S = 0.5  # From the choice of the start time to that time.
 
 
 @dataclass(frozen=True)
@@ -56,35 +49,21 @@ class LoadProcess:
         return lines
 
 
-def estimate_peak_mbit(scenario: Scenario) -> float:
-    cluster = scenario.cluster
-    offered_mbit = scenario.offered_viewer_count * scenario.mean_bitrate_mbit
-    return min(offered_mbit, cluster.groups * cluster.group_size * cluster.link_mbit)
-
-
-def choose_shard_count(scenario: Scenario) -> int:
-    cluster, viewer_count, mbit = scenario.cluster, scenario.offered_viewer_count, estimate_peak_mbit(scenario)
-    if "downlink_mbit" in scenario.document["viewers"]:
-        mbit *= DOWNLINK_COST_FACTOR
-    count_for_cpu = min(max(mbit / MBIT_PER_SHARD, viewer_count / VIEWERS_PER_SHARD), len(os.sched_getaffinity(0)))
-    min_count = max(1, count_for_cpu, viewer_count * cluster.group_size / DESCRIPTORS_PER_SHARD)
-    multiple = PATH_COUNT if scenario.congestions else 1
-    return multiple * math.ceil(min_count / multiple)
-
-
 class LoadTool:
+    """Shard `i` runs on viewer host `i` modulo their count. Titles are transferred from the first host."""
+
     def __init__(self, testbed: Testbed, client_flags: list[str]) -> None:
-        scenario, network = testbed.scenario, testbed.network
+        scenario = testbed.scenario
+        self._network = testbed.network
+        self._shard_count = testbed.shard_count
         self._program = testbed.options.program_directory / "stripecast-load"
         self._client_flags = client_flags
         self._directory = testbed.directory
-        self._hosts = network.add_hosts("viewers", (f"load-{index}" for index in range(choose_shard_count(scenario))))
+        self._hosts = testbed.add_hosts(plan_viewer_hosts(testbed.viewer_host_count))
         self._log_indexes = count()
         self._viewer_processes: list[LoadProcess] = []
-        reserved_s = RESERVED_MEDIA_WITHOUT_PREFIX_S if scenario.cluster.reconstruction else RESERVED_MEDIA_S
-        reserved_mib = estimate_peak_mbit(scenario) / 8 * reserved_s + scenario.viewer_count * SESSION_MIB
-        self._reserved_mib = round(reserved_mib / len(self._hosts))
-        self._thread_count = min(max(4, 4 * len(self._hosts)), 16, os.cpu_count() or 1)
+        self._reserved_mib = round(estimate_reserved_mib(scenario) / self._shard_count)
+        self._thread_count = min(4 * self._shard_count, 16, os.cpu_count() or 1)
         self._titles_per_thread = max(3, math.ceil(3 * scenario.cluster.groups / self._thread_count))
 
     async def write_checksums(self) -> None:
@@ -103,19 +82,20 @@ class LoadTool:
     async def upload_segments(self) -> None:
         await self._start_program(self._hosts[0], "upload-segments", self._client_flags).wait_for_output()
 
-    async def prepare_viewers(self, command: str = "play", *extra_flags: str) -> None:
+    async def prepare_viewers(self, command: str, *extra_flags: str) -> None:
         """Starts the viewers' processes, and waits until they have reserved their memory."""
-        for index, host in enumerate(self._hosts):
-            flags = [f"--shard-index={index}", f"--shard-count={len(self._hosts)}", "--read-start-time"]
+        for index, host in zip(range(self._shard_count), cycle(self._hosts)):
+            if not host.is_local:
+                continue
+            flags = [f"--shard-index={index}", f"--shard-count={self._shard_count}", "--read-start-time"]
             flags += [f"--reserved-memory-mib={self._reserved_mib}", *self._client_flags, *extra_flags]
             flags += [f"--output={self._directory.histories}/{index}.log"]
             self._viewer_processes.append(self._start_program(host, command, flags))
         for shard in self._viewer_processes:
             await wait_until(shard.has_responded, "the viewers are ready", timeout_s=600)
 
-    async def run_viewers(self) -> None:
-        """The scenario's second 0 is VIEWER_STARTUP_S after this call."""
-        start_line = f"{time.time() + VIEWER_STARTUP_S}\n".encode()
+    async def run_viewers(self, start_unix_s: float) -> None:
+        start_line = f"{start_unix_s}\n".encode()
         for shard in self._viewer_processes:
             if shard.process.stdin and shard.process.poll() is None:
                 shard.process.stdin.write(start_line)
@@ -124,11 +104,11 @@ class LoadTool:
 
     async def congest_paths(self, event: Event) -> None:
         hosts = [host for index, host in enumerate(self._hosts) if event.congests_shard(index)]
-        set_link_rate(hosts, event.link_mbit * PATH_COUNT / len(self._hosts))
+        self._network.set_link_rate(hosts, event.link_mbit * PATH_COUNT / len(self._hosts))
         try:
             await asyncio.sleep(event.for_s)
         finally:
-            set_link_rate(hosts, 0)
+            self._network.set_link_rate(hosts, 0)
 
     def _start_program(self, host: Host, command: str, flags: list[str]) -> LoadProcess:
         log_path = self._directory.logs / f"load-{next(self._log_indexes)}-{command}.log"

@@ -44,12 +44,14 @@ async def wait_for_exit(process: subprocess.Popen[bytes]) -> int:
     return process.returncode
 
 
-async def wait_until(condition: Callable[[], Awaitable[bool]], description: str, timeout_s: float = 90) -> None:
+async def wait_until(
+    condition: Callable[[], Awaitable[bool]], description: str, timeout_s: float = 90, interval_s: float = 0.1
+) -> None:
     deadline = time.monotonic() + timeout_s
     while not await condition():
         if time.monotonic() > deadline:
             raise ScenarioError(f"timed out after {timeout_s} s waiting until {description}")
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(interval_s)
 
 
 def read_log_tail(path: Path) -> str:

@@ -1,5 +1,6 @@
-"""One server process on its own host."""
+"""One server process. A server whose host is not local has no process and no files here."""
 
+import os
 import signal
 import subprocess
 from collections.abc import Iterable
@@ -10,24 +11,38 @@ from tools.scenario.network import Host
 from tools.scenario.processes import Command, start_process
 
 
+PORTS_PER_SERVER = 10
+
+
 class Server:
-    def __init__(self, host: Host, workspace: Path, data_directory: Path, log_directory: Path) -> None:
+    def __init__(self, name: str, host: Host, index_on_host: int, workspace: Path, log_directory: Path) -> None:
         self.host = host
-        self.name = host.name
-        self.data_directory = data_directory
-        self.log_path = log_directory / f"{host.name}.log"
-        self.heap_path = workspace / f"{host.name}.heap"
-        self.control_group = ControlGroup(workspace, host.name)
+        self.name = name
+        self._port_offset = index_on_host * PORTS_PER_SERVER
+        self.data_directory = workspace / ("metadata" if host.role == "etcd" else "data") / name
+        self.log_path = log_directory / f"{name}.log"
+        self.heap_path = workspace / f"{name}.heap"
+        self.cores: list[int] = []  # Empty: those of the runner.
+        self.control_group = ControlGroup(workspace, name)
         self.shared_control_group: ControlGroup | None = None
         self.command: Command = []
         self.process: subprocess.Popen[bytes] | None = None  # None after a deliberate kill.
-        self.data_directory.mkdir(mode=0o700)
+        if host.is_local:
+            self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def get_port(self, base_port: int) -> int:
+        """`base_port` is the port of the first server of a host."""
+        return base_port + self._port_offset
+
+    def get_endpoint(self, base_port: int) -> str:
+        return f"{self.host.address}:{self.get_port(base_port)}"
 
     def start_process(self) -> None:
         """Does nothing if the server runs."""
-        if self.process:
+        if self.process or not self.host.is_local:
             return
-        self.process = start_process(self.host.wrap_command(self.command), self.log_path)
+        prefix = ["taskset", "--cpu-list", ",".join(map(str, self.cores))] if self.cores else []
+        self.process = start_process(self.host.wrap_command([*prefix, *self.command]), self.log_path)
         for group in filter(None, (self.control_group, self.shared_control_group)):
             group.add_process(self.process.pid)
 
@@ -46,8 +61,9 @@ class Server:
         return self.process is not None and self.process.poll() is not None
 
     def send_signal(self, signal_number: int) -> None:
-        if self.process:
-            self.process.send_signal(signal_number)
+        """Also signals the server's child processes."""
+        if process_id := self.get_process_id():
+            os.killpg(process_id, signal_number)
 
     def set_disk_limit(self, disk_mib_s: float) -> None:
         self.control_group.set_disk_limit(disk_mib_s)
@@ -55,8 +71,15 @@ class Server:
             self.control_group.add_process(process_id)
 
 
+def list_local(servers: Iterable[Server]) -> list[Server]:
+    return [server for server in servers if server.host.is_local]
+
+
 def measure_disk_bytes(servers: Iterable[Server], subdirectory: str = "", excluded_patterns: Iterable[str] = ()) -> int:
     """Ignores the exit code of du, which fails when a server removes a file meanwhile."""
+    paths = [str(server.data_directory / subdirectory) for server in list_local(servers)]
+    if not paths:
+        return 0
     command = [
         "du",
         "--summarize",
@@ -64,8 +87,7 @@ def measure_disk_bytes(servers: Iterable[Server], subdirectory: str = "", exclud
         "--block-size=1",
         *(f"--exclude={pattern}" for pattern in excluded_patterns),
     ]
-    command += [str(server.data_directory / subdirectory) for server in servers]
-    return int(subprocess.run(command, capture_output=True).stdout.splitlines()[-1].split()[0])
+    return int(subprocess.run(command + paths, capture_output=True).stdout.splitlines()[-1].split()[0])
 
 
 def kill_servers(servers: list[Server]) -> None:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tools.scenario.command_line import run_main
-from tools.scenario.load_tool import estimate_peak_mbit
+from tools.scenario.load_sizing import estimate_peak_mbit
 from tools.scenario.processes import read_log_tail, start_process, wait_for_exit
 from tools.scenario_file import Scenario, load_scenario
 
@@ -42,7 +42,7 @@ def estimate_peak_handshake_rate(scenario: Scenario) -> float:
 def estimate_core_count(scenario: Scenario) -> int:
     load = max(estimate_peak_mbit(scenario) / MBIT_PER_CORE, scenario.offered_viewer_count / VIEWERS_PER_CORE)
     load += estimate_peak_handshake_rate(scenario) / HANDSHAKES_PER_CORE_S
-    return max(2, math.ceil(load), scenario.cluster.node_cores + 1)
+    return max(2, math.ceil(load), scenario.cluster.node_cores + scenario.cluster.gateway_cores + 1)
 
 
 def list_trials(paths: list[Path], seed_count: int, repeat_count: int) -> list[Trial]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import shutil
 import sys
 import time
@@ -15,7 +16,10 @@ from tools.checker.observations import Observations
 from tools.checker.run_directory import RunDirectory, check_run
 from tools.scenario.configuration import RunOptions
 from tools.scenario.cpu_limits import reserve_cores
-from tools.scenario.network import Network, create_network
+from tools.scenario.layout import HostPlan
+from tools.scenario.load_sizing import choose_shard_count
+from tools.scenario.namespace_network import create_network
+from tools.scenario.network import Host, Network
 from tools.scenario.server import Server, kill_servers
 from tools.scenario.workspace import create_workspace, mount_tmpfs
 from tools.scenario_file import Scenario
@@ -28,13 +32,27 @@ class Testbed:
     network: Network
     workspace: Path
     directory: RunDirectory
-    node_cores: list[int]  # Empty if the nodes have no cores of their own.
+    cores_by_role: dict[str, list[int]]  # Empty or missing for servers that have no cores of their own.
+    shard_count: int
+    viewer_host_count: int
+    is_coordinator: bool = True  # This runner forms the groups, saves the titles and reads them back.
+    poll_interval_factor: float = 1  # Above 1 if many runners poll the head-ends.
+    hosts: list[Host] = field(default_factory=list)
     servers: list[Server] = field(default_factory=list)
 
-    def add_servers(self, subnet: str, role: str, count: int, link_mbit: float = 0) -> list[Server]:
-        hosts = self.network.add_hosts(subnet, (f"{role}-{index}" for index in range(count)), link_mbit)
-        parent = self.workspace / ("metadata" if subnet == "metadata" else "data")
-        servers = [Server(host, self.workspace, parent / host.name, self.directory.logs) for host in hosts]
+    def add_hosts(self, plans: list[HostPlan]) -> list[Host]:
+        hosts = self.network.add_hosts(plans)
+        self.hosts += hosts
+        return hosts
+
+    def add_servers(self, plans: list[HostPlan]) -> list[Server]:
+        servers = [
+            Server(name, host, index, self.workspace, self.directory.logs)
+            for plan, host in zip(plans, self.add_hosts(plans))
+            for index, name in enumerate(plan.server_names)
+        ]
+        for server in servers:
+            server.cores = self.cores_by_role.get(server.host.role, [])
         self.servers += servers
         return servers
 
@@ -48,6 +66,14 @@ def time_phase(name: str) -> Iterator[None]:
     start_time = time.monotonic()
     yield
     print_progress(f"{name}: {time.monotonic() - start_time:.1f} s")
+
+
+def save_report(report: dict[str, Any], summary: str, directory: RunDirectory, report_path: Path) -> None:
+    report_path.write_text(json.dumps(report, indent=2) + "\n")
+    shutil.copy(directory.time_series, report_path.with_suffix(".series.csv"))
+    shutil.copy(directory.plot, report_path.with_suffix(".plot.svg"))
+    if not report["passed"]:
+        print_progress(summary)
 
 
 def run_on_testbed(
@@ -66,8 +92,12 @@ def run_on_testbed(
         for path in (directory.logs, directory.histories):
             path.mkdir(parents=True)
         directory.scenario.write_text(json.dumps(scenario.document))
-        node_cores = stack.enter_context(reserve_cores(scenario.cluster.node_cores))
-        testbed = Testbed(scenario, options, network, workspace, directory, node_cores)
+        cores_by_role = {
+            role: stack.enter_context(reserve_cores(f"{role}_cores", count))
+            for role, count in (("node", scenario.cluster.node_cores), ("gateway", scenario.cluster.gateway_cores))
+        }
+        shard_count = choose_shard_count(scenario, len(os.sched_getaffinity(0)))
+        testbed = Testbed(scenario, options, network, workspace, directory, cores_by_role, shard_count, shard_count)
         try:
             with time_phase("setup"):
                 run = create_run(testbed)
@@ -76,11 +106,7 @@ def run_on_testbed(
             kill_servers(testbed.servers)
         with time_phase("check"):
             report, summary = check_run(directory)
-        report_path.write_text(json.dumps(report, indent=2) + "\n")
-        shutil.copy(directory.time_series, report_path.with_suffix(".series.csv"))
-        shutil.copy(directory.plot, report_path.with_suffix(".plot.svg"))
-        if not report["passed"]:
-            print_progress(summary)
+        save_report(report, summary, directory, report_path)
         with time_phase("cleanup"):
             stack.close()
     return report

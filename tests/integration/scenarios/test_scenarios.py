@@ -53,6 +53,25 @@ def test_prepared_title_is_copied_before_its_viewers_arrive(tmp_path: Path) -> N
     assert run_scenario(tmp_path, "small_node_loss", *SHORT_RUN_FLAGS, *flags)["storage_overhead"] > 2
 
 
+def test_each_title_has_its_replicas_before_the_viewers_arrive(tmp_path: Path) -> None:
+    flags = [f"--set=scenario.{setting}" for setting in ("cluster.groups=2", "library.replicas=2", "events=[]")]
+    assert run_scenario(tmp_path, "small_node_loss", *SHORT_RUN_FLAGS, *flags)["storage_overhead"] > 2
+
+
+def test_titles_whose_loss_is_excused_are_reported_as_unreadable(tmp_path: Path) -> None:
+    wipes = ", ".join(f'{{at_s=2, action="restart", disk="empty", target="node:0.{slot}"}}' for slot in (1, 2))
+    flags = [f"--set=scenario.events=[{wipes}]", *SHORT_RUN_FLAGS, "--set=scenario.expect.max.unreadable_titles=0"]
+    report = run_scenario(tmp_path, "small_node_loss", *flags, expected_exit_code=1)
+    assert (report["lost_titles"], report["unreadable_titles"]) == (0, 3)
+
+
+@pytest.mark.parametrize("key", ["cluster.parity_count=2", "cluster.gateway_cache_mib=64"])
+def test_key_of_a_missing_feature_is_refused(tmp_path: Path, key: str) -> None:
+    command = make_runner_command(tmp_path, "small_node_loss", f"--set=scenario.{key}")
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2 and f"{key} needs" in result.stderr
+
+
 def test_two_dead_nodes_fail_the_run_with_stalls_but_no_wrong_unit(tmp_path: Path) -> None:
     kills = ", ".join(f'{{at_s=2, action="kill", target="node:0.{slot}"}}' for slot in (1, 2))
     flags = [f"--set=scenario.events=[{kills}]", *SHORT_RUN_FLAGS]
