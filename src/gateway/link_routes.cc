@@ -1,5 +1,6 @@
 #include "auth/signed_url.h"
 #include "client/api/catalog_api.h"
+#include "gateway/playback/segment_index.h"
 #include "gateway/routes.h"
 #include "protocol/json_fields.h"
 #include "protocol/title_name.h"
@@ -11,7 +12,9 @@ constexpr uint32_t kTitlesPerPage = 200;
 
 // Relative to a link's directory, so that it also holds behind a proxy that adds a path prefix.
 std::string FormatPlaybackUrl(const KeyRing& keys, const StartedPlayback& playback) {
-  return fmt::format("../../playbacks/{}/", SignClaims(keys, playback.claims));
+  proto::PlaybackClaims claims = playback.claims;
+  AddSegmentIndexes(playback.files.presentation(), claims);
+  return fmt::format("../../playbacks/{}/", SignClaims(keys, claims));
 }
 
 Json DescribeTitle(const proto::TitleInfo& title) {

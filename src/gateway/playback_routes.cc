@@ -1,4 +1,5 @@
 #include "auth/signed_url.h"
+#include "gateway/playback/segment_index.h"
 #include "gateway/routes.h"
 #include "packaging/hls/hls_playlist.h"
 #include "protocol/json_fields.h"
@@ -15,62 +16,100 @@ uint32_t ParseIndex(std::string_view text, std::string_view suffix = "") {
   return error == std::errc() && std::string_view(end, text.end()) == suffix ? index : UINT32_MAX;
 }
 
-void SendNotFound(const PlayerCall& call) {
-  call.Fail(MakeError(ErrorCode::kNotFound, "the playback has no track {} with a file \"{}\"",
-                      call.GetParameter("track"), call.GetParameter("file")));
+// A file under a playback's URL.
+struct FileName {
+  enum class Kind : uint8_t { kManifest, kTrackPlaylist, kInitSegment, kSegment, kSubtitlePlaylist, kSubtitleCues };
+
+  [[nodiscard]] bool IsSubtitle() const { return kind == Kind::kSubtitlePlaylist || kind == Kind::kSubtitleCues; }
+
+  Kind kind = Kind::kManifest;
+  std::string name;
+  TrackLocation location;  // A subtitle has only `track`.
+  uint32_t segment = 0;
+};
+
+FileName ParseFileName(const PlayerCall& call) {
+  using enum FileName::Kind;
+  const std::string &name = call.GetParameter("file"), &rendition = call.GetParameter("rendition");
+  const TrackLocation location{ParseIndex(rendition), ParseIndex(call.GetParameter("track"))};
+  if (name == "playlist.m3u8") return {rendition == "subtitles" ? kSubtitlePlaylist : kTrackPlaylist, name, location};
+  if (name == "cues.vtt" && rendition == "subtitles") return {kSubtitleCues, name, location};
+  if (name == "init.mp4") return {kInitSegment, name, location};
+  return {kSegment, name, location, ParseIndex(name, ".m4s")};
 }
 
-void SendManifest(std::string_view file_name, const PlayerCall& call, Playback& playback) {
-  playback.OpenFiles(call.ContinueWith([call, file_name](PresentationFiles* files) {
-    call.Reply(GetManifestType(file_name), files->GetManifest(file_name, ""));
-  }));
+const char* GetContentType(const FileName& file) {
+  using enum FileName::Kind;
+  if (file.kind == kInitSegment || file.kind == kSegment)
+    return file.location.track == kVideoTrack ? "video/mp4" : "audio/mp4";
+  return file.kind == kSubtitleCues ? "text/vtt; charset=utf-8" : GetManifestType(file.name);
 }
 
-void SendTrackFile(const PlayerCall& call, Playback& playback) {
-  const TrackLocation location{ParseIndex(call.GetParameter("rendition")), ParseIndex(call.GetParameter("track"))};
-  auto send_file = call.ContinueWith([call, location, &playback](PresentationFiles* files) {
-    const SegmentList* track = files->FindTrack(location);
-    if (track == nullptr) return SendNotFound(call);
-    const std::string& file_name = call.GetParameter("file");
-    if (file_name == "playlist.m3u8")
-      return call.Reply(GetManifestType(file_name), {files->GetMediaPlaylist(location)});
-    const char* media_type = location.track == kVideoTrack ? "video/mp4" : "audio/mp4";
-    if (file_name == "init.mp4") {
-      const RenditionMedia& media = files->presentation().GetMedia(location.rendition);
-      return call.ReplyText(media_type, media.WriteTrackInitSegment(location.track));
-    }
-    const uint32_t segment = ParseIndex(file_name, ".m4s");
-    if (segment >= track->segments.size()) return SendNotFound(call);
-    playback.FetchSegment({location, track->segments[segment], call.GetAbortFlag()},
-                          call.ContinueWith(std::bind_front(&PlayerCall::Reply, call, media_type)));
-  });
-  // A media playlist depends on the other renditions too.
-  if (call.GetParameter("file") == "playlist.m3u8") return playback.OpenFiles(std::move(send_file));
-  playback.OpenRendition(location.rendition, std::move(send_file));
+// `segment_count` is that of the track of `file`, or 0 if there is no such track.
+Result<> CheckFileExists(const FileName& file, size_t segment_count, size_t subtitle_count) {
+  if (file.kind == FileName::Kind::kManifest) return {};
+  if (file.IsSubtitle() ? file.location.track < subtitle_count : file.segment < segment_count) return {};
+  return MakeError(ErrorCode::kNotFound, "the playback has no such track, or it has no file \"{}\"", file.name);
 }
 
-void SendSubtitleFile(const PlayerCall& call, Playback& playback) {
-  playback.OpenFiles(call.ContinueWith([call](PresentationFiles* files) {
-    const uint32_t track = ParseIndex(call.GetParameter("track"));
-    if (track >= files->subtitle_count()) return SendNotFound(call);
-    const std::string& file_name = call.GetParameter("file");
-    if (file_name == "cues.vtt") return call.Reply("text/vtt; charset=utf-8", {files->GetSubtitleCues(track)});
-    if (file_name != "playlist.m3u8") return SendNotFound(call);
-    call.ReplyText(GetManifestType(file_name), WriteSubtitlePlaylist(files->presentation()));
-  }));
+void SendOpenFile(const PlayerCall& call, const FileName& file, Playback& playback, PresentationFiles& files) {
+  const SegmentList* track = files.FindTrack(file.location);
+  const Result<> exists = CheckFileExists(file, track != nullptr ? track->segments.size() : 0, files.subtitle_count());
+  if (!exists) return call.Fail(ForwardError(exists));
+  const char* content_type = GetContentType(file);
+  switch (file.kind) {
+    using enum FileName::Kind;
+    case kManifest:
+      return call.Reply(content_type, files.GetManifest(file.name, ""));
+    case kTrackPlaylist:
+      return call.Reply(content_type, {files.GetMediaPlaylist(file.location)});
+    case kInitSegment:
+      return call.ReplyText(
+          content_type,
+          files.presentation().GetMedia(file.location.rendition).WriteTrackInitSegment(file.location.track));
+    case kSegment:
+      return playback.FetchSegment({file.location, track->segments[file.segment], call.GetAbortFlag()},
+                                   call.ContinueWith(std::bind_front(&PlayerCall::Reply, call, content_type)));
+    case kSubtitlePlaylist:
+      return call.ReplyText(content_type, WriteSubtitlePlaylist(files.presentation()));
+    case kSubtitleCues:
+      return call.Reply(content_type, {files.GetSubtitleCues(file.location.track)});
+  }
 }
 
 // Answers a HEAD request, which must not open the playback.
-void CheckClosedPlayback(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims) {
-  const auto check_stream = [call, epoch = claims.resume_epoch()](const proto::StreamInfo& stream) {
+void CheckClosedPlayback(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims,
+                         const FileName& file) {
+  const std::optional<uint32_t> segment_count = FindSegmentCount(claims, file.location);
+  Result<> exists = CheckFileExists(file, segment_count.value_or(0), claims.subtitle_count());
+  if (!exists && !segment_count) {
+    exists = MakeError(ErrorCode::kUnavailable, "the files of this idle playback are unknown until a GET request");
+  }
+  const auto check_stream = [call, file, exists, epoch = claims.resume_epoch()](const proto::StreamInfo& stream) {
     proto::StreamRecord record;
     record.mutable_ticket()->set_stream_id(stream.stream_id());
     record.set_viewer_epoch(stream.viewer_epoch());
     record.set_is_revoked(stream.state() == "revoked");
     const Result<> checked = CheckViewerEpoch(record, epoch);
-    checked ? call.Reply("application/octet-stream", {}) : call.Fail(ForwardError(checked));
+    if (!checked) return call.Fail(ForwardError(checked));
+    exists ? call.Reply(GetContentType(file), {}) : call.Fail(ForwardError(exists));
   };
   StreamApi(shard.playbacks.headend()).LookUpStream(StreamId{claims.stream_id()}, call.ContinueWith(check_stream));
+}
+
+// `claims` are the request's own. Those of `playback` lack the segment indexes.
+void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims& claims, Playback& playback,
+              FileName file) {
+  if (call.IsHeadRequest() && !playback.has_reservation()) return CheckClosedPlayback(shard, call, claims, file);
+  playback.set_is_unused(false);
+  auto send_file = call.ContinueWith([call, claims, file, &playback](PresentationFiles* files) {
+    const Result<> checked = CheckSegmentIndexes(files->presentation(), claims);
+    checked ? SendOpenFile(call, file, playback, *files) : call.Fail(ForwardError(checked));
+  });
+  // The other files depend on every rendition.
+  const bool needs_one_rendition = file.kind == FileName::Kind::kInitSegment || file.kind == FileName::Kind::kSegment;
+  needs_one_rendition ? playback.OpenRendition(file.location.rendition, std::move(send_file))
+                      : playback.OpenFiles(std::move(send_file));
 }
 
 void ReportPosition(const PlayerCall& call, Playback& playback) {
@@ -127,21 +166,26 @@ void AddPlaybackRoutes(HttpServer& server, RouteContext context) {
       if (is_download) call.ChargeReplyTo(context.response_budget, link_id, StreamId{claims->stream_id()});
       context.shards.PostTask(link_id, [handler, call, claims = std::move(*claims)](Shard& shard) {
         Playback& playback = shard.playbacks.GetPlayback(claims);
-        if (call.IsHeadRequest() && !playback.has_reservation()) return CheckClosedPlayback(shard, call, claims);
         // A takeover for a player that has left would evict the gateway that serves it now.
         if (*call.GetAbortFlag() && !playback.has_reservation()) return call.Fail(MakeAbortError().error());
-        playback.set_is_unused(false);
-        handler(call, playback);
+        handler(shard, call, claims, playback);
       });
     };
     AddPlayerRoute(server, context.runtime, method, "/playbacks/{token}/" + std::string(path), authorize_call);
   };
   for (const std::string_view name : {kHlsFileName, kDashFileName}) {
-    add_route("GET", name, std::bind_front(SendManifest, name));
+    add_route("GET", name, [name](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {
+      SendFile(shard, call, claims, playback, {.name = std::string(name)});
+    });
   }
-  add_route("GET", "subtitles/{track}/{file}", SendSubtitleFile);
-  add_route("GET", "{rendition}/{track}/{file}", SendTrackFile);
-  add_route("POST", "position", ReportPosition);
+  add_route("GET", "{rendition}/{track}/{file}",
+            [](Shard& shard, const PlayerCall& call, const auto& claims, Playback& playback) {
+              SendFile(shard, call, claims, playback, ParseFileName(call));
+            });
+  add_route("POST", "position", [](Shard&, const PlayerCall& call, const auto&, Playback& playback) {
+    playback.set_is_unused(false);
+    ReportPosition(call, playback);
+  });
 }
 
 }  // namespace stripecast

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/sha256.h"
 #include "media/mp4/fragment_writer.h"
 
@@ -129,6 +130,24 @@ SegmentList SummarizeSegments(std::vector<Segment> segments, uint32_t timescale)
   return list;
 }
 
+uint32_t ComputeSegmentChecksum(const std::vector<SegmentList>& tracks) {
+  Checksum checksum = 0;
+  for (const SegmentList& track : tracks) {
+    for (const Segment& segment : track.segments) {
+      checksum = ComputeChecksum(AsBytes(fmt::format("{}-{},", segment.first_unit, segment.last_unit)), checksum);
+    }
+  }
+  return static_cast<uint32_t>(checksum);
+}
+
+bool HasStillPictures(const proto::MediaTrack& video, uint32_t timescale) {
+  for (int unit = 0; unit + 1 < video.sample_counts_size(); ++unit) {
+    const int64_t ticks = video.decode_times(unit + 1) - video.decode_times(unit);
+    if (video.sample_counts(unit) == 0 || ConvertTicksToDuration(ticks, timescale) > kMaxDenseUnitDuration) return true;
+  }
+  return false;
+}
+
 // Times are left out, because they shift with the first frame of each encode.
 std::string DigestSubtitles(const proto::SubtitleTrack& track) {
   Sha256 hash;
@@ -187,6 +206,9 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
         SummarizeSegments(ListSegments(rendition.media->description(), media_track, track_starts), timescale));
     rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
   }
+  rendition.segment_checksum = ComputeSegmentChecksum(rendition.tracks);
+  rendition.has_still_pictures =
+      HasStillPictures(rendition.media->GetTrack(kVideoTrack), rendition.media->GetMovieTrack(kVideoTrack).timescale);
   std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),
                          DigestSubtitles);
   // The last video segment starts with a frame, at which both times are known, unless it is also the first.

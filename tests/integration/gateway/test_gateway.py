@@ -117,6 +117,9 @@ def test_head_requests_reserve_nothing(start_cluster: StartCluster, make_film: M
     wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the reservation ends")
     for target in (url, url.replace("master.m3u8", "manifest.mpd"), client.base_url + "0/0/0.m4s"):
         assert cluster.request("HEAD", target, role=None).status == 200
+    for path in ("0/0/8.m4s", "0/2/init.mp4", "1/0/playlist.m3u8", "0/0/film.mp4", "subtitles/0/cues.vtt"):
+        assert cluster.request("HEAD", client.base_url + path, role=None).status == 404
+    assert cluster.request("HEAD", client.base_url + "0/1/7.m4s", role=None).headers["content-type"] == "audio/mp4"
     assert look_up_stream(cluster, stream_id)["state"] == "stopped"
     assert cluster.request("GET", url, role=None).status == 200
 

@@ -1,0 +1,48 @@
+#include "gateway/playback/segment_index.h"
+
+#include <algorithm>
+
+namespace stripecast {
+namespace {
+
+const proto::SegmentIndex* FindSegmentIndex(const proto::PlaybackClaims& claims, RenditionIndex rendition) {
+  const auto index = std::ranges::find(claims.segment_indexes(), rendition, &proto::SegmentIndex::rendition);
+  return index != claims.segment_indexes().end() ? &*index : nullptr;
+}
+
+}  // namespace
+
+void AddSegmentIndexes(const Presentation& presentation, proto::PlaybackClaims& claims) {
+  claims.set_subtitle_count(presentation.ListSubtitles().size());
+  for (const RenditionIndex rendition : presentation.ListRenditions()) {
+    proto::SegmentIndex& index = *claims.add_segment_indexes();
+    index.set_rendition(rendition);
+    index.set_checksum(presentation.renditions[rendition]->segment_checksum);
+    for (const SegmentList& track : presentation.renditions[rendition]->tracks) {
+      index.add_segment_counts(track.segments.size());
+    }
+  }
+}
+
+Result<> CheckSegmentIndexes(const Presentation& presentation, const proto::PlaybackClaims& claims) {
+  for (const RenditionIndex rendition : presentation.ListRenditions()) {
+    const Rendition& current = *presentation.renditions[rendition];
+    const proto::SegmentIndex* index = FindSegmentIndex(claims, rendition);
+    if (index != nullptr ? index->checksum() != current.segment_checksum : current.has_still_pictures) {
+      return MakeError(ErrorCode::kNotFound,
+                       "the playback was started by a release that may have divided rendition {} into other segments; "
+                       "start or resume it again through its signed URL",
+                       rendition);
+    }
+  }
+  return {};
+}
+
+std::optional<uint32_t> FindSegmentCount(const proto::PlaybackClaims& claims, TrackLocation location) {
+  if (claims.segment_indexes().empty()) return std::nullopt;
+  const proto::SegmentIndex* index = FindSegmentIndex(claims, location.rendition);
+  const bool has_track = index != nullptr && std::cmp_less(location.track, index->segment_counts_size());
+  return has_track ? index->segment_counts(static_cast<int>(location.track)) : 0;
+}
+
+}  // namespace stripecast

@@ -1,0 +1,57 @@
+"""A segment's name never gets other media, even if the playlist came from another release."""
+
+import base64
+import hmac
+import json
+import re
+from pathlib import Path
+
+from tests.support.fixture_types import MakeFilm, StartCluster
+from tests.support.hls_client import HlsClient, ingest_film, issue_url
+from tests.support.media_samples import AAC, H264, encode_media
+
+# PlaybackClaims.segment_indexes with one entry, which has a checksum and the segment counts of two tracks.
+SEGMENT_INDEXES = re.compile(rb"\x5a\x09\x15(....)\x1a\x02..$", re.DOTALL)
+STILL_PICTURE = "-vf \"select='not(between(t,4,12))'\" -fps_mode vfr -g 1000"
+
+
+def replace_segment_indexes(client: HlsClient, replacement: bytes) -> None:
+    """Gives `client` the token that a release with these encoded segment indexes would have issued."""
+    token = client.base_url.split("/")[-2]
+    key_id, payload, _ = token.split(".")
+    claims, match_count = SEGMENT_INDEXES.subn(lambda _: replacement, base64.urlsafe_b64decode(payload + "=="))
+    assert match_count == 1
+    keys = json.loads(client.cluster.key_file.with_name("gateway-keys.json").read_text())
+    text = f"{key_id}.{base64.urlsafe_b64encode(claims).decode().rstrip('=')}"
+    message = f"stripecast.proto.PlaybackClaims.{text}".encode()
+    signature = base64.urlsafe_b64encode(hmac.digest(base64.b64decode(keys["keys"][0]["secret"]), message, "sha256"))
+    client.base_url = client.base_url.replace(token, f"{text}.{signature.decode().rstrip('=')}")
+
+
+def assert_is_refused(client: HlsClient) -> None:
+    for path in ("0/0/1.m4s", "0/0/playlist.m3u8", "manifest.mpd"):
+        response = client.send_request(path)
+        assert response.status == 404 and "other segments" in response.json["error"]["message"]
+
+
+def test_playback_with_other_segment_boundaries_is_refused(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    replace_segment_indexes(client, b"\x5a\x09\x15\0\0\0\0\x1a\x02\x08\x08")
+    assert_is_refused(client)
+
+
+def test_playback_of_an_earlier_release_continues_only_if_all_releases_agree(
+    start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    expected_segment = client.fetch_body("0/0/1.m4s")
+    replace_segment_indexes(client, b"")
+    assert client.fetch_body("0/0/1.m4s") == expected_segment
+
+    cluster.run("ingest", encode_media(tmp_path / "slides.mp4", f"{H264} {AAC} {STILL_PICTURE}", duration_s=20))
+    client = HlsClient(cluster, issue_url(cluster, "slides"))
+    assert b"mdat" in client.fetch_body("0/0/1.m4s")
+    replace_segment_indexes(client, b"")
+    assert_is_refused(client)
