@@ -37,12 +37,17 @@ def override_scenario(scenario: Scenario, settings: dict[str, Any]) -> Scenario:
     return parse_scenario(root["scenario"])
 
 
+def add_directory_option(parser: argparse.ArgumentParser, name: str, default: Path, description: str) -> None:
+    parser.add_argument(name, type=Path, default=default, metavar="DIRECTORY", help=f"{description} (%(default)s)")
+
+
+def add_program_option(parser: argparse.ArgumentParser) -> None:
+    add_directory_option(parser, "--programs", REPOSITORY / "build/bin", "contains the Stripecast programs")
+
+
 def add_directory_options(parser: argparse.ArgumentParser) -> None:
-    for name, default, description in (
-        ("--data-directory", Path("/var/tmp"), "where the servers store their data for the run"),
-        ("--programs", REPOSITORY / "build/bin", "contains the Stripecast programs"),
-    ):
-        parser.add_argument(name, type=Path, default=default, metavar="DIRECTORY", help=f"{description} (%(default)s)")
+    add_directory_option(parser, "--data-directory", Path("/var/tmp"), "where the servers store their data for the run")
+    add_program_option(parser)
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:

@@ -8,9 +8,13 @@ Slot = tuple[int, int]
 
 
 @dataclass(frozen=True)
-class FaultStart:
+class ServerEntry:
     time: float
     server: str
+
+
+@dataclass(frozen=True)
+class FaultStart(ServerEntry):
     event_id: str
     blocks_requests: bool = False
     kills_process: bool = False
@@ -18,9 +22,7 @@ class FaultStart:
 
 
 @dataclass(frozen=True)
-class FaultEnd:
-    time: float
-    server: str
+class FaultEnd(ServerEntry):
     event_id: str
 
     def ends_fault(self, start: FaultStart) -> bool:
@@ -28,10 +30,7 @@ class FaultEnd:
 
 
 @dataclass(frozen=True)
-class ServerStart:
-    time: float
-    server: str
-
+class ServerStart(ServerEntry):
     def ends_fault(self, start: FaultStart) -> bool:
         return start.server == self.server and start.kills_process
 
@@ -54,8 +53,7 @@ class RunEnd:
     full_groups: list[int]  # Those with full redundancy in the last status.
 
 
-ServerEntry = FaultStart | FaultEnd | ServerStart
-Entry = ServerEntry | StatusAnswer | GatewayAnswer | RunEnd
+Entry = FaultStart | FaultEnd | ServerStart | StatusAnswer | GatewayAnswer | RunEnd
 ENTRY_TYPES = {entry_type.__name__: entry_type for entry_type in get_args(Entry)}
 
 
