@@ -128,7 +128,7 @@ thread, so with TLS keep `link_mbit` at or below about 3,000, and share a faster
 
 The machines were virtual, with tunnelled links at an MTU of 60,000 and processors that differ by up to a factor of two.
 The daemons were started directly as root, not by systemd. Every connection used TLS, viewers played 4 Mbit/s on average, and
-the [checker](../docs/scenarios.md#load-on-a-remote-cluster) judged their histories. These results predate the [last changes to failover](last-resort.md);
+the [checker](../docs/scenarios.md#load-on-a-deployed-cluster) judged their histories. These results predate the [last changes to failover](last-resort.md);
 [the journal](real-machines.md) has every run, with the failures that led to fixes.
 
 | Measured on real machines | Result |
