@@ -589,7 +589,7 @@ components:
         data_bytes: {type: integer}
         parity_bytes: {type: integer}
         max_unit_length: {type: integer}
-        allows_look_ahead: {type: boolean}
+        allows_look_ahead: {type: boolean, description: "No two consecutive units last over 4.1 s together."}
         mirror_layer_bytes: {type: array, items: {type: integer}}
         partial_saving: {type: number}
         peak_stripe_bits_per_second: {type: number}

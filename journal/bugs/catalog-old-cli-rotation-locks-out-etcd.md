@@ -14,3 +14,5 @@ of etcd; a wipe of etcd then restores service. The upgrade therefore includes th
 **Cost.** None.
 
 **Test.** `EtcdStoreTest.ReplacesADefaultPasswordThatTheKeyFileNoLongerLists` replaces the tester's script, which needs the programs of 0.2.0.
+
+**Removed in 0.4**, with its test, because it served only the CLI of 0.2.0. The upgrade steps require the new CLI for key commands.

@@ -65,9 +65,7 @@ std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirro
 std::vector<PieceId> PlanViewerReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
                                               ViewerXor viewer_xor) {
   const UnitIndex prefix_begin = viewer_xor == ViewerXor::kNone ? unit : GetSegment(map, mirror_level, unit).begin;
-  auto pieces = PlanUnitReconstruction(map, mirror_level, unit, prefix_begin);
-  if (viewer_xor == ViewerXor::kLookAhead) std::erase(pieces, PieceId::ForUnit(unit + 1));
-  return pieces;
+  return PlanUnitReconstruction(map, mirror_level, unit, prefix_begin);
 }
 
 std::vector<PieceId> PlanPieceReconstruction(const StripeMap& map, PieceId piece) {

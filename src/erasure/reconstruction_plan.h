@@ -15,9 +15,8 @@ UnitRange GetSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit
 std::vector<PieceId> PlanUnitReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,
                                             UnitIndex prefix_begin);
 
-// The units of a segment that a viewer XORs into a reconstruction itself: none, those before the lost unit, or those
-// and the next one.
-enum class ViewerXor : uint8_t { kNone, kPrefix, kLookAhead };
+// The units of a segment that a viewer XORs into a reconstruction itself: none, or those before the lost unit.
+enum class ViewerXor : uint8_t { kNone, kPrefix };
 
 // Returns the pieces that the group XORs for a viewer that has played from the start of the segment of `unit`.
 std::vector<PieceId> PlanViewerReconstruction(const StripeMap& map, uint32_t mirror_level, UnitIndex unit,

@@ -117,8 +117,6 @@ TEST(ReconstructionPlanTest, DegradedCostFallsWithPrefixXorAndMirrorLevel) {
   EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).transfer_count, 1 + (9.0 / 56), 1e-9);
   EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).read_count, 1 + (12.0 / 56), 1e-9);
   EXPECT_NEAR(GetDegradedCost(8, 2, ViewerXor::kPrefix).transfer_count, 1 + (5.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kLookAhead).transfer_count, 1 + (15.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 2, ViewerXor::kLookAhead).transfer_count, 1 + (1.0 / 56), 1e-9);
   EXPECT_NEAR(GetDegradedCost(8, 6, ViewerXor::kNone).transfer_count, 1, 1e-9);
 }
 

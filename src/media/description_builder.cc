@@ -17,8 +17,7 @@ std::string DescribeTrack(const proto::MediaTrack& track) {
 Result<std::unique_ptr<DescriptionBuilder>> DescriptionBuilder::Create(proto::MediaDescription description) {
   auto builder = std::make_unique<DescriptionBuilder>();
   builder->description_ = std::move(description);
-  const bool is_upmixed = std::ranges::any_of(builder->description_.tracks(), &proto::MediaTrack::is_upmixed);
-  builder->description_.set_format_version(is_upmixed ? kMediaDescriptionVersion : kVersionWithoutSampleTables);
+  builder->description_.set_format_version(kMediaDescriptionVersion);
   Result<Movie> movie = Movie::Parse(AsBytes(builder->description_.movie_header()));
   if (!movie) return ForwardError(movie);
   builder->movie_ = std::move(*movie);
@@ -36,7 +35,6 @@ Result<> DescriptionBuilder::AddUnit(ByteSpan unit, std::span<const TrackTiming>
   for (auto track = description_.mutable_tracks()->begin(); const TrackTiming& timing : timings) {
     if (timing.table) {
       (*track->add_sample_tables() = *timing.table).set_unit(description_.unit_offsets_size());
-      description_.set_format_version(kMediaDescriptionVersion);
     }
     ++track;
   }

@@ -8,8 +8,6 @@
 namespace stripecast {
 
 constexpr uint32_t kMediaDescriptionVersion = 3;
-// A description without sample tables and upmixed tracks keeps this version, which older gateways read.
-constexpr uint32_t kVersionWithoutSampleTables = 2;
 
 // An index in MediaDescription::tracks.
 using TrackIndex = uint32_t;

@@ -57,17 +57,6 @@ Result<json> ParseResponse(const std::string& endpoint, const Result<HttpRespons
 void EtcdSession::UpdateDefaultPasswords() {
   const EtcdPasswords last = std::exchange(passwords_, options_.get_default_passwords());
   if (passwords_.current != last.current) token_.clear();
-  // After a step back to an earlier key file, the later passwords must not be replaced.
-  if (last.current.empty() || std::ranges::count(last.previous, passwords_.current) > 0) return;
-  // The commands of version 0.2.0 rewrite a key file without its passwords.
-  const auto keep_password = [this](const std::string& password) {
-    if (password != passwords_.current && std::ranges::count(passwords_.previous, password) == 0 &&
-        std::ranges::count(passwords_.next, password) == 0) {
-      passwords_.previous.push_back(password);
-    }
-  };
-  keep_password(last.current);
-  std::ranges::for_each(last.previous, keep_password);
 }
 
 void EtcdSession::StartAttempt(PendingCall call) {

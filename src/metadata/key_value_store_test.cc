@@ -181,15 +181,6 @@ TEST_P(EtcdStoreTest, ReplacesAPreviousDefaultPasswordButNoNextOne) {
   EXPECT_TRUE(is_accepted("third"));
 }
 
-TEST_P(EtcdStoreTest, ReplacesADefaultPasswordThatTheKeyFileNoLongerLists) {
-  store_ = ConnectToEtcd("secret", "test", /*is_default_password=*/true);
-  ASSERT_TRUE(ReadRange(MakePrefixRange("a/")));
-  default_passwords_ = {.current = "second"};
-  EXPECT_TRUE(ReadRange(MakePrefixRange("a/")));
-  store_ = ConnectToEtcd("second");
-  EXPECT_TRUE(ReadRange(MakePrefixRange("a/")));
-}
-
 class OpenEtcdTest : public KeyValueStoreTest {
  protected:
   OpenEtcdTest() { initial_password_.clear(); }

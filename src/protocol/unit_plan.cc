@@ -6,16 +6,10 @@
 namespace stripecast {
 namespace {
 
-// The least time between the release of a look-ahead unit and the deadline of the unit that it completes.
-constexpr Duration kMinLookAheadSlack = 1900ms;
 // What a unit of 2 s has on the slowest sufficient downlink.
 constexpr Duration kMinTransferSlack = 2s;
 
 }  // namespace
-
-bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit) {
-  return timeline.GetStartTime(unit) - timeline.GetReleaseTime(unit + 1) >= kMinLookAheadSlack;
-}
 
 UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
   const bool is_excluded = unit < schedule_.exclusion_end_unit() && GetStoringSlot(unit) == schedule_.excluded_slot();
@@ -23,10 +17,9 @@ UnitPlan UnitPlanner::PlanUnit(UnitIndex unit) const {
 }
 
 UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_t epoch, uint32_t offset) const {
-  UnitPlan plan{GetStoringSlot(unit), is_reconstructed, {GetPrefixBegin(unit), unit + 1}, offset, epoch};
+  UnitPlan plan{GetStoringSlot(unit), is_reconstructed, GetPrefixBegin(unit), offset, epoch};
   if (!is_reconstructed) return plan;
 
-  if (epoch == 0 && CanLookAhead(unit)) ++plan.xor_units.end;
   if (ticket_.topology() == proto::TOPOLOGY_CHAIN) {
     // The parity slot sends no other unit of the stripe, so it has the capacity to send a kept result to a crowd.
     plan.sender = map_.GetSlot(PieceId::ForParity(map_.GetStripe(unit)));
@@ -34,7 +27,7 @@ UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_
     plan.sender = (plan.sender + 1) % map_.group_size;
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.
-    const auto pieces = ListInputPieces(unit, plan.xor_units, GetMirrorLevel(unit));
+    const auto pieces = PlanUnitReconstruction(map_, GetMirrorLevel(unit), unit, plan.prefix_begin);
     plan.sender = map_.GetSlot(pieces[MixHash(~map_.seed, unit) % pieces.size()]);
   }
   return plan;
@@ -72,11 +65,6 @@ uint32_t UnitPlanner::GetMirrorLevel(UnitIndex unit) const {
   return std::min(std::max(level, ticket_.mirror_level()), GetMaxMirrorLevel(map_.group_size));
 }
 
-Duration UnitPlanner::GetDeadline(UnitIndex unit) const {
-  const bool completes_previous_unit = ticket_.has_look_ahead() && unit > 0 && PlanUnit(unit - 1).xor_units.end > unit;
-  return timeline_.GetStartTime(completes_previous_unit ? unit - 1 : unit);
-}
-
 bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
   return ticket_.is_adaptive() && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
 }
@@ -98,7 +86,7 @@ Duration UnitPlanner::GetEarlyStart(UnitIndex unit) const {
 Duration UnitPlanner::GetReleaseTime(UnitIndex unit) const {
   const Duration release_time = timeline_.GetReleaseTime(unit) - GetEarlyStart(unit);
   if (unit < schedule_.postponed_unit() || schedule_.postponed_release_us() <= 0) return release_time;
-  return std::max(release_time, std::min(Duration(schedule_.postponed_release_us()), GetDeadline(unit)));
+  return std::max(release_time, std::min(Duration(schedule_.postponed_release_us()), timeline_.GetStartTime(unit)));
 }
 
 Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
@@ -107,19 +95,6 @@ Duration UnitPlanner::GetReleaseDelay(UnitIndex unit, Duration playhead) const {
   const bool is_starting = schedule_.state() == proto::Schedule::STARTING || schedule_.is_ramping_up();
   if (is_starting && unit >= schedule_.startup_end_unit()) return Duration::max();
   return schedule_.state() != proto::Schedule::PLAYING && delay > Duration::zero() ? Duration::max() : delay;
-}
-
-std::vector<PieceId> UnitPlanner::ListInputPieces(UnitIndex unit, UnitRange xor_units, uint32_t mirror_level) const {
-  auto pieces = PlanUnitReconstruction(map_, mirror_level, unit, xor_units.begin);
-  std::erase(pieces, PieceId::ForUnit(xor_units.end - 1));
-  return pieces;
-}
-
-bool UnitPlanner::CanLookAhead(UnitIndex unit) const {
-  return ticket_.has_look_ahead() && unit >= schedule_.look_ahead_begin_unit() &&
-         unit < schedule_.look_ahead_end_unit() && unit > schedule_.startup_end_unit() &&
-         schedule_.state() != proto::Schedule::STARTING &&
-         unit + 1 < GetSegment(map_, GetMirrorLevel(unit), unit).end && HasLookAheadSlack(timeline_, unit);
 }
 
 }  // namespace stripecast

@@ -15,21 +15,13 @@ namespace stripecast {
 struct UnitPlan {
   SlotIndex sender = 0;
   bool is_reconstructed = false;
-  // A reconstruction yields the XOR of these units, of which the viewer holds all but the planned one.
-  UnitRange xor_units;
+  // A reconstruction yields the XOR of the units from this one to the planned one. The viewer holds the earlier ones.
+  UnitIndex prefix_begin = 0;
   // See proto::UnitRequest.
   uint32_t offset = 0;
   uint64_t epoch = 0;
   auto operator<=>(const UnitPlan&) const = default;
 };
-
-// Returns whether the unit after `unit` is released early enough to take part in its reconstruction.
-bool HasLookAheadSlack(const Timeline& timeline, UnitIndex unit);
-
-// Returns whether the viewer of `schedule` uses look-ahead until further notice.
-inline bool IsLookAheadEnabled(const proto::Schedule& schedule) {
-  return schedule.look_ahead_end_unit() == kMaxUnitCount;
-}
 
 // Derives each unit's plan from a stream's schedule. The viewer and every node run this same function on the same
 // schedule, so each unit has one sender without any coordination between nodes. It only refers to its arguments.
@@ -55,8 +47,6 @@ class UnitPlanner {
   // Returns the first unit of the XOR that the viewer holds when `unit` is next; `unit` itself if it holds none.
   [[nodiscard]] UnitIndex GetPrefixBegin(UnitIndex unit) const;
   [[nodiscard]] uint32_t GetMirrorLevel(UnitIndex unit) const;
-  // Returns the playhead at which the viewer needs `unit`: to play it, or to complete the unit before it.
-  [[nodiscard]] Duration GetDeadline(UnitIndex unit) const;
   // Returns whether `unit` is released at `playhead` only because of Schedule.prefetch_end_unit.
   [[nodiscard]] bool IsPrefetch(UnitIndex unit, Duration playhead) const;
   // Returns how long before `unit` fits in the buffer its transfer begins. A long unit on a slow downlink needs that in
@@ -68,12 +58,7 @@ class UnitPlanner {
   // now, and Duration::max() if that needs a new schedule.
   [[nodiscard]] Duration GetReleaseDelay(UnitIndex unit, Duration playhead) const;
 
-  // Returns the stored pieces whose XOR is the XOR of `xor_units`, without the slot of `unit`.
-  [[nodiscard]] std::vector<PieceId> ListInputPieces(UnitIndex unit, UnitRange xor_units, uint32_t mirror_level) const;
-
  private:
-  [[nodiscard]] bool CanLookAhead(UnitIndex unit) const;
-
   const proto::Ticket& ticket_;
   const StripeMap& map_;
   const Timeline& timeline_;

@@ -8,14 +8,11 @@ namespace stripecast {
 struct ViewerState {
   static constexpr ViewerState Decode(char code) {
     const uint32_t bits = static_cast<uint8_t>(code);
-    return {(bits & 1) != 0, (bits & 2) != 0, bits >> 2};
+    return {(bits & 1) != 0, bits >> 1};
   }
-  [[nodiscard]] constexpr char Encode() const {
-    return static_cast<char>((is_paused ? 1 : 0) | (uses_look_ahead ? 2 : 0) | mirror_level << 2);
-  }
+  [[nodiscard]] constexpr char Encode() const { return static_cast<char>((is_paused ? 1 : 0) | mirror_level << 1); }
 
   bool is_paused = false;
-  bool uses_look_ahead = false;
   uint32_t mirror_level = 0;
 };
 

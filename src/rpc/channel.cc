@@ -18,10 +18,11 @@ constexpr Duration kCoalescingWindow = 1ms;
 
 }  // namespace
 
-Result<> CheckProtocolVersion(uint32_t peer_version, uint32_t own_version) {
-  if (peer_version == own_version) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "the client speaks protocol version {}, and the server version {}",
-                   peer_version, own_version);
+Result<> CheckProtocolVersion(uint32_t client_version) {
+  if (client_version == kProtocolVersion) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the client speaks protocol version {}, and the server version {}; upgrade the {}", client_version,
+                   kProtocolVersion, client_version < kProtocolVersion ? "client" : "server");
 }
 
 Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection)

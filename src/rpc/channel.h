@@ -13,12 +13,12 @@ namespace stripecast {
 
 class InputPacer;
 
-// Each is raised only by a change that old peers cannot ignore. A connection's first message carries one of them.
-constexpr uint32_t kProtocolVersion = 2;     // Between viewers and nodes.
-constexpr uint32_t kRpcProtocolVersion = 3;  // Of the calls of servers and of the CLI.
+// Of viewers' connections and of RPC. It is raised only by a change that old peers cannot ignore, and a connection's
+// first message carries it.
+constexpr uint32_t kProtocolVersion = 4;
 
-// Returns an error that names both versions unless they are equal.
-Result<> CheckProtocolVersion(uint32_t peer_version, uint32_t own_version = kProtocolVersion);
+// Returns an error that names both versions and the side to upgrade, unless `client_version` is kProtocolVersion.
+Result<> CheckProtocolVersion(uint32_t client_version);
 
 inline bool ParseMessage(ByteSpan bytes, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));

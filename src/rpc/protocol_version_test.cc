@@ -19,7 +19,7 @@ struct ErrorRecorder final : Channel::Handler {
   std::string error_message;
 };
 
-TEST(ProtocolVersionTest, RpcServerRefusesAClientOfVersionTwo) {
+TEST(ProtocolVersionTest, RpcServerRefusesAClientOfVersionThree) {
   SimulatedWorld world;
   const KeyRing keys = KeyRing::Generate();
   SimulatedProcess server_process(world, "server");
@@ -29,11 +29,11 @@ TEST(ProtocolVersionTest, RpcServerRefusesAClientOfVersionTwo) {
   Channel channel(client_process.runtime().loop, client_process.runtime().transport.Connect("server:1"));
   channel.SetHandler(recorder, {});
   proto::RpcHello hello;
-  hello.set_protocol_version(2);
+  hello.set_protocol_version(3);
   hello.set_token(IssueToken(keys, Role::kIngest));
   channel.Send(hello);
   world.RunFor(1s);
-  EXPECT_THAT(recorder.error_message, testing::ContainsRegex("protocol version 2.* 3"));
+  EXPECT_THAT(recorder.error_message, testing::ContainsRegex("protocol version 3.* 4; upgrade the client"));
 }
 
 }  // namespace

@@ -163,7 +163,7 @@ class RpcClientImpl final : public RpcClient {
   std::unique_ptr<Channel> OpenChannel(const std::string& address, const std::string& service) override {
     auto channel = std::make_unique<Channel>(runtime_.loop, runtime_.transport.Connect(address));
     proto::RpcHello hello;
-    hello.set_protocol_version(kRpcProtocolVersion);
+    hello.set_protocol_version(kProtocolVersion);
     hello.set_token(get_token_());
     hello.set_service(service);
     channel->Send(hello);

@@ -100,8 +100,7 @@ class RpcServerImpl final : public RpcServer {
     void HandleHello(ByteSpan message) {
       proto::RpcHello hello;
       if (!ParseMessage(message, hello)) return Reject({ErrorCode::kInvalidArgument, "malformed handshake"});
-      if (const auto valid = CheckProtocolVersion(hello.protocol_version(), kRpcProtocolVersion); !valid)
-        return Reject(valid.error());
+      if (const auto valid = CheckProtocolVersion(hello.protocol_version()); !valid) return Reject(valid.error());
       if (const auto valid = Authenticate(hello.token()); !valid) return Reject(valid.error());
       channel_->MarkAuthenticated();
       handshake_timer_->Cancel();

@@ -115,7 +115,7 @@ void TestHttp(SimulatedProcess& process, ByteSpan input, std::mt19937_64& random
 
 std::string EncodeHelloFrame(const KeyRing& keys) {
   proto::RpcHello hello;
-  hello.set_protocol_version(kRpcProtocolVersion);
+  hello.set_protocol_version(kProtocolVersion);
   hello.set_token(IssueToken(keys, Role::kServer));
   return static_cast<char>(hello.ByteSizeLong()) + std::string(7, '\0') + hello.SerializeAsString();
 }

@@ -9,7 +9,7 @@ import time
 from local_cluster import check_setup, run_command, wait_until
 
 FIRST_GROUP_ID = 41000
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 4
 
 
 def run_nft(rules):

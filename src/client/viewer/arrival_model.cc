@@ -18,8 +18,7 @@ Duration PredictCompletion(std::span<const MissingUnit> units, size_t index, Dur
 }
 
 Duration ComputeReleaseDelay(std::span<const MissingUnit> units, size_t index) {
-  // With look-ahead, the unit before it needs this one.
-  if (index == 0 || units[index].time_to_deadline <= units[index - 1].time_to_deadline) return {};
+  if (index == 0) return {};
   return std::min(PredictCompletion(units.first(index), index - 1), units[index - 1].time_to_deadline) - kChainTime;
 }
 

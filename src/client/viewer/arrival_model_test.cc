@@ -40,12 +40,6 @@ TEST(ArrivalModelTest, AReleaseWaitsUntilTheUnitBeforeItIsAlmostCompleteOrDue) {
   EXPECT_EQ(ComputeReleaseDelay(MakeUnits(60s, 2s), 1), 4s - kChainTime);
 }
 
-TEST(ArrivalModelTest, ALookAheadUnitIsNotPostponed) {
-  std::vector<MissingUnit> units = MakeUnits(3s, 2s);
-  units[1].time_to_deadline = units[0].time_to_deadline;
-  EXPECT_EQ(ComputeReleaseDelay(units, 1), 0s);
-}
-
 TEST(ArrivalModelTest, TheTolerableInterruptionLeavesTheRequestedSlack) {
   for (Duration transfer_time{}; transfer_time <= 2s; transfer_time += 100ms) {
     const std::vector<MissingUnit> units = MakeUnits(transfer_time, 2s);

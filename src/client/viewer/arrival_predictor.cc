@@ -29,9 +29,6 @@ void ArrivalPredictor::BeginTransfer(SlotIndex sender, const proto::UnitSlice& f
                               links_.GetActivity(sender).connection_byte_count < first_slice.unit_length() / 2,
                               (size_t{first_slice.offset()} + first_slice.unit_length()) / 2,
                               {now, CountPayloadBytes()}};
-  max_unit_length_ = std::max(max_unit_length_, first_slice.unit_length());
-  for (const uint32_t length : first_slice.following_unit_lengths())
-    max_unit_length_ = std::max(max_unit_length_, length);
 }
 
 void ArrivalPredictor::RecordSlice(SlotIndex sender, size_t end_offset, TimePoint now) {
@@ -78,7 +75,7 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
         .is_withheld = state_.schedule().is_ramping_up() && index >= state_.schedule().startup_end_unit() &&
                        timeline.GetStartTime(index) < timeline.GetStartTime(state_.seek_target()) + kViewerBuffer,
         .time_to_release = std::max(state_.planner().GetReleaseTime(index) - playhead, Duration::zero()),
-        .time_to_deadline = state_.planner().GetDeadline(index) - playhead});
+        .time_to_deadline = state_.timeline().GetStartTime(index) - playhead});
     if (unit.time_to_release > Duration::zero()) ++unreleased_count;
 
     const uint32_t length = state_.GetUnitLength(index);
@@ -97,10 +94,6 @@ std::vector<MissingUnit> ArrivalPredictor::ListMissingUnits(TimePoint now) const
     unit.max_transfer_time = is_trusted ? unit.transfer_time : FromSeconds(cautious_s);
   }
   return units;
-}
-
-Duration ArrivalPredictor::GetPathTime() const {
-  return links_.handshake_time() + FromSeconds(max_unit_length_ / std::max(GetDownlinkRate(), 1.0));
 }
 
 size_t ArrivalPredictor::GetUnsentLength(UnitIndex unit, SlotIndex sender) const {

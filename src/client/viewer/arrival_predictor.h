@@ -35,8 +35,6 @@ class ArrivalPredictor {
   // Returns when the latest transfer of `sender` began.
   [[nodiscard]] TimePoint GetTransferStartTime(SlotIndex sender) const { return transfer_starts_[sender].time; }
   [[nodiscard]] double GetDownlinkRate() const { return downlink_.bytes_per_second(); }
-  // Returns the time of a handshake plus the transfer of the longest unit so far.
-  [[nodiscard]] Duration GetPathTime() const;
   // Returns whether slow starts and the repair of losses take a large part of a unit's time.
   [[nodiscard]] bool IsLongPath() const;
   // Returns whether the transfer of `sender` has so far been no slower than a slow start and the repair of losses on a
@@ -73,7 +71,6 @@ class ArrivalPredictor {
   Duration silence_timeout_;
   DownlinkEstimator downlink_;
   std::array<TransferStart, kMaxGroupSize> transfer_starts_;
-  uint32_t max_unit_length_ = 0;
 };
 
 }  // namespace stripecast

@@ -69,8 +69,6 @@ bool StartupController::RequestNextUnit() {
   return true;
 }
 
-Duration StartupController::ComputeFailoverBudget() const { return GetBufferedDuration() + MakeDecision().deficit; }
-
 Duration StartupController::GetBufferedDuration() const {
   return session_.state.timeline().GetStartTime(session_.assembler.next_unit()) -
          session_.state.GetPlayhead(session_.loop.Now());

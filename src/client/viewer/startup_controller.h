@@ -21,10 +21,9 @@ class StartupController {
   // Call after a unit has arrived. Only this method, the timers and the end of a start delay notify the observer.
   void Update();
 
-  // See StreamSession::RequestUnpause, ExtendStartup and GetFailoverBudget.
+  // See StreamSession::RequestUnpause and ExtendStartup.
   bool RequestUnpause();
   bool RequestNextUnit();
-  [[nodiscard]] Duration ComputeFailoverBudget() const;
 
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   [[nodiscard]] StartDelayController& start_delay() { return start_delay_; }

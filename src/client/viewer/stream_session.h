@@ -60,8 +60,6 @@ struct SessionOptions {
   bool suspends_when_fenced = true;
   // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
   Duration grant_age{};
-  // False for a caller that does not wait for OnReadyToPlay. In a crowd, nodes then delay its first unit instead.
-  bool requests_start_delays = true;
 };
 
 enum class PlaybackState : uint8_t { kPlaying, kPaused, kStalled };
@@ -87,11 +85,9 @@ class StreamSession {
   // Moves the playhead to the start of `unit`, stopped, and fetches that unit, with its pre-roll if `needs_pre_roll`.
   // Nothing is sent before the first call. It does not change the stored position.
   virtual void Seek(UnitIndex unit, bool needs_pre_roll) = 0;
-  // These two are for a caller that does not wait for OnReadyToPlay.
-  // Between Seek and SetPlayback: also fetches the next unit. Returns false if there is none that fits in the buffer.
+  // For a session with an adaptive ticket, which need not wait for OnReadyToPlay. Between Seek and SetPlayback, it also
+  // fetches the next unit. Returns false if there is none that fits in the buffer.
   virtual bool ExtendStartup() = 0;
-  // Returns the time that the unit after those received needs in order to arrive despite a failover.
-  [[nodiscard]] virtual Duration GetFailoverBudget() const = 0;
 
   // Call while paused. Returns whether playback may continue now. Otherwise the group is spacing the viewers of this
   // title or the stream needs a new reservation, and OnReadyToPlay follows unless Seek or SetPlayback comes first.

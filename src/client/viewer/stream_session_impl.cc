@@ -4,7 +4,6 @@
 
 #include "auth/credentials.h"
 #include "auth/ticket_renditions.h"
-#include "client/viewer/look_ahead_policy.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -107,7 +106,6 @@ proto::ViewerMessage StreamSessionImpl::MakeFirstMessage(bool is_reconnection) {
   request.set_ticket(renewal_.ticket());
   if (options_.rendition) request.set_rendition(*options_.rendition);
   request.set_session_index(options_.session_index);
-  request.set_requests_start_delays(options_.requests_start_delays);
   request.set_needs_timeline(GetTimeline().unit_count() == 0 &&
                              (is_reconnection || ++timeline_request_count_ <= kTimelineRequestCount));
   request.set_needs_media_description(request.needs_timeline() && options_.needs_media_description);
@@ -139,7 +137,7 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
     requester_.HandleFailure(slot, message.unit_failure());
   } else if (message.notice().deferral_ms() > 0) {
     requester_.Defer(message.notice().deferral_ms() * 1ms);
-  } else if (message.needs_start_request() && options_.requests_start_delays) {
+  } else if (message.needs_start_request()) {
     startup_.start_delay().EnableRequests();
   } else if (message.is_downlink_overflowing()) {
     state_.RecordDownlinkOverflow();
@@ -235,8 +233,6 @@ void StreamSessionImpl::HandleSlice(SlotIndex slot, const proto::UnitSlice& slic
   if (!assembler_.HasArrived(slice.unit())) return;
   predictor_.EndTransfer(slot, loop_.Now());
   state_.SetDownlinkRate(predictor_.GetDownlinkRate());
-  const bool should_look_ahead = ShouldLookAhead(predictor_.GetPathTime(), IsLookAheadEnabled(state_.schedule()));
-  if (state_.SetLookAhead(should_look_ahead, assembler_.next_unit(), loop_.Now())) reporter_.QueueForAll();
   HandleUnitArrival(slice.unit());
 }
 
@@ -250,7 +246,6 @@ void StreamSessionImpl::HandleUnitArrival(UnitIndex unit) {
       !state_.planner().IsPrefetch(unit, playhead)) {
     assembler_.Discard(unit, DiscardCause::kEarly);
   }
-  assembler_.DiscardLookAheadConflicts();
   while (!links_.is_closed()) {
     std::optional<ReceivedUnit> next = assembler_.PopUnit();
     if (!next) break;

@@ -15,7 +15,6 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   [[nodiscard]] const Timeline& GetTimeline() const override { return state_.timeline(); }
   [[nodiscard]] const std::string& GetMediaDescription() const override { return media_description_; }
   void CopyAddresses(proto::GroupConfig& config) const override { links_.CopyAddresses(config); }
-  [[nodiscard]] Duration GetFailoverBudget() const override { return startup_.ComputeFailoverBudget(); }
   void Seek(UnitIndex unit, bool needs_pre_roll) override;
   bool ExtendStartup() override;
   bool RequestUnpause() override { return startup_.RequestUnpause(); }

@@ -53,8 +53,6 @@ void StreamState::Seek(UnitIndex unit, bool needs_pre_roll, TimePoint now) {
   schedule_.set_startup_end_unit(unit + 1);
   schedule_.set_mirror_change_unit(0);
   if (schedule_.exclusion_end_unit() != kMaxUnitCount) schedule_.set_exclusion_end_unit(0);
-  schedule_.set_look_ahead_begin_unit(0);
-  if (!IsLookAheadEnabled(schedule_)) schedule_.set_look_ahead_end_unit(0);
   SetPlayback(timeline_.GetStartTime(unit), proto::Schedule::STARTING, now);
 }
 
@@ -147,17 +145,6 @@ bool StreamState::RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoin
   return true;
 }
 
-bool StreamState::SetLookAhead(bool is_enabled, UnitIndex next_unit, TimePoint now) {
-  // The path of an adaptive session ends at a gateway, so it says nothing about the player's.
-  is_enabled = is_enabled && ticket_.has_look_ahead() && !ticket_.is_adaptive();
-  if (is_enabled == IsLookAheadEnabled(schedule_)) return false;
-  if (is_enabled && next_unit < schedule_.look_ahead_end_unit()) return false;
-  const UnitIndex change_unit = std::min(FindUnreleasedUnit(now), kMaxUnitCount - 1);
-  if (is_enabled) schedule_.set_look_ahead_begin_unit(change_unit);
-  schedule_.set_look_ahead_end_unit(is_enabled ? kMaxUnitCount : change_unit);
-  return true;
-}
-
 proto::ViewerMessage StreamState::MakeMessage(TimePoint now) const {
   proto::ViewerMessage message;
   *message.mutable_schedule() = schedule_;
@@ -180,11 +167,12 @@ TimePoint StreamState::GetReleaseTime(UnitIndex unit) const {
 
 bool StreamState::IsAwaited(UnitIndex unit) const {
   return schedule_.state() == proto::Schedule::STARTING ||
-         planner_.GetDeadline(unit) <= Duration(schedule_.playhead_us());
+         timeline_.GetStartTime(unit) <= Duration(schedule_.playhead_us());
 }
 
 TimePoint StreamState::GetDeadline(UnitIndex unit) const {
-  const Duration lead_time = std::max(planner_.GetDeadline(unit) - Duration(schedule_.playhead_us()), Duration::zero());
+  const Duration lead_time =
+      std::max(timeline_.GetStartTime(unit) - Duration(schedule_.playhead_us()), Duration::zero());
   return playhead_time_ + lead_time + (IsAwaited(unit) ? kMaxAcceptableWait : Duration::zero());
 }
 

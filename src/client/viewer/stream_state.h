@@ -63,8 +63,6 @@ class StreamState {
   void SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans);
   // Uses `level` from the first stripe that is not yet released. Returns false if that changes nothing now.
   bool RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now);
-  // Applies from the first unit that is not yet released. Returns false if that changes nothing now.
-  bool SetLookAhead(bool is_enabled, UnitIndex next_unit, TimePoint now);
 
   // Returns a message with the position and the schedule, apart from the units that have arrived.
   [[nodiscard]] proto::ViewerMessage MakeMessage(TimePoint now) const;

@@ -30,15 +30,14 @@ Buffer UnitAssembler::BeginSlice(SlotIndex sender, const proto::UnitSlice& slice
   if (slice.is_first()) {
     for (Transfer& transfer : ListTransfers(transfers_, unit)) transfer.is_superseded |= transfer.sender == sender;
     const auto other = transfers_.find(unit);
-    const bool is_decodable = (slice.xor_begin() == unit || slice.xor_begin() == planner_.GetPrefixBegin(unit)) &&
-                              (slice.xor_end() == unit + 1 || slice.xor_end() == unit + 2);
+    const bool is_decodable = slice.prefix_begin() == unit || slice.prefix_begin() == planner_.GetPrefixBegin(unit);
     if (!is_decodable || slice.offset() > GetReceivedLength(unit) || slice.offset() >= slice.unit_length() ||
         slice.unit_length() > kMaxUnitLength ||
         (other != transfers_.end() && other->second.data.size() != slice.unit_length())) {
       return {};
     }
     transfers_.emplace(unit, Transfer{.sender = sender,
-                                      .xor_units = {slice.xor_begin(), slice.xor_end()},
+                                      .prefix_begin = slice.prefix_begin(),
                                       .expected_checksum = slice.unit_checksum(),
                                       .data = Buffer::Allocate(slice.unit_length()),
                                       .begin = slice.offset(),
@@ -70,7 +69,7 @@ bool UnitAssembler::FinishSlice(SlotIndex sender, const proto::UnitSlice& slice,
   for (Transfer& transfer : ListTransfers(transfers_, slice.unit())) {
     if (transfer.sender != sender || !std::exchange(transfer.is_receiving, false)) continue;
     if (HasArrived(slice.unit())) break;
-    if (transfer.xor_units.end - transfer.xor_units.begin == 1) {
+    if (transfer.prefix_begin == slice.unit()) {
       transfer.received_checksum =
           ComputeChecksum(transfer.data.span().subspan(transfer.slice_offset, length), transfer.received_checksum);
     }
@@ -83,22 +82,16 @@ bool UnitAssembler::FinishSlice(SlotIndex sender, const proto::UnitSlice& slice,
 }
 
 std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
-  const bool needs_next_unit = GetXorUnits(next_unit_).end > next_unit_ + 1;
-  if (!HasArrived(next_unit_) ||
-      (needs_next_unit && (!HasArrived(next_unit_ + 1) || HasLookAheadConflict(next_unit_)))) {
-    return std::nullopt;
-  }
+  if (!HasArrived(next_unit_)) return std::nullopt;
   ReceivedUnit unit{.index = next_unit_, .is_reconstructed = IsReconstructed(next_unit_)};
-  const Transfer following = needs_next_unit ? MergeTransfers(next_unit_ + 1, {}) : Transfer{};
-  const Transfer& transfer = MergeTransfers(next_unit_, following.data.span());
+  const Transfer& transfer = MergeTransfers(next_unit_);
   if (transfer.received_checksum != transfer.expected_checksum) {
-    if (needs_next_unit) Discard(next_unit_ + 1, DiscardCause::kCorrupt);
     Discard(next_unit_, DiscardCause::kCorrupt);
     return std::nullopt;
   }
   unit.data = transfer.data;
   unit.checksum = transfer.received_checksum;
-  unit.arrival_time = std::max(transfer.arrival_time, following.arrival_time);
+  unit.arrival_time = transfer.arrival_time;
   transfers_.erase(next_unit_++);
   AddToPrefix(unit.index, unit.data);
   return unit;
@@ -107,14 +100,6 @@ std::optional<ReceivedUnit> UnitAssembler::PopUnit() {
 void UnitAssembler::Discard(UnitIndex unit, DiscardCause cause) {
   on_discard_({unit, CountReceivedBytes(unit), cause, IsReconstructed(unit)});
   transfers_.erase(unit);
-}
-
-void UnitAssembler::DiscardLookAheadConflicts() {
-  for (auto entry = transfers_.begin(); entry != transfers_.end();) {
-    const UnitIndex unit = entry->first;
-    entry = transfers_.upper_bound(unit);
-    if (HasLookAheadConflict(unit)) Discard(unit, DiscardCause::kLookAheadConflict);
-  }
 }
 
 uint32_t UnitAssembler::GetReceivedLength(UnitIndex unit) const {
@@ -132,14 +117,6 @@ bool UnitAssembler::HasArrived(UnitIndex unit) const {
   return unit < next_unit_ || std::ranges::any_of(ListTransfers(transfers_, unit), &Transfer::IsComplete);
 }
 
-UnitRange UnitAssembler::GetXorUnits(UnitIndex unit) const {
-  UnitRange range{unit, unit + 1};
-  for (const Transfer& transfer : ListTransfers(transfers_, unit)) {
-    range = {std::min(range.begin, transfer.xor_units.begin), std::max(range.end, transfer.xor_units.end)};
-  }
-  return range;
-}
-
 size_t UnitAssembler::CountReceivedBytes(UnitIndex unit) const {
   size_t byte_count = 0;
   for (const Transfer& transfer : ListTransfers(transfers_, unit)) byte_count += transfer.end - transfer.begin;
@@ -152,30 +129,22 @@ bool UnitAssembler::IsReconstructed(UnitIndex unit) const {
   });
 }
 
-bool UnitAssembler::HasLookAheadConflict(UnitIndex unit) const {
-  if (GetXorUnits(unit).end == unit + 1) return false;
-  if (GetXorUnits(unit + 1) != UnitRange{unit + 1, unit + 2}) return true;
-  return !HasArrived(unit + 1) && (planner_.PlanUnit(unit).xor_units.end == unit + 1 ||
-                                   std::ranges::any_of(planner_.ListPlans(unit + 1), &UnitPlan::is_reconstructed));
-}
-
-UnitAssembler::Transfer& UnitAssembler::MergeTransfers(UnitIndex unit, ByteSpan following) {
+UnitAssembler::Transfer& UnitAssembler::MergeTransfers(UnitIndex unit) {
   const auto transfers = ListTransfers(transfers_, unit);
   Transfer merged = *std::ranges::find_if(transfers, &Transfer::IsComplete);
-  if (merged.begin > 0 || merged.xor_units != UnitRange{unit, unit + 1}) {
+  if (merged.begin > 0 || merged.prefix_begin != unit) {
     size_t undecoded_length = merged.end;
     const auto decode_range = [&](const Transfer& transfer) {
       if (transfer.begin >= undecoded_length || transfer.end < undecoded_length) return;
       const MutableByteSpan output = merged.data.mutable_span().first(undecoded_length).subspan(transfer.begin);
       XorBytes(transfer.data.span().subspan(transfer.begin),
-               transfer.xor_units.begin < unit ? GetSuffix(prefix_.span(), transfer.begin) : ByteSpan(), output);
-      if (transfer.xor_units.end > unit + 1) XorBytes(output, GetSuffix(following, transfer.begin), output);
+               transfer.prefix_begin < unit ? GetSuffix(prefix_.span(), transfer.begin) : ByteSpan(), output);
       undecoded_length = transfer.begin;
     };
     decode_range(merged);
     std::ranges::for_each(transfers | std::views::reverse, decode_range);
     merged.begin = 0;
-    merged.xor_units = {unit, unit + 1};
+    merged.prefix_begin = unit;
     merged.received_checksum = ComputeChecksum(merged.data.span());
   }
   if (const size_t byte_count = CountReceivedBytes(unit); byte_count > merged.end) {

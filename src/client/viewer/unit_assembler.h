@@ -8,7 +8,7 @@
 
 namespace stripecast {
 
-enum class DiscardCause : uint8_t { kDuplicate, kCorrupt, kEarly, kLookAheadConflict };
+enum class DiscardCause : uint8_t { kDuplicate, kCorrupt, kEarly };
 
 // Turns slices into verified units, in order.
 //
@@ -22,7 +22,7 @@ class UnitAssembler {
     [[nodiscard]] bool IsComplete() const { return end == data.size(); }
 
     SlotIndex sender = 0;
-    UnitRange xor_units;
+    UnitIndex prefix_begin = 0;  // See proto::UnitSlice.
     Checksum expected_checksum = 0;
     Buffer data;  // As long as the unit.
     size_t begin = 0;
@@ -30,7 +30,7 @@ class UnitAssembler {
     size_t slice_offset = 0;         // Of the slice that is arriving, or of the next one.
     bool is_receiving = false;       // The sender's connection is writing a slice to `data`.
     bool is_superseded = false;      // The sender has started another transfer of the unit.
-    Checksum received_checksum = 0;  // Computed only if xor_units is a single unit.
+    Checksum received_checksum = 0;  // Computed only if prefix_begin is the unit itself.
     TimePoint arrival_time;
   };
 
@@ -62,9 +62,6 @@ class UnitAssembler {
   std::optional<ReceivedUnit> PopUnit();
 
   void Discard(UnitIndex unit, DiscardCause cause);
-  // Discards each unit whose reconstruction needs the next unit, if that one needs it in turn or is no longer due
-  // early.
-  void DiscardLookAheadConflicts();
 
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
   [[nodiscard]] const std::multimap<UnitIndex, Transfer>& transfers() const { return transfers_; }
@@ -74,14 +71,10 @@ class UnitAssembler {
   [[nodiscard]] bool HasArrived(UnitIndex unit) const;
 
  private:
-  // Returns the units whose XOR is in any transfer of `unit`.
-  [[nodiscard]] UnitRange GetXorUnits(UnitIndex unit) const;
   [[nodiscard]] size_t CountReceivedBytes(UnitIndex unit) const;
   [[nodiscard]] bool IsReconstructed(UnitIndex unit) const;
-  [[nodiscard]] bool HasLookAheadConflict(UnitIndex unit) const;
-  // Joins and decodes the transfers of `unit` in the buffer of the complete one, which replaces them. `following` is
-  // the next unit, if a transfer needs it.
-  Transfer& MergeTransfers(UnitIndex unit, ByteSpan following);
+  // Joins and decodes the transfers of `unit` in the buffer of the complete one, which replaces them.
+  Transfer& MergeTransfers(UnitIndex unit);
   void AddToPrefix(UnitIndex unit, const Buffer& data);
 
   const UnitPlanner& planner_;

@@ -8,6 +8,7 @@
 
 #include "base/xor.h"
 #include "client/viewer/stream_state.h"
+#include "erasure/reconstruction_plan.h"
 
 namespace stripecast {
 namespace {
@@ -27,7 +28,6 @@ class StreamFixture {
     }
     state.SetReplica(ticket, group_size, 0);
     state.SetTimeline(timeline);
-    state.SetLookAhead(true, 0, {});
     state.Seek(first_unit, false, {});
     state.SetPlayback(timeline.GetStartTime(first_unit), proto::Schedule::PLAYING, {});
     assembler.Restart(first_unit);
@@ -43,7 +43,7 @@ class StreamFixture {
     if (plan.is_reconstructed) {
       std::ranges::fill(payload.mutable_span(), 0);
       for (const PieceId piece :
-           state.planner().ListInputPieces(unit, plan.xor_units, state.planner().GetMirrorLevel(unit))) {
+           PlanUnitReconstruction(map_, state.planner().GetMirrorLevel(unit), unit, plan.prefix_begin)) {
         for (UnitIndex input = map_.GetCoveredUnits(piece).begin; input < map_.GetCoveredUnits(piece).end; ++input) {
           XorBytes(payload.span(), units[input].span(), payload.mutable_span());
         }
@@ -55,8 +55,7 @@ class StreamFixture {
     slice.set_unit(unit);
     slice.set_unit_length(payload.size());
     slice.set_unit_checksum(ComputeChecksum(units[unit].span()));
-    slice.set_xor_begin(plan.is_reconstructed ? plan.xor_units.begin : unit);
-    slice.set_xor_end(plan.is_reconstructed ? plan.xor_units.end : unit + 1);
+    slice.set_prefix_begin(plan.is_reconstructed ? plan.prefix_begin : unit);
     for (size_t offset = plan.offset; offset < end; offset += 50) {
       const size_t length = std::min<size_t>(50, payload.size() - offset);
       const size_t sent_length = std::min(length, end - offset);
@@ -68,7 +67,6 @@ class StreamFixture {
       if (sent_length < length) return assembler.RecordPartialSlice(plan.sender, sent_length);
       assembler.FinishSlice(plan.sender, slice, length, {});
     }
-    assembler.DiscardLookAheadConflicts();
   }
 
   std::vector<Buffer> units;
@@ -85,13 +83,12 @@ class StreamFixture {
 };
 
 TEST(UnitAssemblerTest, ProducesExactUnitsInOrderForAnyPlanAndArrivalOrder) {
-  EXPECT_TRUE(rc::check([](uint64_t seed, bool has_prefix_xor, bool has_look_ahead) {
+  EXPECT_TRUE(rc::check([](uint64_t seed, bool has_prefix_xor) {
     const uint32_t group_size = *rc::gen::inRange(3U, 13U);
     const UnitIndex first_unit = *rc::gen::inRange(0U, 10U);
     proto::Ticket ticket;
     ticket.set_seed(seed);
     ticket.set_has_prefix_xor(has_prefix_xor);
-    ticket.set_has_look_ahead(has_look_ahead);
     ticket.set_mirror_level(*rc::gen::inRange(0U, 2U));
     StreamFixture stream(ticket, group_size, first_unit);
     stream.state.ExcludeSlot(*rc::gen::inRange(0U, group_size));
@@ -111,61 +108,6 @@ TEST(UnitAssemblerTest, ProducesExactUnitsInOrderForAnyPlanAndArrivalOrder) {
       RC_ASSERT(std::ranges::equal(received[i].data.span(), stream.units[first_unit + i].span()));
     }
   }));
-}
-
-TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextIsReconstructedToo) {
-  proto::Ticket ticket;
-  ticket.set_has_prefix_xor(true);
-  ticket.set_has_look_ahead(true);
-  StreamFixture stream(ticket, 8, 0);
-  for (UnitIndex unit = 0; unit < 4; ++unit) {
-    if (unit >= 2) stream.state.ExcludeSlot(stream.state.planner().PlanUnit(unit).sender);
-    stream.SendUnit(unit);
-    EXPECT_EQ(stream.assembler.PopUnit().has_value(), unit < 2);
-  }
-  EXPECT_TRUE(stream.corrupt_units.empty());
-  for (const UnitIndex unit : {2, 4}) stream.SendUnit(unit);
-  for (const UnitIndex unit : {2, 3}) {
-    const ReceivedUnit received = stream.assembler.PopUnit().value_or(ReceivedUnit{});
-    EXPECT_TRUE(std::ranges::equal(received.data.span(), stream.units[unit].span()));
-  }
-}
-
-TEST(UnitAssemblerTest, RequestsALookAheadUnitAgainIfTheNextHasArrivedAndNeedsIt) {
-  proto::Ticket ticket;
-  ticket.set_has_prefix_xor(true);
-  ticket.set_has_look_ahead(true);
-  StreamFixture stream(ticket, 8, 0);
-  stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(3));
-  for (const UnitIndex unit : {0, 1, 4, 3}) {
-    stream.SendUnit(unit);
-    stream.assembler.PopUnit();
-  }
-  stream.state.ExcludeSlot(stream.state.planner().GetStoringSlot(2));
-  stream.SendUnit(2);
-  EXPECT_FALSE(stream.assembler.PopUnit());
-  ASSERT_FALSE(stream.assembler.HasArrived(2));
-  stream.SendRange(2, stream.state.PlanNewRequest(2, /*is_reconstructed=*/true, 0), stream.units[2].size());
-  EXPECT_TRUE(stream.assembler.PopUnit());
-  EXPECT_TRUE(stream.assembler.PopUnit());
-}
-
-TEST(StreamStateTest, AChangeOfLookAheadSparesTheReleasedUnits) {
-  proto::Ticket ticket;
-  ticket.set_has_prefix_xor(true);
-  ticket.set_has_look_ahead(true);
-  StreamFixture stream(ticket, 12, 0);
-  const auto uses_look_ahead = [&](UnitIndex unit) {
-    return stream.state.planner().PlanRequest(unit, /*is_reconstructed=*/true, /*epoch=*/0).xor_units.end > unit + 1;
-  };
-  EXPECT_TRUE(stream.state.SetLookAhead(false, 0, {}));
-  EXPECT_TRUE(uses_look_ahead(3));
-  EXPECT_FALSE(uses_look_ahead(4));
-
-  EXPECT_FALSE(stream.state.SetLookAhead(true, 3, TimePoint(4s)));
-  EXPECT_TRUE(stream.state.SetLookAhead(true, 4, TimePoint(4s)));
-  EXPECT_FALSE(uses_look_ahead(5));
-  EXPECT_TRUE(uses_look_ahead(6));
 }
 
 TEST(UnitAssemblerTest, JoinsOverlappingStoredAndReconstructedRangesAndCountsOnlyTheOverlap) {

@@ -31,7 +31,6 @@ void UnitRequester::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& pla
   for (const UnitPlan& plan : session_.state.planner().ListPlans(unit)) session_.reporter.QueueForSlot(plan.sender);
   for (const UnitPlan& plan : plans) session_.reporter.QueueForSlot(plan.sender);
   session_.state.SetRequests(unit, plans);
-  session_.assembler.DiscardLookAheadConflicts();
 }
 
 void UnitRequester::AbortSlowTransfer(UnitIndex unit, SlotIndex sender) {
@@ -102,7 +101,6 @@ void UnitRequester::ExcludeSlot(SlotIndex slot) {
     }
     session_.state.SetRequests(unit, {kept == plans.end() ? suffix : *kept});
   }
-  session_.assembler.DiscardLookAheadConflicts();
   session_.reporter.QueueForAll();
   on_redirect_();
 }

@@ -86,7 +86,6 @@ GroupResources GroupAdmission::GetResources() const {
 }
 
 void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done) {
-  record.mutable_ticket()->clear_has_look_ahead();  // A record of 0.2.0 may have it.
   proto::Ticket ticket = SelectGroup(record.ticket(), group_);
   const ReplicaId replica_id{ticket.replica_id()};
   const proto::TitleRecord* title = context_.catalog.FindByReplica(replica_id);

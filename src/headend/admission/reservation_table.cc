@@ -41,20 +41,12 @@ void ReservationTable::EraseReservation(StreamId id) {
   load_ = {};
 }
 
-void ReservationTable::UpdateProfile(StreamId id, const auto& update) {
+void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
   Entry& entry = entries_.at(id);
   AccountEntry(entry, -1);
-  update(entry.reservation.profile);
+  entry.reservation.profile.mirror_level = mirror_level;
   entry.load = ComputeStreamLoad(group_size_, entry.reservation.profile);
   AccountEntry(entry, 1);
-}
-
-void ReservationTable::SetMirrorLevel(StreamId id, uint32_t mirror_level) {
-  UpdateProfile(id, [&](StreamProfile& profile) { profile.mirror_level = mirror_level; });
-}
-
-void ReservationTable::SetViewerXor(StreamId id, ViewerXor viewer_xor) {
-  UpdateProfile(id, [&](StreamProfile& profile) { profile.viewer_xor = viewer_xor; });
 }
 
 void ReservationTable::SetPhase(StreamId id, WallTime phase) {

@@ -30,8 +30,6 @@ struct Reservation {
   StreamProfile profile;
   WallTime phase;                           // See CohortKey.
   std::vector<ReplicaId> covered_replicas;  // The other replicas of this group that the ticket covers.
-  // Look-ahead would apply to every unit, so `profile` counts it while the viewer reports that it uses it.
-  bool allows_look_ahead = false;
   // The player of a gateway outlives that gateway's connections, and needs no new ones until its pause ends.
   bool pauses_without_connection = false;
 };
@@ -67,7 +65,6 @@ class ReservationTable {
   void PutReservation(StreamId id, const Reservation& reservation);
   void EraseReservation(StreamId id);
   void SetMirrorLevel(StreamId id, uint32_t mirror_level);
-  void SetViewerXor(StreamId id, ViewerXor viewer_xor);
   // Counts the viewer's buffer as discarded if `phase` is that of a seek.
   void SetPhase(StreamId id, WallTime phase);
   // Counts the viewer's buffer as discarded, as far as the title continues after `now`.
@@ -96,7 +93,6 @@ class ReservationTable {
     Duration discard_time = connection_time;
   };
 
-  void UpdateProfile(StreamId id, const auto& update);
   void SetPaused(Entry& entry, bool is_paused);
   void RecordDiscard(Entry& entry, Duration unplayed_duration);
 

@@ -26,15 +26,6 @@ TEST(ReservationTableTest, RepricesAndPinsARaisedMirrorLevel) {
   EXPECT_TRUE(table.replicas().empty());
 }
 
-TEST(ReservationTableTest, RepricesLookAheadInBothDirections) {
-  ReservationTable table(8);
-  AddStreams(table, 1);
-  table.SetViewerXor(StreamId{0}, ViewerXor::kLookAhead);
-  EXPECT_NEAR(table.load().link_rate, 4e6 * (1 + 15.0 / 56), 1);
-  table.SetViewerXor(StreamId{0}, ViewerXor::kPrefix);
-  EXPECT_NEAR(table.load().link_rate, 5.5e6, 1);
-}
-
 TEST(ReservationTableTest, ExpiresDisconnectedAndPausedStreams) {
   ReservationTable table(8);
   AddStreams(table, 3);

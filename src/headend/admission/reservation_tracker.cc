@@ -51,7 +51,6 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
                       .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
-          .allows_look_ahead = ticket.has_look_ahead() && rendition.allows_look_ahead(),
           .pauses_without_connection = PausesWithoutConnection(ticket)};
 }
 
@@ -155,9 +154,6 @@ void ReservationTracker::HandleViewers(const proto::ViewerList& viewers) {
       continue;
     }
     if (state.mirror_level > reservation->profile.mirror_level) RaiseMirrorLevel(id, *reservation, state.mirror_level);
-    const ViewerXor viewer_xor = state.uses_look_ahead ? ViewerXor::kLookAhead : ViewerXor::kPrefix;
-    if (reservation->allows_look_ahead && viewer_xor != reservation->profile.viewer_xor)
-      table_.SetViewerXor(id, viewer_xor);
     if (index < viewers.playheads_ms_size() && viewers.playheads_ms(index) > 0) {
       table_.SetPhase(id, context_.loop.GetWallTime() - std::chrono::milliseconds(viewers.playheads_ms(index)));
     }

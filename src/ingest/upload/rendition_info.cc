@@ -7,7 +7,6 @@
 
 #include "base/sha256.h"
 #include "erasure/piece_info.h"
-#include "protocol/unit_plan.h"
 
 namespace stripecast {
 namespace {
@@ -43,6 +42,11 @@ uint64_t CountLayerBytes(const Manifest& manifest, const StripeMap& map, uint32_
   return byte_count;
 }
 
+// See RenditionInfo.allows_look_ahead.
+bool IsNextUnitReleasedEarly(const Timeline& timeline, UnitIndex unit) {
+  return timeline.GetStartTime(unit) - timeline.GetReleaseTime(unit + 1) >= 1900ms;
+}
+
 }  // namespace
 
 proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group_size) {
@@ -55,7 +59,7 @@ proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group
   info.set_max_unit_length(std::ranges::max(manifest.unit_lengths));
   info.set_allows_look_ahead(
       std::ranges::all_of(std::views::iota(UnitIndex{0}, manifest.unit_count() - 1),
-                          [&](UnitIndex unit) { return HasLookAheadSlack(manifest.timeline, unit); }));
+                          [&](UnitIndex unit) { return IsNextUnitReleasedEarly(manifest.timeline, unit); }));
 
   info.set_partial_saving(ComputePartialSaving(manifest.unit_lengths, group_size - 2));
 

@@ -30,7 +30,7 @@ TEST(RenditionInfoTest, CountsCompactLayersAndPartialsWithoutPadding) {
   EXPECT_EQ(SummarizeRendition(CreateManifest({100}), 8).partial_saving(), 0);
 }
 
-TEST(RenditionInfoTest, OneLongUnitPreventsLookAhead) {
+TEST(RenditionInfoTest, DetectsOneLongUnit) {
   Manifest manifest = CreateManifest({100, 100, 100, 100});
   EXPECT_TRUE(SummarizeRendition(manifest, 8).allows_look_ahead());
   manifest.AddUnit(100, 0, 2200ms, true);

@@ -42,8 +42,8 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
   return true;
 }
 
-char EncodeViewerState(const proto::StreamRecord& record, bool uses_look_ahead = false) {
-  return ViewerState{record.is_paused(), uses_look_ahead, record.ticket().mirror_level()}.Encode();
+char EncodeViewerState(const proto::StreamRecord& record) {
+  return ViewerState{record.is_paused(), record.ticket().mirror_level()}.Encode();
 }
 
 class PositionServiceImpl final : public PositionService {
@@ -130,7 +130,7 @@ class PositionServiceImpl final : public PositionService {
     }
     const bool has_position = !report.version || report.version->epoch != 0;
     if (checked && has_position) replica_.ConfirmRecord(attachment.stream_id);
-    attachment.state = EncodeViewerState(record, report.uses_look_ahead);
+    attachment.state = EncodeViewerState(record);
     if (report.new_phase && checked) {
       attachment.phase = report.new_phase;
       attachment.reported_fence.reset();

@@ -22,7 +22,6 @@ struct PositionReport {
   proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
   // The mirror level that the viewer uses from now on. It exceeds the ticket's after the replica has gained layers.
   uint32_t mirror_level = 0;
-  bool uses_look_ahead = false;
   // When the playhead was, or would have been, at media time 0. Set by the report with which playback begins or
   // continues.
   std::optional<TimePoint> new_phase;

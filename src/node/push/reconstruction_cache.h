@@ -22,7 +22,7 @@ class ReconstructionCache {
   struct Key {
     ReplicaId replica{};
     UnitIndex unit = 0;
-    UnitRange xor_units;  // See UnitPlan.
+    UnitIndex prefix_begin = 0;  // See UnitPlan.
     auto operator<=>(const Key&) const = default;
   };
 

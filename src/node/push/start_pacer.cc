@@ -25,12 +25,10 @@ constexpr Duration kCompetitionRange = 2s;
 }  // namespace
 
 StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const ReplicaLayout& replica,
-                           SlotIndex own_slot, bool requests_delays, Sender send)
+                           SlotIndex own_slot, Sender send)
     : pacer_(pacer),
       replica_(replica),
       own_slot_(own_slot),
-      requests_delays_(requests_delays),
-      is_first_viewer_(!ticket.has_resume_request() && !ticket.has_several_holders()),
       send_(std::move(send)),
       share_(pacer.GetPlayedShare(replica) *
              GetDegradedCost(replica.map.group_size,
@@ -56,21 +54,10 @@ void StartPacer::Member::ApplySchedule(const proto::Schedule& schedule, TimePoin
   if (crowd_ == nullptr) return;
   AnnouncePacing();
   const Duration playhead(schedule.playhead_us());
-  const bool is_new_epoch = std::exchange(clock_epoch_, schedule.clock_epoch()) != clock_epoch_;
-  if (is_new_epoch) {
-    phase_.reset();
-    first_unit_time_ = TimePoint::min();
-  }
+  if (std::exchange(clock_epoch_, schedule.clock_epoch()) != schedule.clock_epoch()) phase_.reset();
   if (schedule.state() == proto::Schedule::PLAYING) {
     phase_ = now - playhead;
     start_time_ = std::min(start_time_, now);
-  } else if (!requests_delays_) {
-    // Admission has checked the phase of a stream's first start.
-    const bool is_exempt = schedule.generation() <= (is_first_viewer_ ? 1 : 0);
-    if (!is_new_epoch || is_exempt || schedule.state() != proto::Schedule::STARTING) return;
-    const Duration delay = pacer_.ComputeDelay(*this, playhead, now);
-    RecordDelay(delay, playhead, now);
-    first_unit_time_ = start_time_;
   } else if (schedule.start_delay_us() > 0) {
     RecordDelay(std::min(Duration(schedule.start_delay_us()), kMaxStartDelay), playhead, now);
   } else if (HasSlot(schedule.start_request_slots(), own_slot_) &&

@@ -12,8 +12,8 @@ namespace stripecast {
 
 // Keeps the viewers of one replica from aligning. Admission spaces their phases, but an unpause, a seek or a resume
 // changes a phase without it. Where a replica has enough viewers to matter, each therefore asks one node for how long
-// it must wait before its clock starts. Every node follows all phases, so that any of them can answer. For a viewer
-// that never asks, the sender of a start's or seek's first unit withholds that unit instead. Not thread-safe.
+// it must wait before its clock starts. Every node follows all phases, so that any of them can answer.
+// Not thread-safe.
 class StartPacer {
  public:
   class Member;
@@ -38,15 +38,13 @@ class StartPacer {
 
     // The referents must outlive the member. `send` must not destroy a member.
     Member(StartPacer& pacer, const proto::Ticket& ticket, const ReplicaLayout& replica, SlotIndex own_slot,
-           bool requests_delays, Sender send);
+           Sender send);
     Member(const Member&) = delete;
     Member& operator=(const Member&) = delete;
     ~Member();
 
     // Applies a valid schedule that arrived at `now`, and answers its request for a delay.
     void ApplySchedule(const proto::Schedule& schedule, TimePoint now);
-    // The first unit of the current start or seek must not be sent earlier.
-    [[nodiscard]] TimePoint first_unit_time() const { return first_unit_time_; }
 
    private:
     friend class StartPacer;
@@ -57,8 +55,6 @@ class StartPacer {
     StartPacer& pacer_;
     const ReplicaLayout& replica_;
     SlotIndex own_slot_;
-    bool requests_delays_;
-    bool is_first_viewer_;
     Sender send_;
     double share_;  // Of each survivor's link after a failure, if the stream needs chains of its own.
     Crowd* crowd_ = nullptr;
@@ -70,7 +66,6 @@ class StartPacer {
     // Of the last start that has requested a delay: when it is due, and its phase without that delay.
     TimePoint start_time_ = TimePoint::min();
     TimePoint requested_phase_;
-    TimePoint first_unit_time_ = TimePoint::min();
   };
 
   explicit StartPacer(double node_bytes_per_second) : node_bytes_per_second_(node_bytes_per_second) {}

@@ -15,14 +15,13 @@ constexpr Duration kExcessCheckInterval = 250ms;
 }  // namespace
 
 StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-                           SlotIndex own_slot, Channel& channel, SessionBudget& budget, bool requests_start_delays)
+                           SlotIndex own_slot, Channel& channel, SessionBudget& budget)
     : loop_(context.node.runtime.loop),
       budget_(budget),
       schedule_(ticket, *replica, own_slot),
       cache_reader_(context.reconstructions, replica->id,
                     [this](UnitIndex unit) { return schedule_.EstimateReleaseDelay(unit, loop_.Now()); }),
-      crowd_member_(context.start_pacer, ticket, *replica, own_slot, requests_start_delays,
-                    std::bind_front(&StreamPusher::SendMessage, this)),
+      crowd_member_(context.start_pacer, ticket, *replica, own_slot, std::bind_front(&StreamPusher::SendMessage, this)),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       path_pacer_(channel),
       stream_{context, ticket, replica, schedule_, channel, flow_, path_pacer_},
@@ -82,8 +81,6 @@ void StreamPusher::UpdateDeliveries() {
   for (auto push = schedule_.FindPush(0, now); push; push = schedule_.FindPush(push->unit + 1, now)) {
     auto entry = deliveries_.find(push->unit);
     if (entry == deliveries_.end()) {
-      if (push->unit == schedule().first_unit())
-        push->release_time = std::max(push->release_time, crowd_member_.first_unit_time());
       if (push->release_time > now) {
         update_time = std::min(update_time, push->release_time);
         break;

@@ -12,7 +12,7 @@ class StreamPusher {
  public:
   // The referents of the arguments must outlive the pusher.
   StreamPusher(const DeliveryContext& context, const proto::Ticket& ticket, const ReplicaHandle& replica,
-               SlotIndex own_slot, Channel& channel, SessionBudget& budget, bool requests_start_delays);
+               SlotIndex own_slot, Channel& channel, SessionBudget& budget);
 
   Result<> ApplyMessage(const proto::ViewerMessage& message);
   // Measures whether `length` bytes, which the caller sends at once, reach the viewer.
@@ -25,8 +25,6 @@ class StreamPusher {
   [[nodiscard]] TimePoint stall_time() const { return stall_time_; }
   // Returns whether the stream's units wait behind those of all streams that play on.
   [[nodiscard]] bool IsDeferred() const;
-  // Returns whether the first unit of a start or seek is withheld; see StartPacer.
-  [[nodiscard]] bool IsStartDelayed() const { return loop_.Now() < crowd_member_.first_unit_time(); }
 
  private:
   void SendMessage(const proto::NodeMessage& message);

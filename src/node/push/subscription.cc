@@ -148,8 +148,7 @@ void Subscription::SendNotice() {
   proto::NodeMessage message;
   const bool is_group_late = context_.load_monitor.group_load().is_late;
   message.mutable_notice()->set_is_group_late(is_group_late);
-  if (pusher_ && ((is_group_late && pusher_->IsDeferred()) || pusher_->IsStartDelayed()))
-    message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
+  if (pusher_ && is_group_late && pusher_->IsDeferred()) message.mutable_notice()->set_deferral_ms(kDeferral / 1ms);
   channel_.Send(message);
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now());
 }
@@ -184,8 +183,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   context_.data_path.egress().RecordControlPacket(context_.node.runtime.loop.Now(),
                                                   kConnectionOverheadBytes + message.ByteSizeLong());
 
-  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_,
-                                           request_.requests_start_delays());
+  pusher_ = std::make_unique<StreamPusher>(context_, ticket_, replica, own_slot, channel_, *budget_);
   ApplyMessage(std::exchange(deferred_message_, {}));
 }
 
@@ -252,7 +250,6 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,
                                      .download_state = position.download_state(),
                                      .mirror_level = is_reserved_rendition ? std::min(used_level, stored_level) : 0,
-                                     .uses_look_ahead = IsLookAheadEnabled(schedule),
                                      .new_phase = new_phase},
                                     std::move(on_durable));
 }

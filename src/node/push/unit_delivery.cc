@@ -1,5 +1,6 @@
 #include "node/push/unit_delivery.h"
 
+#include "erasure/reconstruction_plan.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -89,7 +90,7 @@ void UnitDelivery::Start() {
       [this, mirror_level](Result<ChecksummedBuffer> data) {
         stream_.context.health_monitor.RecordRead(stream_.replica->id, push_.unit, /*has_failed=*/!data);
         if (!data) return Reconstruct(mirror_level);
-        StartTransfer(data->buffer, {push_.unit, push_.unit + 1});
+        StartTransfer(data->buffer, push_.unit);
       });
 }
 
@@ -104,14 +105,14 @@ void UnitDelivery::Stop() {
 }
 
 void UnitDelivery::Reconstruct(uint32_t mirror_level) {
-  const ReconstructionCache::Key key{stream_.replica->id, push_.unit, push_.plan.xor_units};
+  const ReconstructionCache::Key key{stream_.replica->id, push_.unit, push_.plan.prefix_begin};
   if (const Buffer kept = stream_.context.reconstructions.FindUnit(key); !kept.empty()) {
     return stream_.context.node.runtime.loop.Post(
-        lifetime_.Bind([this, kept] { StartTransfer(kept, push_.plan.xor_units); }));
+        lifetime_.Bind([this, kept] { StartTransfer(kept, push_.plan.prefix_begin); }));
   }
   chain_request_ = stream_.context.data_path.chain_executor().ComputeXor(
       {.replica = stream_.replica,
-       .pieces = stream_.schedule.planner().ListInputPieces(push_.unit, push_.plan.xor_units, mirror_level),
+       .pieces = PlanUnitReconstruction(stream_.replica->map, mirror_level, push_.unit, push_.plan.prefix_begin),
        .length = stream_.replica->manifest.unit_lengths[push_.unit],
        .priority = GetChainPriority(),
        .first_unplayed_unit = push_.unit + 1,
@@ -120,7 +121,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
         chain_request_.reset();
         if (data) {
           stream_.context.reconstructions.OfferUnit(key, data->buffer);
-          return StartTransfer(data->buffer, push_.plan.xor_units);
+          return StartTransfer(data->buffer, push_.plan.prefix_begin);
         }
         // Mirror layers only save traffic: the stripe itself may still be whole.
         if (data.error().code == ErrorCode::kDataLoss && mirror_level > 0) return Reconstruct(0);
@@ -135,7 +136,7 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
       }));
 }
 
-void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
+void UnitDelivery::DescribeFirstSlice(UnitIndex prefix_begin) {
   proto::UnitSlice& slice = *slice_message_.mutable_slice();
   slice.set_generation(stream_.schedule.schedule().generation());
   slice.set_unit(push_.unit);
@@ -143,8 +144,7 @@ void UnitDelivery::DescribeFirstSlice(UnitRange xor_units) {
   slice.set_is_first(true);
   slice.set_unit_length(stream_.replica->manifest.unit_lengths[push_.unit]);
   slice.set_unit_checksum(stream_.replica->manifest.unit_checksums[push_.unit]);
-  slice.set_xor_begin(xor_units.begin);
-  slice.set_xor_end(xor_units.end);
+  slice.set_prefix_begin(prefix_begin);
   const Manifest& manifest = stream_.replica->manifest;
   const UnitIndex last_unit = manifest.timeline.FindUnit(manifest.timeline.GetEndTime(push_.unit) + kViewerBuffer);
   for (UnitIndex unit = push_.unit + 1; unit <= last_unit; ++unit) {
@@ -161,9 +161,9 @@ double UnitDelivery::GetComparableDownlinkRate() const {
   return is_comparable ? static_cast<double>(schedule.downlink_bytes_per_second()) : 0;
 }
 
-void UnitDelivery::StartTransfer(const Buffer& data, UnitRange xor_units) {
+void UnitDelivery::StartTransfer(const Buffer& data, UnitIndex prefix_begin) {
   data_ = data.Slice(offset_, data.size() - offset_);
-  if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(xor_units);
+  if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(prefix_begin);
   if (!stream_.ticket.is_adaptive()) {
     const double unit_rate =
         static_cast<double>(data.size()) / ToSeconds(stream_.replica->manifest.timeline.GetDuration(push_.unit));

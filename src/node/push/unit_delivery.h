@@ -45,10 +45,10 @@ class UnitDelivery {
   void Start();
   void Stop();
   void Reconstruct(uint32_t mirror_level);
-  void DescribeFirstSlice(UnitRange xor_units);
+  void DescribeFirstSlice(UnitIndex prefix_begin);
   // Returns the viewer's measured rate, or 0 if its last unit was so much shorter that round trips dominated its time.
   [[nodiscard]] double GetComparableDownlinkRate() const;
-  void StartTransfer(const Buffer& data, UnitRange xor_units);
+  void StartTransfer(const Buffer& data, UnitIndex prefix_begin);
   void QueueReleasedBytes();
   void SendSlice(size_t offset, size_t length);
   void Finish();

@@ -13,7 +13,7 @@ from tests.support.local_cluster import LocalCluster
 
 # Field numbers in src/protocol/viewer.proto and ticket.proto.
 SUBSCRIBED_FIELD, REJECTION_FIELD, EXPIRY_FIELD = 1, 3, 4
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 4
 
 
 def encode_varint(number: int) -> bytes:

@@ -135,32 +135,6 @@ TEST_F(AlignedCrowdTest, ViewersThatRepeatTheirAdmissionsTogetherDoNotStall) {
   ExpectContinuity(10);
 }
 
-TEST_F(AlignedCrowdTest, ViewersThatRequestNoDelayAndSeekTogetherDoNotStall) {
-  viewer_options_.session.requests_start_delays = false;
-  std::vector lengths(100, kUnitLength);
-  std::fill_n(lengths.begin() + 70, 4, kUnitLength / 20);
-  StartCrowd(1, lengths);
-  for (Player& player : players_) {
-    player.events.played_count = 0;
-    player.viewer->Seek(140s);
-  }
-  world_.RunFor(50s);
-  ExpectContinuity(10);
-  for (const Player& player : players_) EXPECT_EQ(player.events.exclusion_reasons.size(), 0);
-}
-
-// A known issue: like a library of 0.2.0, these viewers start their clocks at once, from a full buffer.
-TEST_F(AlignedCrowdTest, ExpectedFailureViewersThatRequestNoDelayAndUnpauseTogetherDoNotStall) {
-  viewer_options_.session.requests_start_delays = false;
-  StartCrowd();
-  PauseAt(10s);
-  UnpauseAll();
-  world_.RunFor(40s);
-  int stall_count = 0;
-  for (const Player& player : players_) stall_count += player.events.stall_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
-}
-
 class FaultyNodeCrowdTest : public AlignedCrowdTest, public testing::WithParamInterface<SlotIndex> {};
 
 // One of the slots is the one that the viewers ask first.
