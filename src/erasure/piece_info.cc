@@ -22,7 +22,7 @@ uint32_t GetPieceLength(const Manifest& manifest, const StripeMap& map, PieceId 
 std::vector<uint16_t> ChooseCompactLayers(const Manifest& manifest, const StripeMap& map) {
   std::vector<uint16_t> tail_layer_masks(map.GetStripeCount());
   for (StripeIndex stripe = 0; stripe < map.GetStripeCount(); ++stripe) {
-    for (uint32_t layer = 1; layer <= GetMaxMirrorLevel(map.group_size); ++layer) {
+    for (uint32_t layer = 1; layer <= map.scheme.GetMaxMirrorLevel(); ++layer) {
       const auto [head, tail] = map.GetSplitParts(PieceId::ForParity(stripe, layer));
       if (tail.begin < tail.end && GetMaxLength(manifest, tail) < GetMaxLength(manifest, head)) {
         tail_layer_masks[stripe] |= 1U << layer;

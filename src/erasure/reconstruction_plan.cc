@@ -24,7 +24,7 @@ Segment FindSegment(const StripeMap& map, uint32_t mirror_level, UnitIndex unit)
   const StripeIndex stripe = map.GetStripe(unit);
   Segment segment{.units = map.GetCoveredUnits(PieceId::ForParity(stripe))};
   for (uint32_t layer = 1; layer <= mirror_level; ++layer) {
-    const UnitIndex cut = (stripe * (map.group_size - 1)) + GetMirrorCut(map.group_size, layer);
+    const UnitIndex cut = (stripe * map.scheme.data_count()) + GetMirrorCut(map.scheme, layer);
     if (cut <= segment.units.begin || cut >= segment.units.end) continue;
     const UnitRange covered = map.GetCoveredUnits(PieceId::ForParity(stripe, layer));
     const LayerMask head_layers =
@@ -96,9 +96,9 @@ std::vector<PieceId> PlanMirrorParity(const StripeMap& map, PieceId piece, SlotM
   return pieces;
 }
 
-DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, ViewerXor viewer_xor) {
-  const StripeMap one_stripe{.group_size = group_size, .unit_count = group_size - 1};
-  const double unit_loss_share = 1.0 / (group_size * one_stripe.unit_count);
+DegradedCost GetDegradedCost(ErasureScheme scheme, uint32_t mirror_level, ViewerXor viewer_xor) {
+  const StripeMap one_stripe{.scheme = scheme, .unit_count = scheme.data_count()};
+  const double unit_loss_share = 1.0 / (scheme.group_size() * one_stripe.unit_count);
   DegradedCost cost{.transfer_count = 1, .read_count = 1};
   for (UnitIndex unit = 0; unit < one_stripe.unit_count; ++unit) {
     const auto pieces = PlanViewerReconstruction(one_stripe, mirror_level, unit, viewer_xor);

@@ -36,6 +36,6 @@ struct DegradedCost {
   double read_count = 0;
 };
 
-DegradedCost GetDegradedCost(uint32_t group_size, uint32_t mirror_level, ViewerXor viewer_xor);
+DegradedCost GetDegradedCost(ErasureScheme scheme, uint32_t mirror_level, ViewerXor viewer_xor);
 
 }  // namespace stripecast

@@ -15,9 +15,9 @@ namespace {
 // A replica with random size, seed and contents.
 struct RandomReplica {
   RandomReplica() {
-    map = {*rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1), *rc::gen::arbitrary<uint64_t>(),
+    map = {ErasureScheme(*rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1)), *rc::gen::arbitrary<uint64_t>(),
            *rc::gen::inRange(1U, 60U)};
-    mirror_level = *rc::gen::inRange(0U, GetMaxMirrorLevel(map.group_size) + 1);
+    mirror_level = *rc::gen::inRange(0U, map.scheme.GetMaxMirrorLevel() + 1);
     std::mt19937_64 random(map.seed);
     for (UnitIndex unit = 0; unit < map.unit_count; ++unit) {
       Buffer data = Buffer::Allocate(1 + (random() % 700));
@@ -62,7 +62,7 @@ TEST(ReconstructionPlanTest, EveryPieceIsOnOneSlotAndHasTheDerivedChecksum) {
   EXPECT_TRUE(rc::check([] {
     const RandomReplica replica;
     std::multiset<PieceId> pieces;
-    for (SlotIndex slot = 0; slot < replica.map.group_size; ++slot) {
+    for (SlotIndex slot = 0; slot < replica.map.scheme.group_size(); ++slot) {
       for (const PieceId piece : replica.map.ListPieces(slot, replica.mirror_level)) {
         RC_ASSERT(replica.map.GetSlot(piece) == slot);
         RC_ASSERT(!pieces.contains(piece));
@@ -82,7 +82,7 @@ TEST(ReconstructionPlanTest, AMirrorParityFollowsFromLowerLayersWithoutAnyOneOth
     const StripeMap& map = replica.map;
     const PieceId parity =
         PieceId::ForParity(*rc::gen::inRange(0U, map.GetStripeCount()), std::max(1U, replica.mirror_level));
-    for (SlotIndex faulty_slot = 0; faulty_slot < map.group_size; ++faulty_slot) {
+    for (SlotIndex faulty_slot = 0; faulty_slot < map.scheme.group_size(); ++faulty_slot) {
       if (faulty_slot == map.GetSlot(parity)) continue;
       Buffer sum = MakeZeros(GetPieceLength(replica.manifest, map, parity));
       for (const PieceId piece : PlanMirrorParity(map, parity, GetSlotBit(faulty_slot))) {
@@ -97,7 +97,7 @@ TEST(ReconstructionPlanTest, AMirrorParityFollowsFromLowerLayersWithoutAnyOneOth
 TEST(ReconstructionPlanTest, ACompactLayerCoversTheShorterPartAndOtherLayersAPrefix) {
   Manifest manifest;
   for (const uint32_t length : {5, 5, 9, 5, 3, 4, 2, 7, 8}) manifest.AddUnit(length, 0, 2s, true);
-  StripeMap map{.group_size = 8, .unit_count = manifest.unit_count()};
+  StripeMap map{.scheme = ErasureScheme(8), .unit_count = manifest.unit_count()};
   const auto list_covered_units = [&](StripeIndex stripe) {
     std::vector<UnitRange> ranges;
     for (uint32_t layer = 0; layer <= 4; ++layer)
@@ -112,12 +112,12 @@ TEST(ReconstructionPlanTest, ACompactLayerCoversTheShorterPartAndOtherLayersAPre
 }
 
 TEST(ReconstructionPlanTest, DegradedCostFallsWithPrefixXorAndMirrorLevel) {
-  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kNone).transfer_count, 1 + (42.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 0, ViewerXor::kPrefix).transfer_count, 1 + (21.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).transfer_count, 1 + (9.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 1, ViewerXor::kPrefix).read_count, 1 + (12.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 2, ViewerXor::kPrefix).transfer_count, 1 + (5.0 / 56), 1e-9);
-  EXPECT_NEAR(GetDegradedCost(8, 6, ViewerXor::kNone).transfer_count, 1, 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 0, ViewerXor::kNone).transfer_count, 1 + (42.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 0, ViewerXor::kPrefix).transfer_count, 1 + (21.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 1, ViewerXor::kPrefix).transfer_count, 1 + (9.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 1, ViewerXor::kPrefix).read_count, 1 + (12.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 2, ViewerXor::kPrefix).transfer_count, 1 + (5.0 / 56), 1e-9);
+  EXPECT_NEAR(GetDegradedCost(ErasureScheme(8), 6, ViewerXor::kNone).transfer_count, 1, 1e-9);
 }
 
 }  // namespace

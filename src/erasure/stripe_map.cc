@@ -18,17 +18,17 @@ struct Split {
   uint32_t end = 0;
 };
 
-// kSplits[group_size][layer]: each layer halves the first of the longest segments that earlier layers leave.
+// kSplits[data_count][layer]: each layer halves the first of the longest segments that earlier layers leave.
 constexpr auto kSplits = [] {
-  std::array<std::array<Split, kMaxGroupSize>, kMaxGroupSize + 1> table{};
-  for (uint32_t group_size = kMinGroupSize; group_size <= kMaxGroupSize; ++group_size) {
-    std::array<uint32_t, kMaxGroupSize> segment_lengths{group_size - 1};  // Indexed by the segment's first offset.
-    table[group_size][0] = {0, group_size - 1, group_size - 1};
-    for (uint32_t layer = 1; layer <= GetMaxMirrorLevel(group_size); ++layer) {
+  std::array<std::array<Split, kMaxGroupSize>, kMaxGroupSize> table{};
+  for (uint32_t data_count = 1; data_count < kMaxGroupSize; ++data_count) {
+    std::array<uint32_t, kMaxGroupSize> segment_lengths{data_count};  // Indexed by the segment's first offset.
+    table[data_count][0] = {0, data_count, data_count};
+    for (uint32_t layer = 1; layer < data_count; ++layer) {
       const auto begin = static_cast<uint32_t>(std::ranges::max_element(segment_lengths) - segment_lengths.begin());
       const uint32_t end = begin + segment_lengths[begin];
       const uint32_t cut = end - (segment_lengths[begin] / 2);
-      table[group_size][layer] = {begin, cut, end};
+      table[data_count][layer] = {begin, cut, end};
       segment_lengths[begin] = cut - begin;
       segment_lengths[cut] = end - cut;
     }
@@ -40,8 +40,9 @@ constexpr auto kSplits = [] {
 SlotOrder GetSlotOrder(const StripeMap& map, StripeIndex stripe) {
   SlotOrder slots{};
   std::iota(slots.begin(), slots.end(), 0);
-  const uint32_t data_count = map.group_size - 1;
-  std::swap(slots[((map.seed % map.group_size) + stripe) % map.group_size], slots[data_count]);
+  const uint32_t data_count = map.scheme.data_count();
+  const uint32_t group_size = map.scheme.group_size();
+  std::swap(slots[((map.seed % group_size) + stripe) % group_size], slots[data_count]);
   const uint64_t stripe_hash = MixHash(map.seed, stripe);
   for (uint32_t i = data_count - 1; i > 0; --i) std::swap(slots[i], slots[MixHash(stripe_hash, i) % (i + 1)]);
   return slots;
@@ -49,32 +50,32 @@ SlotOrder GetSlotOrder(const StripeMap& map, StripeIndex stripe) {
 
 }  // namespace
 
-uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer) { return kSplits[group_size][layer].cut; }
+uint32_t GetMirrorCut(ErasureScheme scheme, uint32_t layer) { return kSplits[scheme.data_count()][layer].cut; }
 
 bool StripeMap::IsValidPiece(PieceId piece) const {
   if (!piece.is_parity) return piece.layer == 0 && piece.index < unit_count;
-  return piece.layer <= GetMaxMirrorLevel(group_size) && piece.index < GetStripeCount();
+  return piece.layer <= scheme.GetMaxMirrorLevel() && piece.index < GetStripeCount();
 }
 
 std::pair<UnitRange, UnitRange> StripeMap::GetSplitParts(PieceId piece) const {
   const auto get_unit = [&](uint32_t offset) {
-    return std::min(unit_count, (piece.index * (group_size - 1)) + offset);
+    return std::min(unit_count, (piece.index * scheme.data_count()) + offset);
   };
-  const Split split = kSplits[group_size][piece.layer];
+  const Split split = kSplits[scheme.data_count()][piece.layer];
   return {{get_unit(split.begin), get_unit(split.cut)}, {get_unit(split.cut), get_unit(split.end)}};
 }
 
 UnitRange StripeMap::GetCoveredUnits(PieceId piece) const {
   if (!piece.is_parity) return {piece.index, piece.index + 1};
   const auto [head, tail] = GetSplitParts(piece);
-  if (piece.layer == 0 || tail_layer_masks.empty()) return {piece.index * (group_size - 1), head.end};
+  if (piece.layer == 0 || tail_layer_masks.empty()) return {piece.index * scheme.data_count(), head.end};
   if (tail.begin == tail.end) return {unit_count - 1, unit_count};  // It splits nothing, but no piece is empty.
   return (tail_layer_masks[piece.index] >> piece.layer & 1) != 0 ? tail : head;
 }
 
 SlotIndex StripeMap::GetSlot(PieceId piece) const {
-  if (piece.is_parity) return GetSlotOrder(*this, piece.index)[group_size - 1];
-  return GetSlotOrder(*this, GetStripe(piece.index))[piece.index % (group_size - 1)];
+  if (piece.is_parity) return GetSlotOrder(*this, piece.index)[scheme.data_count()];
+  return GetSlotOrder(*this, GetStripe(piece.index))[piece.index % scheme.data_count()];
 }
 
 std::vector<PieceId> StripeMap::ListPieces(SlotIndex slot, uint32_t layer) const {
@@ -82,8 +83,8 @@ std::vector<PieceId> StripeMap::ListPieces(SlotIndex slot, uint32_t layer) const
   for (StripeIndex stripe = 0; stripe < GetStripeCount(); ++stripe) {
     const SlotOrder slots = GetSlotOrder(*this, stripe);
     const auto offset = static_cast<uint32_t>(std::ranges::find(slots, slot) - slots.begin());
-    const UnitIndex unit = (stripe * (group_size - 1)) + offset;
-    if (offset == group_size - 1) {
+    const UnitIndex unit = (stripe * scheme.data_count()) + offset;
+    if (offset == scheme.data_count()) {
       pieces.push_back(PieceId::ForParity(stripe, layer));
     } else if (layer == 0 && unit < unit_count) {
       pieces.push_back(PieceId::ForUnit(unit));

@@ -5,12 +5,9 @@
 #include <utility>
 #include <vector>
 
-#include "base/ids.h"
+#include "erasure/erasure_scheme.h"
 
 namespace stripecast {
-
-constexpr uint32_t kMinGroupSize = 3;
-constexpr uint32_t kMaxGroupSize = 16;
 
 // The half-open range of units [begin, end).
 struct UnitRange {
@@ -22,7 +19,7 @@ struct UnitRange {
 // Names one stored piece of a replica: a data unit, or a parity of one stripe.
 //
 // Parity 0 is the XOR of the whole stripe. Parity `n` > 0 belongs to mirror layer `n`, which splits one segment of each
-// stripe at GetMirrorCut(group_size, n), so that the two parts can be reconstructed independently. With every layer,
+// stripe at GetMirrorCut(scheme, n), so that the two parts can be reconstructed independently. With every layer,
 // the parity slot alone can produce any unit, like a full mirror.
 struct PieceId {
   static constexpr PieceId ForUnit(UnitIndex unit) { return {.index = unit}; }
@@ -38,16 +35,14 @@ struct PieceId {
   uint32_t index = 0;  // A stripe index for a parity, otherwise a unit index.
 };
 
-constexpr uint32_t GetMaxMirrorLevel(uint32_t group_size) { return group_size - 2; }
-
 // Returns the offset in a stripe at which `layer` splits a segment.
-uint32_t GetMirrorCut(uint32_t group_size, uint32_t layer);
+uint32_t GetMirrorCut(ErasureScheme scheme, uint32_t layer);
 
 // Maps the pieces of one replica to slots. Parity rotates from stripe to stripe, and a stripe's data units are shuffled
 // over the other slots by a hash of (seed, stripe). All parities of a stripe share one slot.
 struct StripeMap {
-  [[nodiscard]] StripeIndex GetStripeCount() const { return (unit_count + group_size - 2) / (group_size - 1); }
-  [[nodiscard]] StripeIndex GetStripe(UnitIndex unit) const { return unit / (group_size - 1); }
+  [[nodiscard]] StripeIndex GetStripeCount() const { return GetStripe(unit_count + scheme.data_count() - 1); }
+  [[nodiscard]] StripeIndex GetStripe(UnitIndex unit) const { return unit / scheme.data_count(); }
   [[nodiscard]] bool IsValidPiece(PieceId piece) const;
   // Returns the head and the tail of the segment that the mirror parity `piece` splits. Either may be empty in a
   // title's last stripe.
@@ -58,7 +53,7 @@ struct StripeMap {
   // Returns the pieces of `layer` on `slot` in stripe order, which is their order on disk.
   [[nodiscard]] std::vector<PieceId> ListPieces(SlotIndex slot, uint32_t layer) const;
 
-  uint32_t group_size = 0;
+  ErasureScheme scheme;
   uint64_t seed = 0;
   UnitIndex unit_count = 0;
   // If empty, a mirror parity covers its stripe up to the cut. In compact layers it covers one part of the segment that

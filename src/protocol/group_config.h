@@ -6,11 +6,18 @@
 #include "base/checksum.h"
 #include "base/hash.h"
 #include "base/ids.h"
+#include "erasure/quorum_policy.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/group.pb.h"
 #include "protocol/membership.pb.h"
 
 namespace stripecast {
 
+inline ErasureScheme GetErasureScheme(const proto::GroupConfig& config) { return ErasureScheme(config.slots_size()); }
+inline ErasureScheme GetErasureScheme(const proto::ReplicaInfo& replica) { return ErasureScheme(replica.group_size()); }
+inline QuorumPolicy GetQuorumPolicy(const proto::GroupConfig& config) { return QuorumPolicy(GetErasureScheme(config)); }
+
+// Returns the votes that decide a suspicion or an ownership, whatever the group's ErasureScheme.
 constexpr int GetMajority(int group_size) { return (group_size / 2) + 1; }
 
 inline std::optional<SlotIndex> FindSlot(const proto::GroupConfig& config, NodeId node) {

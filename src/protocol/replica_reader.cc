@@ -23,7 +23,7 @@ constexpr size_t kMaxReadAttemptCount = 3;
 }  // namespace
 
 StripeMap CreateStripeMap(const proto::ReplicaInfo& replica, const Manifest& manifest) {
-  StripeMap map{.group_size = replica.group_size(), .seed = replica.seed(), .unit_count = manifest.unit_count()};
+  StripeMap map{.scheme = GetErasureScheme(replica), .seed = replica.seed(), .unit_count = manifest.unit_count()};
   if (replica.has_compact_layers()) map.tail_layer_masks = ChooseCompactLayers(manifest, map);
   return map;
 }

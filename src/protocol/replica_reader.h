@@ -8,6 +8,7 @@
 #include "erasure/manifest.h"
 #include "erasure/stripe_map.h"
 #include "protocol/catalog_api.pb.h"
+#include "protocol/group_config.h"
 #include "rpc/rpc.h"
 
 namespace stripecast {
@@ -19,9 +20,8 @@ constexpr size_t kMaxReadPieceCount = 1024;
 StripeMap CreateStripeMap(const proto::ReplicaInfo& replica, const Manifest& manifest);
 
 inline bool IsValidLocation(const proto::ReplicaLocation& location) {
-  const uint32_t group_size = location.replica().group_size();
-  return group_size >= kMinGroupSize && group_size <= kMaxGroupSize &&
-         std::cmp_equal(group_size, location.group().slots_size());
+  const ErasureScheme scheme = GetErasureScheme(location.replica());
+  return scheme.IsValid() && scheme == GetErasureScheme(location.group());
 }
 
 // Fails with kDataLoss unless `bytes` starts with the concatenated `pieces`.

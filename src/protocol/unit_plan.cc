@@ -24,7 +24,7 @@ UnitPlan UnitPlanner::PlanRequest(UnitIndex unit, bool is_reconstructed, uint64_
     // The parity slot sends no other unit of the stripe, so it has the capacity to send a kept result to a crowd.
     plan.sender = map_.GetSlot(PieceId::ForParity(map_.GetStripe(unit)));
   } else if (ticket_.topology() == proto::TOPOLOGY_FIXED_COLLECTOR) {
-    plan.sender = (plan.sender + 1) % map_.group_size;
+    plan.sender = (plan.sender + 1) % map_.scheme.group_size();
   } else {
     // The choice does not depend on the stream, so that viewers of one unit share a chain.
     const auto pieces = PlanUnitReconstruction(map_, GetMirrorLevel(unit), unit, plan.prefix_begin);
@@ -62,7 +62,7 @@ UnitIndex UnitPlanner::GetPrefixBegin(UnitIndex unit) const {
 uint32_t UnitPlanner::GetMirrorLevel(UnitIndex unit) const {
   const uint32_t level =
       unit < schedule_.mirror_change_unit() ? schedule_.previous_mirror_level() : schedule_.mirror_level();
-  return std::min(std::max(level, ticket_.mirror_level()), GetMaxMirrorLevel(map_.group_size));
+  return std::min(std::max(level, ticket_.mirror_level()), map_.scheme.GetMaxMirrorLevel());
 }
 
 bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {

@@ -1,7 +1,5 @@
 #include "client/viewer/exclusion_controller.h"
 
-#include <bit>
-
 namespace stripecast {
 namespace {
 
@@ -28,7 +26,7 @@ void ExclusionController::Update() {
     if (!links.is_suspended()) renewal_.RequestRenewal(/*is_urgent=*/false);
   }
   const SlotMask faulty_slots = links.GetFaultySlots();
-  renewal_time_ = std::popcount(faulty_slots) > 1 ? std::min(renewal_time_, now + kRenewalDelay) : TimePoint::max();
+  renewal_time_ = links.IsGroupReadable() ? TimePoint::max() : std::min(renewal_time_, now + kRenewalDelay);
 
   const std::optional<SlotIndex> previous_slot = policy_.excluded_slot();
   policy_.Update(faulty_slots, now);

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "protocol/group_config.h"
 #include "rpc/rpc_limits.h"
 
 namespace stripecast {
@@ -94,13 +95,14 @@ GroupLinks::GroupLinks(Runtime runtime, Observer& observer)
 
 void GroupLinks::Connect(const proto::GroupConfig& config, SlotMask unavailable_slots, SlotMask deferred_slots,
                          Duration connect_delay) {
+  scheme_ = GetErasureScheme(config);
   links_.clear();
   failed_slots_ = suspected_slots_ = deferred_slots_ = 0;
   // Any slot may have to send the first unit in place of an unavailable one.
   if ((unavailable_slots & ~deferred_slots) != 0) deferred_slots = 0;
   const bool is_delayed = connect_delay > Duration::zero();
   connect_delay_end_time_ = runtime_.loop.Now() + connect_delay;
-  if (is_delayed) deferred_slots = GetSlotBit(config.slots_size()) - 1;
+  if (is_delayed) deferred_slots = scheme_.GetAllSlots();
   config_version_ = config.version();
   for (const auto& assignment : config.slots()) {
     Link& link = links_.emplace_back(*this, group_size());
@@ -305,7 +307,7 @@ TimePoint GroupLinks::GetActionTime(const Link& link) const {
   if (link.state == LinkState::kClosed) {
     if (is_suspended_) return TimePoint::max();
     if (runtime_.loop.Now() < connect_delay_end_time_) return connect_delay_end_time_;
-    if (std::popcount(GetFaultySlots()) > 1) return link.connect_time + link.backoff.delay();
+    if (!IsGroupReadable()) return link.connect_time + link.backoff.delay();
     if (HasSlot(suspected_slots_, link.slot)) return TimePoint::max();
     return link.close_time + (kUnneededBackoffFactor * link.backoff.delay());
   }

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "client/viewer/retry_backoff.h"
+#include "erasure/erasure_scheme.h"
 #include "io/pause_tolerant_timer.h"
 #include "io/runtime.h"
 #include "protocol/viewer.pb.h"
@@ -81,6 +82,7 @@ class GroupLinks {
   [[nodiscard]] SlotMask failed_slots() const { return failed_slots_; }
   [[nodiscard]] SlotMask suspected_slots() const { return suspected_slots_; }
   [[nodiscard]] SlotMask GetFaultySlots() const { return failed_slots_ | suspected_slots_; }
+  [[nodiscard]] bool IsGroupReadable() const { return scheme_.CanTolerate(GetFaultySlots()); }
   [[nodiscard]] std::string GetFaultReason(SlotIndex slot) const;
   [[nodiscard]] LinkActivity GetActivity(SlotIndex slot) const;
 
@@ -127,6 +129,7 @@ class GroupLinks {
   Runtime runtime_;
   Observer& observer_;
   std::deque<Link> links_;
+  ErasureScheme scheme_;
   uint64_t config_version_ = 0;
   SlotMask failed_slots_ = 0;
   SlotMask suspected_slots_ = 0;

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
+#include "erasure/quorum_policy.h"
 
 namespace stripecast {
 namespace {
@@ -25,8 +25,9 @@ ScheduleReporter::ScheduleReporter(EventLoop& loop, const StreamState& state, co
 
 void ScheduleReporter::QueueForQuorum() {
   const uint32_t group_size = links_.group_size();
-  const uint32_t recipient_count =
-      std::max(GetPositionWriteQuorum(group_size), GetWriteQuorum(group_size) + (links_.GetFaultySlots() == 0 ? 1 : 0));
+  const QuorumPolicy quorums(state_.scheme());
+  const uint32_t recipient_count = std::max(quorums.GetPositionWriteQuorum(),
+                                            quorums.GetMarkerWriteQuorum() + (links_.GetFaultySlots() == 0 ? 1 : 0));
   SlotMask recipients = 0;
   for (uint32_t i = 0; i < group_size; ++i) {
     last_quorum_slot_ = (last_quorum_slot_ + 1) % group_size;

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
+#include "erasure/quorum_policy.h"
 #include "protocol/capacity.h"
 
 namespace stripecast {
@@ -56,8 +56,7 @@ void StartDelayController::HandleSubscription() {
 }
 
 bool StartDelayController::HasWriteQuorum() const {
-  const GroupLinks& links = session_.links;
-  return std::cmp_greater_equal(std::popcount(links.GetSubscribedSlots()), GetPositionWriteQuorum(links.group_size()));
+  return QuorumPolicy(session_.state.scheme()).IsPositionWriteQuorum(session_.links.GetSubscribedSlots());
 }
 
 bool StartDelayController::NeedsRequest() const {

@@ -1,9 +1,8 @@
 #include "client/viewer/stream_session_impl.h"
 
-#include <bit>
-
 #include "auth/credentials.h"
 #include "auth/ticket_renditions.h"
+#include "protocol/group_config.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -168,10 +167,10 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   const uint32_t rendition = options_.rendition.value_or(signed_ticket->rendition());
   const auto ticket = SelectRendition(*signed_ticket, rendition);
   if (!ticket) return Fail({ErrorCode::kUnavailable, fmt::format("the ticket does not cover rendition {}", rendition)});
-  const auto group_size = static_cast<uint32_t>(grant->group.slots_size());
-  if (group_size < kMinGroupSize || group_size > kMaxGroupSize) {
+  const ErasureScheme scheme = GetErasureScheme(grant->group);
+  if (!scheme.IsValid()) {
     return Fail({ErrorCode::kInvalidArgument, fmt::format("the grant names a group of {} nodes; expected {} to {}",
-                                                          group_size, kMinGroupSize, kMaxGroupSize)});
+                                                          scheme.group_size(), kMinGroupSize, kMaxGroupSize)});
   }
   if (ticket->replica_id() == state_.ticket().replica_id() &&
       ticket->resume_epoch() == state_.ticket().resume_epoch()) {
@@ -180,13 +179,13 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   }
 
   const bool is_new_group = ticket->group() != state_.ticket().group();
-  state_.SetReplica(*ticket, group_size, assembler_.next_unit());
+  state_.SetReplica(*ticket, scheme, assembler_.next_unit());
   assembler_.Restart(assembler_.next_unit());
   requester_.Reset();
   timeline_request_count_ = 0;
   const bool is_opening = GetTimeline().unit_count() == 0;
   const Duration connect_delay = std::max(ticket->connect_delay_ms() * 1ms - options_.grant_age, Duration::zero());
-  links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & (GetSlotBit(group_size) - 1), is_new_group),
+  links_.Connect(grant->group, exclusion_.Reset(grant->unavailable_slots & scheme.GetAllSlots(), is_new_group),
                  is_opening ? grant->deferrable_slots : 0, is_opening ? connect_delay : 0ms);
   hedging_.Restart();
 }
@@ -208,7 +207,7 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
 
 void StreamSessionImpl::HandleRejection(const Error& error) {
   const bool is_fenced = error.code == ErrorCode::kPermissionDenied;
-  const bool is_urgent = std::popcount(links_.GetFaultySlots()) > 1;
+  const bool is_urgent = !links_.IsGroupReadable();
   if (is_fenced || (error.code == ErrorCode::kInvalidArgument && is_urgent)) return Fail(error);
   // A stream whose reservation has lapsed during a long pause takes a new one only when its caller waits for the nodes.
   const bool is_awaited =

@@ -12,7 +12,7 @@
 namespace stripecast {
 namespace {
 
-constexpr StripeMap kMap{.group_size = 4, .seed = 1, .unit_count = 20};
+constexpr StripeMap kMap{.scheme = ErasureScheme(4), .seed = 1, .unit_count = 20};
 constexpr size_t kUnitLength = 100'000;
 
 // Accepts subscriptions and answers probes, but sends units only when the test says so. All units are zeros.
@@ -80,7 +80,7 @@ struct FakeNode final : Channel::Handler {
 class StreamSessionTest : public testing::Test, private StreamObserver {
  protected:
   StreamSessionTest() {
-    for (SlotIndex slot = 0; slot < kMap.group_size; ++slot)
+    for (SlotIndex slot = 0; slot < kMap.scheme.group_size(); ++slot)
       nodes_.emplace_back(node_process_.runtime(), fmt::format("nodes:{}", slot + 1));
     OpenSession(/*connect_delay=*/0s, {});
   }
@@ -92,7 +92,7 @@ class StreamSessionTest : public testing::Test, private StreamObserver {
     ticket.set_connect_delay_ms(connect_delay / 1ms);
     const KeyRing keys{"test", 1, {{1, {std::string(32, 'k'), std::string(32, 'g')}}}};
     StreamGrant grant{.ticket = SignTicket(keys, ticket)};
-    for (SlotIndex slot = 0; slot < kMap.group_size; ++slot)
+    for (SlotIndex slot = 0; slot < kMap.scheme.group_size(); ++slot)
       grant.group.add_slots()->set_viewer_address(fmt::format("nodes:{}", slot + 1));
     session_ = StreamSession::Open(viewer_process_.runtime(), grant, {}, options, *this);
     world_.RunFor(100ms);

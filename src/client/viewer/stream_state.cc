@@ -1,8 +1,6 @@
 #include "client/viewer/stream_state.h"
 
-#include <bit>
-
-#include "erasure/quorum.h"
+#include "erasure/quorum_policy.h"
 
 namespace stripecast {
 namespace {
@@ -11,9 +9,9 @@ constexpr Duration kMaxAcceptableWait = 3s;
 
 }  // namespace
 
-void StreamState::SetReplica(const proto::Ticket& ticket, uint32_t group_size, UnitIndex next_unit) {
+void StreamState::SetReplica(const proto::Ticket& ticket, ErasureScheme scheme, UnitIndex next_unit) {
   ticket_ = ticket;
-  map_.group_size = group_size;
+  map_.scheme = scheme;
   map_.seed = ticket.seed();
   acknowledging_slots_ = 0;
   schedule_.set_first_unit(next_unit);
@@ -107,8 +105,7 @@ bool StreamState::RaisePositionGeneration(uint64_t generation) {
 bool StreamState::AcknowledgePosition(SlotIndex slot, uint64_t generation) {
   if (!position_.needs_acknowledgement() || generation != position_.generation()) return false;
   acknowledging_slots_ |= GetSlotBit(slot);
-  position_.set_needs_acknowledgement(
-      std::cmp_less(std::popcount(acknowledging_slots_), GetPositionWriteQuorum(map_.group_size)));
+  position_.set_needs_acknowledgement(!QuorumPolicy(map_.scheme).IsPositionWriteQuorum(acknowledging_slots_));
   return !position_.needs_acknowledgement();
 }
 
@@ -138,7 +135,7 @@ void StreamState::SetRequests(UnitIndex unit, const std::vector<UnitPlan>& plans
 
 bool StreamState::RaiseMirrorLevel(uint32_t level, UnitIndex next_unit, TimePoint now) {
   if (level <= schedule_.mirror_level() || next_unit < schedule_.mirror_change_unit()) return false;
-  const StripeIndex first_stripe = map_.GetStripe(FindUnreleasedUnit(now) + map_.group_size - 2);
+  const StripeIndex first_stripe = map_.GetStripe(FindUnreleasedUnit(now) + map_.scheme.data_count() - 1);
   schedule_.set_previous_mirror_level(schedule_.mirror_level());
   schedule_.set_mirror_level(level);
   schedule_.set_mirror_change_unit(map_.GetCoveredUnits(PieceId::ForParity(first_stripe)).begin);

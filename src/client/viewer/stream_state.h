@@ -18,7 +18,7 @@ class StreamState {
   StreamState& operator=(const StreamState&) = delete;
 
   // Switches to the replica of `ticket`, with no slot excluded. A stream that has started continues with `next_unit`.
-  void SetReplica(const proto::Ticket& ticket, uint32_t group_size, UnitIndex next_unit);
+  void SetReplica(const proto::Ticket& ticket, ErasureScheme scheme, UnitIndex next_unit);
   void SetTimeline(Timeline timeline);
   // Stores the lengths that `first_slice` announces, and forgets those before `next_unit`.
   void RecordUnitLengths(const proto::UnitSlice& first_slice, UnitIndex next_unit);
@@ -78,6 +78,7 @@ class StreamState {
   [[nodiscard]] bool needs_acknowledgement() const { return position_.needs_acknowledgement(); }
   [[nodiscard]] UnitIndex seek_target() const { return seek_target_; }
   [[nodiscard]] const proto::Ticket& ticket() const { return ticket_; }
+  [[nodiscard]] ErasureScheme scheme() const { return map_.scheme; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] const proto::Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const UnitPlanner& planner() const { return planner_; }

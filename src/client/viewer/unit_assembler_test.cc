@@ -19,14 +19,14 @@ constexpr UnitIndex kUnitCount = 30;
 class StreamFixture {
  public:
   StreamFixture(const proto::Ticket& ticket, uint32_t group_size, UnitIndex first_unit)
-      : map_{group_size, ticket.seed(), kUnitCount} {
+      : map_{ErasureScheme(group_size), ticket.seed(), kUnitCount} {
     std::mt19937_64 random(ticket.seed());
     Timeline timeline;
     for (UnitIndex unit = 0; unit < kUnitCount; ++unit) {
       timeline.AddUnit(2s, true);
       for (uint8_t& byte : units.emplace_back(Buffer::Allocate(2 + (random() % 200))).mutable_span()) byte = random();
     }
-    state.SetReplica(ticket, group_size, 0);
+    state.SetReplica(ticket, map_.scheme, 0);
     state.SetTimeline(timeline);
     state.Seek(first_unit, false, {});
     state.SetPlayback(timeline.GetStartTime(first_unit), proto::Schedule::PLAYING, {});

@@ -189,10 +189,10 @@ Task<RecordList> AccountDirectory::RevokeInGroup(GroupIndex group, proto::Stream
   const GroupView* view = context_.cluster.FindGroup(group);
   if (view == nullptr)
     co_return MakeError(ErrorCode::kUnavailable, "group {} is being removed or restored; retry", group);
-  const uint32_t group_size = view->config.slots_size();
+  const ErasureScheme scheme = GetErasureScheme(view->config);
   auto read = co_await SearchGroup(context_, view->config, MakeSearch(revocation));
   if (!read) co_return ForwardError(read);
-  read->is_current = HasStoredRevocations(group_size, *read);
+  read->is_current = HasStoredRevocations(scheme, *read);
   RecordList streams;
   for (auto& [id, record] : read->records) {
     if (HasReservation(record, group)) streams.push_back(std::move(record));

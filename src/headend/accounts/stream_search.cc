@@ -3,11 +3,11 @@
 #include <bit>
 #include <ranges>
 
-#include "erasure/quorum.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -92,8 +92,8 @@ proto::StreamRecord MakeImportMark(const proto::GroupConfig& config, WallTime no
   return mark;
 }
 
-bool HasStoredRevocations(uint32_t group_size, const QuorumRead& read) {
-  return read.is_current || GetPositionWriteQuorum(group_size) >= 3;
+bool HasStoredRevocations(ErasureScheme scheme, const QuorumRead& read) {
+  return read.is_current || QuorumPolicy(scheme).GetPositionWriteQuorum() >= scheme.parity_count() + 2;
 }
 
 // New groups get higher indexes, so the lowest one was there for every revocation, or has taken a removed group's.
@@ -107,7 +107,7 @@ bool HasAllRevocations(const ClusterView& cluster, const proto::GroupConfig& con
                          std::ranges::none_of(cluster.GetGroups() | std::views::keys, is_older) &&
                          (config.group() == 0 || FindGroupEntry(stamp, config.group()) != nullptr) &&
                          std::ranges::none_of(stamp.groups(), may_be_lost);
-  return HasStoredRevocations(config.slots_size(), read) &&
+  return HasStoredRevocations(GetErasureScheme(config), read) &&
          (is_oldest || read.records.contains(GetImportMarkId(config)));
 }
 
@@ -123,7 +123,8 @@ Task<> ConfirmRevocationsAreLost(StreamContext context) {
     proto::FindStreams request;
     request.add_stream_ids(std::to_underlying(GetImportMarkId(config)));
     const auto read = co_await SearchGroup(context, config, request);
-    if (!read || !HasStoredRevocations(config.slots_size(), *read) || read->records.contains(GetImportMarkId(config))) {
+    if (!read || !HasStoredRevocations(GetErasureScheme(config), *read) ||
+        read->records.contains(GetImportMarkId(config))) {
       co_return error;
     }
   }
@@ -134,7 +135,7 @@ Task<StreamRecordMap> ReadRevocations(StreamContext context, std::vector<StreamI
   std::vector<proto::GroupConfig> configs;
   for (const bool is_reachable : {true, false}) {
     for (const auto& [index, group] : context.cluster.GetGroups()) {
-      if ((std::popcount(group.unreachable_slots) <= 1) == is_reachable) configs.push_back(group.config);
+      if (group.CanTolerate(group.unreachable_slots) == is_reachable) configs.push_back(group.config);
     }
   }
   for (const proto::GroupConfig& config : configs) {

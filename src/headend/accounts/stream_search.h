@@ -22,10 +22,10 @@ Task<SearchResult> SearchGroups(StreamContext context, proto::FindStreams reques
 // Returns the record with which a group states that it has the revocations from before its formation.
 proto::StreamRecord MakeImportMark(const proto::GroupConfig& config, WallTime now);
 
-// Returns whether `read` has the revocations that a group of `group_size` has stored. Nodes that have not caught up
+// Returns whether `read` has the revocations that a group with `scheme` has stored. Nodes that have not caught up
 // have copied from all peers but one. That suffices unless two of a revocation's three disks have lost it too, so only
 // a group of three stops opening links for one dead node.
-bool HasStoredRevocations(uint32_t group_size, const QuorumRead& read);
+bool HasStoredRevocations(ErasureScheme scheme, const QuorumRead& read);
 
 // Returns whether the group of `config` has every acknowledged revocation. `read` must have asked for its import mark.
 bool HasAllRevocations(const ClusterView& cluster, const proto::GroupConfig& config, const QuorumRead& read);

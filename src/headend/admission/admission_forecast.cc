@@ -36,9 +36,9 @@ BacklogForecast::Streams MakeStreams(int64_t phase_s, double rate, double chain_
 }  // namespace
 
 void AdmissionForecast::VisitCohorts(const GroupResources& resources, const auto& visit) const {
-  // A node keeps one unit in group_size * (group_size - 1) of the media between a leader and its last follower.
+  // A node keeps one unit in group_size * data_count of the media between a leader and its last follower.
   double cacheable_bits =
-      8 * kUsableCacheShare * resources.cache_bytes * resources.group_size * (resources.group_size - 1);
+      8 * kUsableCacheShare * resources.cache_bytes * resources.scheme.group_size() * resources.scheme.data_count();
   for (const auto& [id, usage] : table_.replicas()) {
     if (!IsPopular(usage, resources)) continue;
     for (const auto& [key, cohort] : usage.audience.cohorts()) {
@@ -59,7 +59,7 @@ StreamLoad AdmissionForecast::ComputeLoad(const GroupResources& resources) const
   StreamLoad load = table_.load();
   for (const auto& [plan, rate] : follower_rates) {
     const auto [mirror_level, viewer_xor, partial_saving] = plan;
-    load.Add(ComputeChainLoad(resources.group_size, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
+    load.Add(ComputeChainLoad(resources.scheme, {rate, 0, mirror_level, viewer_xor, partial_saving}), -1);
   }
   return load;
 }
@@ -76,7 +76,7 @@ void AdmissionForecast::Rebuild(const GroupResources& resources, WallTime now) {
     other_load_.Add(usage.playing_load, -1);
   }
 
-  backlog_ = BacklogForecast(resources.group_size, (now - kQueueMemory).time_since_epoch() / 1s);
+  backlog_ = BacklogForecast(resources.scheme.group_size(), (now - kQueueMemory).time_since_epoch() / 1s);
   double unit_count = 0;
   VisitCohorts(resources, [&](const ReplicaUsage& usage, const CohortKey& key, const Cohort& cohort, int leader_count) {
     const auto rate = static_cast<double>(cohort.bits_per_second);
@@ -104,8 +104,8 @@ std::optional<Resource> AdmissionForecast::TryAddStream(const Reservation& candi
   const CohortKey key = candidate.GetCohortKey();
   const bool is_follower = is_popular && CanKeepUnits(replica, resources) && usage->audience.HasLeader(key);
   StreamLoad saved_load = saved_load_;
-  if (is_follower) saved_load.Add(ComputeChainLoad(resources.group_size, candidate.profile), 1);
-  StreamLoad load = ComputeStreamLoad(resources.group_size, candidate.profile);
+  if (is_follower) saved_load.Add(ComputeChainLoad(resources.scheme, candidate.profile), 1);
+  StreamLoad load = ComputeStreamLoad(resources.scheme, candidate.profile);
   load.Add(table_.load(), 1);
   load.Add(saved_load, -1);
   // The peaks of popular replicas are in `backlog_`.
@@ -139,7 +139,7 @@ bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_foll
     return backlog_.ComputeMaxBacklog(ComputeNodeShare(resources, other_load), end_s) <= kMaxBacklogSeconds;
   };
   if (!popular_replicas_.contains(candidate.replica.id)) {
-    StreamLoad other_load = ComputeStreamLoad(resources.group_size, candidate.profile);
+    StreamLoad other_load = ComputeStreamLoad(resources.scheme, candidate.profile);
     other_load.Add(other_load_, 1);
     if (!has_capacity(other_load)) return false;
     other_load_ = other_load;

@@ -8,7 +8,7 @@ namespace stripecast {
 namespace {
 
 constexpr UnitIndex kUnitCount = 500;
-constexpr StripeMap kMap{8, 1, kUnitCount};
+constexpr StripeMap kMap{ErasureScheme(8), 1, kUnitCount};
 constexpr double kNodeBytesPerSecond = 0.95 * 400e6 / 8;
 
 uint32_t GetUnitLength(UnitIndex unit) { return 500'000 + (MixHash(7, unit) % 1'000'000); }
@@ -59,7 +59,7 @@ class AdmissionForecastTest : public testing::Test {
 
   GroupResources resources_{.link_mbit = 400, .disk_mib_s = 1000, .utilization = 0.96, .cache_bytes = 128 << 20};
   WallTime now_{24h};
-  ReservationTable table_{8};
+  ReservationTable table_{kMap.scheme};
   AdmissionForecast forecast_{table_, MakeManifest};
 };
 

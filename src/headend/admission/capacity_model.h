@@ -9,7 +9,7 @@ namespace stripecast {
 
 // What a group offers. The rates are those of its weakest node, which survives the worst single failure.
 struct GroupResources {
-  uint32_t group_size = 8;
+  ErasureScheme scheme{8};
   double link_mbit = 0;
   double disk_mib_s = 0;
   bool reserves_rebuild = false;  // A spare exists or a rebuild runs.
@@ -42,10 +42,10 @@ struct StreamLoad {
   double stream_count = 0;
 };
 
-StreamLoad ComputeStreamLoad(uint32_t group_size, const StreamProfile& profile);
+StreamLoad ComputeStreamLoad(ErasureScheme scheme, const StreamProfile& profile);
 
 // Returns the part of ComputeStreamLoad that a stream saves if the nodes have kept its reconstructions.
-StreamLoad ComputeChainLoad(uint32_t group_size, const StreamProfile& profile);
+StreamLoad ComputeChainLoad(ErasureScheme scheme, const StreamProfile& profile);
 
 // Returns the bits that one node's link, disk or CPU can deliver to reserved streams in a second.
 double GetNodeRate(const GroupResources& resources, Resource resource);

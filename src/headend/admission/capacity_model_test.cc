@@ -11,11 +11,11 @@ constexpr StreamProfile kFullChain{.bits_per_second = 4e6};
 constexpr StreamProfile kPrefixXor{.bits_per_second = 4e6, .viewer_xor = ViewerXor::kPrefix};
 
 GroupResources MakeResources(double link_mbit, double disk_mib_s = 1000, bool reserves_rebuild = false) {
-  return {8, link_mbit, disk_mib_s, reserves_rebuild, AdmissionOptions().utilization};
+  return {ErasureScheme(8), link_mbit, disk_mib_s, reserves_rebuild, AdmissionOptions().utilization};
 }
 
 uint32_t CountStreams(const GroupResources& resources, const StreamProfile& profile) {
-  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.group_size, profile));
+  return ComputeMaxStreamCount(resources, ComputeStreamLoad(resources.scheme, profile));
 }
 
 double ComputeLinkEfficiency(double link_mbit, const StreamProfile& profile) {

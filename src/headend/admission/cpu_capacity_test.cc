@@ -20,6 +20,7 @@ CpuCapacity EstimateCapacity(proto::CpuStatus cpu, bool shares_cores, GroupIndex
   std::map<GroupIndex, GroupView> groups;
   for (uint32_t index = 0; index < 8 * group_count; ++index) {
     cpu.set_pool_id(shares_cores ? 0 : index);
+    groups[index / 8].config.add_slots();
     *groups[index / 8].slots.emplace_back().status.mutable_cpu() = cpu;
   }
   return EstimateCpuCapacity(groups, 0);

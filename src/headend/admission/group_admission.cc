@@ -22,8 +22,9 @@ constexpr Duration kCpuUpdateInterval = 250ms;
 constexpr Duration kOutageHoldDuration = 3s;
 constexpr double kMinOutageHoldLoad = 0.5;
 
-int CountFaultySlots(const GroupView& group) {
-  return std::popcount(group.suspected_slots | group.unrebuilt_slots | (group.awaits_reports ? 0 : group.silent_slots));
+// Unlike GetFaultySlots, it omits the slots that only this head-end cannot reach.
+SlotMask GetFailedSlots(const GroupView& group) {
+  return group.suspected_slots | group.unrebuilt_slots | (group.awaits_reports ? 0 : group.silent_slots);
 }
 
 // Returns whether admitted viewers have long been waiting for a healthy node of `group`. In a full group, they get only
@@ -47,7 +48,7 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
     : context_(context),
       group_(quorum.fence().group()),
       quorum_(quorum),
-      table_(context.cluster.FindGroup(group_)->config.slots_size()),
+      table_(GetErasureScheme(context.cluster.FindGroup(group_)->config)),
       tracker_(context, quorum, table_),
       forecast_(table_, std::bind_front(&GroupAdmission::FetchManifest, this)),
       cpu_timer_(context.loop.CreateTimer([this] { UpdateCpuCapacity(); })) {
@@ -57,14 +58,14 @@ GroupAdmission::GroupAdmission(StreamContext context, PositionQuorum& quorum)
 void GroupAdmission::UpdateCpuCapacity() {
   cpu_timer_->StartAfter(kCpuUpdateInterval);
   cpu_capacity_ = EstimateCpuCapacity(context_.cluster.GetGroups(), group_);
-  if (CountFaultySlots(*context_.cluster.FindGroup(group_)) > 1)
-    outage_hold_end_time_ = context_.loop.Now() + kOutageHoldDuration;
-  recovery_pacer_.Update(HasStartupBacklog(*context_.cluster.FindGroup(group_)), context_.loop.Now());
+  const GroupView& view = *context_.cluster.FindGroup(group_);
+  if (!view.CanTolerate(GetFailedSlots(view))) outage_hold_end_time_ = context_.loop.Now() + kOutageHoldDuration;
+  recovery_pacer_.Update(HasStartupBacklog(view), context_.loop.Now());
 }
 
 GroupResources GroupAdmission::GetResources() const {
   const GroupView& view = *context_.cluster.FindGroup(group_);
-  GroupResources resources{.group_size = static_cast<uint32_t>(view.config.slots_size()),
+  GroupResources resources{.scheme = GetErasureScheme(view.config),
                            .link_mbit = std::numeric_limits<double>::max(),
                            .disk_mib_s = std::numeric_limits<double>::max(),
                            .reserves_rebuild = view.may_rebuild,
@@ -110,10 +111,10 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
     return done(MakeError(ErrorCode::kUnavailable, "no node of group {} has registered its link_mbit yet", group_));
   }
   const GroupView& view = *context_.cluster.FindGroup(group_);
-  if (const int faulty_count = CountFaultySlots(view); faulty_count > 1) {
+  if (const SlotMask failed_slots = GetFailedSlots(view); !view.CanTolerate(failed_slots)) {
     return done(MakeError(ErrorCode::kUnavailable,
                           "group {} has {} faulty slots and admits no stream; start their nodes", group_,
-                          faulty_count));
+                          std::popcount(failed_slots)));
   }
   if (!CanSendUnit(resources, rendition->max_unit_length(), /*has_long_units=*/!rendition->allows_look_ahead())) {
     return done(MakeRefusalError(
@@ -121,7 +122,7 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
         fmt::format("\"{}\" has a unit of {} bytes, too large for link_mbit = {} and disk_mib_s = {} in group {}",
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
-  const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.group_size);
+  const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.scheme);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
   if (const auto resource = ticket.is_stopping() ? std::nullopt : TryAddStream(reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
@@ -179,7 +180,7 @@ Task<Manifest> GroupAdmission::FetchManifest(ReplicaId replica_id) {
   *location.mutable_replica() = replica->info();
   *location.mutable_group() = context_.cluster.FindGroup(group_)->config;
   ReplicaReader reader(context_.loop, context_.rpc_client, std::move(location));
-  for (SlotIndex slot = 0; slot < table_.group_size(); ++slot) {
+  for (SlotIndex slot = 0; slot < table_.scheme().group_size(); ++slot) {
     if (HasSlot(context_.cluster.FindGroup(group_)->GetFaultySlots(), slot)) reader.AvoidSlot(slot);
   }
   const auto bytes = co_await reader.FetchManifest(
@@ -235,8 +236,8 @@ std::pair<uint32_t, StreamLoad> GroupAdmission::EstimateCapacity(const GroupReso
                                                                  const StreamLoad& load) const {
   StreamLoad mean_load;
   if (table_.size() == 0) {
-    mean_load = ComputeStreamLoad(resources.group_size, {.bits_per_second = kTypicalBitsPerSecond,
-                                                         .viewer_xor = context_.options.GetViewerXor()});
+    mean_load = ComputeStreamLoad(
+        resources.scheme, {.bits_per_second = kTypicalBitsPerSecond, .viewer_xor = context_.options.GetViewerXor()});
   } else {
     mean_load.Add(load, 1 / static_cast<double>(table_.size()));
   }

@@ -40,7 +40,7 @@ struct ReplicaUsage {
   ReplicaShape shape;
   size_t reservation_count = 0;
   double bits_per_second = 0;
-  std::array<uint32_t, GetMaxMirrorLevel(kMaxGroupSize) + 1> counts_by_mirror_level{};
+  std::array<uint32_t, kMaxMirrorLevel + 1> counts_by_mirror_level{};
   Audience audience;        // The streams that are not paused.
   StreamLoad playing_load;  // Of the same streams.
 };
@@ -48,9 +48,9 @@ struct ReplicaUsage {
 // The reservations of one group, their total load and their expiry. Not thread-safe.
 class ReservationTable {
  public:
-  explicit ReservationTable(uint32_t group_size) : group_size_(group_size) {}
+  explicit ReservationTable(ErasureScheme scheme) : scheme_(scheme) {}
 
-  [[nodiscard]] uint32_t group_size() const { return group_size_; }
+  [[nodiscard]] ErasureScheme scheme() const { return scheme_; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
   [[nodiscard]] const StreamLoad& load() const { return load_; }
   // See GroupResources::discard_rate.
@@ -99,7 +99,7 @@ class ReservationTable {
   // `sign` is 1 or -1.
   void AccountEntry(const Entry& entry, int sign);
 
-  uint32_t group_size_;
+  ErasureScheme scheme_;
   Duration clock_{};
   absl::flat_hash_map<StreamId, Entry> entries_;
   std::map<ReplicaId, ReplicaUsage> replicas_;

@@ -6,8 +6,8 @@
 #include <limits>
 
 #include "auth/ticket_renditions.h"
-#include "erasure/quorum.h"
 #include "headend/admission/replica_choice.h"
+#include "protocol/group_config.h"
 #include "protocol/viewer_state.h"
 
 namespace stripecast {
@@ -30,7 +30,7 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
 }
 
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition, uint32_t group_size) {
+                            const proto::RenditionInfo& rendition, ErasureScheme scheme) {
   std::vector<ReplicaId> covered_replicas;
   for (const proto::CoveredRendition& covered : ticket.lower_renditions()) {
     if (covered.group() == ticket.group() && covered.replica_id() != ticket.replica_id()) {
@@ -39,7 +39,7 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
   }
   return {.resume_epoch = ticket.resume_epoch(),
           .replica = {.id = ReplicaId{ticket.replica_id()},
-                      .map = {group_size, ticket.seed(), rendition.unit_count()},
+                      .map = {scheme, ticket.seed(), rendition.unit_count()},
                       .duration = Duration(rendition.duration_us()),
                       .bits_per_second = GetMeanBitrate(rendition),
                       .max_unit_length = rendition.max_unit_length(),
@@ -59,7 +59,7 @@ ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& qu
       quorum_(quorum),
       table_(table),
       group_(quorum.fence().group()),
-      group_size_(context.cluster.FindGroup(group_)->config.slots_size()),
+      scheme_(GetErasureScheme(context.cluster.FindGroup(group_)->config)),
       recovery_timer_(context.loop.CreateTimer([this] { StartRecovery(); })),
       poll_timer_(context.loop.CreateTimer([this] { PollNextNode(); })) {
   StartRecovery();
@@ -67,7 +67,8 @@ ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& qu
 
 bool ReservationTracker::HasLease() const {
   const auto is_recent = [this](const auto& entry) { return context_.loop.Now() - entry.second < kLeaseDuration; };
-  return std::cmp_greater(std::ranges::count_if(poll_times_, is_recent), group_size_ - GetReadQuorum(group_size_));
+  return std::cmp_greater(std::ranges::count_if(poll_times_, is_recent),
+                          scheme_.group_size() - QuorumPolicy(scheme_).GetReadQuorum());
 }
 
 void ReservationTracker::StartRecovery() {
@@ -107,7 +108,7 @@ void ReservationTracker::ReconcileStream(StreamId id, Completion<> done) {
         // The writer's clock may have been ahead.
         proto::StreamRecord current_record = *record;
         SetUpdateTime(std::min(GetUpdateTime(*record), context_.loop.GetWallTime()), current_record);
-        table_.PutReservation(id, MakeReservation(current_record, ticket, *rendition, group_size_));
+        table_.PutReservation(id, MakeReservation(current_record, ticket, *rendition, scheme_));
         table_.RecordConnection(id, record->is_paused());
       }
     }
@@ -127,8 +128,8 @@ void ReservationTracker::ReleaseStream(StreamId id, uint64_t resume_epoch) {
 }
 
 void ReservationTracker::PollNextNode() {
-  poll_timer_->StartAfter(kPollRound / group_size_);
-  if (next_slot_ == group_size_) FinishPollRound();
+  poll_timer_->StartAfter(kPollRound / scheme_.group_size());
+  if (next_slot_ == scheme_.group_size()) FinishPollRound();
   const SlotIndex slot = next_slot_++;
   proto::PollViewers request;
   *request.mutable_fence() = quorum_.fence();
@@ -177,7 +178,7 @@ void ReservationTracker::FinishPollRound() {
   next_slot_ = 0;
   for (const StreamId id : std::exchange(unknown_ids_, {})) ReconcileStream(id, [](const Result<>&) {});
   // Counting rounds instead of time excludes a pause of this process, and any time in which no resume could succeed.
-  if (std::cmp_less(std::popcount(std::exchange(answered_slots_, 0)), GetReadQuorum(group_size_))) return;
+  if (!QuorumPolicy(scheme_).IsReadQuorum(std::exchange(answered_slots_, 0))) return;
   const AdmissionOptions& options = context_.options;
   const std::set<StreamId> unpaused_ids = std::exchange(unpaused_ids_, {});
   for (const StreamId id :

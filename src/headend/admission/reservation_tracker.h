@@ -18,7 +18,7 @@ inline bool PausesWithoutConnection(const proto::Ticket& ticket) {
 
 // Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
-                            const proto::RenditionInfo& rendition, uint32_t group_size);
+                            const proto::RenditionInfo& rendition, ErasureScheme scheme);
 
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.
@@ -51,7 +51,7 @@ class ReservationTracker {
   PositionQuorum& quorum_;
   ReservationTable& table_;
   GroupIndex group_;
-  uint32_t group_size_;
+  ErasureScheme scheme_;
 
   bool is_recovered_ = false;
   std::unique_ptr<Timer> recovery_timer_;

@@ -44,7 +44,8 @@ struct CatalogContext {
   template <typename Request>
   void CallSlots(const proto::GroupConfig& group, SlotMask slots, Request request, Duration timeout,
                  Completion<> done) const {
-    const auto on_reply = JoinCompletions(std::popcount(slots & (GetSlotBit(group.slots_size()) - 1)), std::move(done));
+    const auto on_reply =
+        JoinCompletions(std::popcount(slots & GetErasureScheme(group).GetAllSlots()), std::move(done));
     for (SlotIndex slot = 0; std::cmp_less(slot, group.slots_size()); ++slot) {
       if (!HasSlot(slots, slot)) continue;
       *request.mutable_target() = GetSlotTarget(group, slot);

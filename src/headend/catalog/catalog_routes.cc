@@ -85,7 +85,7 @@ size_t CountDamagedTitles(const CatalogContext& context, const ReplicaPredicate&
   for (const auto& [index, group] : context.cluster.GetGroups()) {
     const GroupContents& contents = context.store.index().GetGroupContents(index);
     if (group.awaits_reports) continue;
-    if (std::popcount(group.GetFaultySlots()) <= 1 && contents.damaged_replicas.empty()) continue;
+    if (group.IsReadable() && contents.damaged_replicas.empty()) continue;
     for (const auto& [id, title] : contents.replicas) {
       if (IsTitleDamaged(*title, is_intact)) title_ids.insert(title->title_id());
     }
@@ -142,7 +142,7 @@ Task<> CatalogRoutes::AwaitLateReports() {
   const auto list_late_groups = [this](RollbackDetector::AcceptingSlots answering_slots) {
     std::set<GroupIndex> groups;
     for (const auto& [index, group] : context_.cluster.GetGroups()) {
-      if (std::popcount(group.GetFaultySlots()) > 1 && (group.unreachable_slots & answering_slots[index]) != 0) {
+      if (!group.IsReadable() && (group.unreachable_slots & answering_slots[index]) != 0) {
         groups.insert(index);
       }
     }
@@ -184,7 +184,7 @@ Task<> CatalogRoutes::PrepareRead(Requirement requirement) {
     const auto groups = context_.cluster.GetGroups() | std::views::values;
     const auto is_restored = std::bind_front(&CatalogContext::IsRestored, &context_);
     const auto is_due = [&](const GroupView& group) {
-      return !is_restored(group) && std::popcount(group.unreachable_slots) <= 1;
+      return !is_restored(group) && group.CanTolerate(group.unreachable_slots);
     };
     const bool is_sufficient = requirement == Requirement::kReachableGroups &&
                                std::ranges::any_of(groups, is_restored) && std::ranges::none_of(groups, is_due);

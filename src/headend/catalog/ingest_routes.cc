@@ -4,12 +4,12 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
 #include "headend/catalog/refresh.pb.h"
 #include "headend/cluster/command_order.h"
 #include "headend/placement/placement.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/group_config.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
 #include "rpc/rpc_tasks.h"
@@ -154,7 +154,7 @@ Result<> IngestRoutes::CheckNameIsUnused(const proto::TitleRecord& title) const 
                      "cannot save \"{0}\": group {1} may have a title with this name, and fewer than {2} of its nodes "
                      "have answered since this head-end started; start them, or run `stripecast groups abandon {1}` "
                      "if their disks are lost",
-                     title.name(), index, GetReadQuorum(group.slots.size()));
+                     title.name(), index, GetQuorumPolicy(group.config).GetReadQuorum());
   }
   return {};
 }
@@ -163,13 +163,13 @@ Result<> IngestRoutes::CheckWithdrawalIsPossible(const proto::TitleRecord& title
   for (const proto::ReplicaRecord& replica : title.replicas()) {
     const GroupView* group = context_.cluster.FindGroup(replica.info().group());
     if (group == nullptr || (!IsServing(replica) && replica.state() != proto::REPLICA_STATE_RETIRING)) continue;
-    const uint32_t quorum = GetWriteQuorum(group->slots.size());
-    if (group->slots.size() - std::popcount(group->unreachable_slots) >= quorum) continue;
+    const QuorumPolicy quorums = GetQuorumPolicy(group->config);
+    if (quorums.IsMarkerWriteQuorum(~group->unreachable_slots)) continue;
     return MakeError(
         ErrorCode::kUnavailable,
         "cannot replace \"{0}\": group {1} has an earlier version, and fewer than {2} of its nodes answer; "
         "start them, or run `stripecast groups abandon {1}` if their disks are lost",
-        title.name(), replica.info().group(), quorum);
+        title.name(), replica.info().group(), quorums.GetMarkerWriteQuorum());
   }
   return {};
 }
@@ -241,7 +241,7 @@ Result<Json> IngestRoutes::HandleBegin(const ApiCall& call, Draft& draft) {
     write.set_may_replace(request.replace());
     write.set_repaired_version(repaired_version);
     write.set_estimated_bytes(
-        EstimateStoredBytes(request.estimated_bytes() / request.rendition_count(), group.slots_size()));
+        EstimateStoredBytes(request.estimated_bytes() / request.rendition_count(), GetErasureScheme(group)));
     write.set_assignment_hash(HashAssignments(group));
     *grant.add_replicas() = replica.info();
   }

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 #include "rpc/rpc_tasks.h"
 
 namespace stripecast {
@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 1s;
 constexpr int kMaxMarkersPerRequest = 256;
 
 bool HasWriteQuorum(const GroupView& group, SlotMask missing_slots) {
-  return group.slots.size() - std::popcount(missing_slots) >= GetWriteQuorum(group.slots.size());
+  return GetQuorumPolicy(group.config).IsMarkerWriteQuorum(~missing_slots);
 }
 
 // A dead or unreachable node must not block a drain. If it returns, it gets the tombstones from its peers.
@@ -33,7 +33,7 @@ Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::Put
     *request.mutable_target() = GetSlotTarget(group, slot);
     calls.push_back(CallRpc(client, GetSlotAddress(group, slot), request, kAttemptTimeout));
   }
-  const uint32_t quorum = GetWriteQuorum(calls.size());
+  const uint32_t quorum = GetQuorumPolicy(group).GetMarkerWriteQuorum();
   size_t possible_count = calls.size();
   for (const Task<>& call : calls) {
     const Result<> stored = co_await call;

@@ -81,7 +81,7 @@ bool ReplicaReconciler::StartStep(const proto::TitleRecord& title, const proto::
   if (IsWriting(replica)) {
     if (phase_age < context_.options.ingest_timeout) return false;
     ExpireIngest(replica, group, std::move(done));
-  } else if (replica.target_mirror_level() != 0 && std::popcount(group.GetFaultySlots()) <= 1) {
+  } else if (replica.target_mirror_level() != 0 && group.IsReadable()) {
     if (!marker_sender_.IsSendable(title, replica)) return false;
     BuildMirror(title, replica, group, std::move(done));
   } else if (IsReinstatementPending(title)) {
@@ -185,7 +185,7 @@ bool ReplicaReconciler::CopyReplica(const proto::TitleRecord& title, const proto
     FinishCopy(id, assignment_hash, result, std::move(done));
   });
   // A faulty slot rebuilds its share when it gets the commit marker. A move would then have lowered the redundancy.
-  if (sources.empty() || std::popcount(group.GetFaultySlots()) > (IsMove(replica) ? 0 : 1)) {
+  if (sources.empty() || (IsMove(replica) ? group.GetFaultySlots() != 0 : !group.IsReadable())) {
     on_copied(Result<>(MakeError(ErrorCode::kUnavailable, "its group is degraded or no source is intact")));
     return true;
   }

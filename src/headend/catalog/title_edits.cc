@@ -35,11 +35,11 @@ Result<> ValidateRendition(const proto::RenditionInfo& info) {
            {"unit_count", info.unit_count() > 0},
            {"data_bytes", info.data_bytes() > 0 && info.data_bytes() <= kMaxTitleBytes},
            {"parity_bytes", info.parity_bytes() > 0 && info.parity_bytes() <= info.data_bytes()},
-           {"mirror_layer_bytes",
-            std::cmp_less_equal(info.mirror_layer_bytes_size(), GetMaxMirrorLevel(kMaxGroupSize)) &&
-                std::ranges::all_of(
-                    info.mirror_layer_bytes(),
-                    [&](uint64_t byte_count) { return byte_count > 0 && byte_count <= info.parity_bytes(); })},
+           {"mirror_layer_bytes", std::cmp_less_equal(info.mirror_layer_bytes_size(), kMaxMirrorLevel) &&
+                                      std::ranges::all_of(info.mirror_layer_bytes(),
+                                                          [&](uint64_t byte_count) {
+                                                            return byte_count > 0 && byte_count <= info.parity_bytes();
+                                                          })},
            {"partial_saving", info.partial_saving() >= 0 && info.partial_saving() <= 1},
            {"max_unit_length", info.max_unit_length() <= kMaxUnitLength},
            {"peak_stripe_bits_per_second", info.peak_stripe_bits_per_second() >= 0},

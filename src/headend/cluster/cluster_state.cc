@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "auth/credentials.h"
-#include "erasure/quorum.h"
 #include "protocol/group_config.h"
 
 namespace stripecast {
@@ -50,7 +49,7 @@ bool ClusterState::CanReachMajority(const proto::GroupConfig& config, TimePoint 
 
 bool ClusterState::CanServeGroup(const proto::GroupConfig& config, TimePoint now) const {
   if (!CanReachMajority(config, now)) return false;
-  const uint32_t read_quorum = GetReadQuorum(config.slots_size());
+  const uint32_t read_quorum = GetQuorumPolicy(config).GetReadQuorum();
   if (std::cmp_greater_equal(CountReachableSlots(config, now), read_quorum)) return true;
   const std::vector<const proto::NodeReport*> reports = GetGroupReports(config, now);
   uint32_t working_count = 0;

@@ -35,7 +35,7 @@ std::string_view GetUnassignedState(const ClusterState& state, const proto::Node
   return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
 }
 
-bool IsUnavailable(const GroupView& group) { return std::popcount(group.GetFaultySlots()) > 1; }
+bool IsUnavailable(const GroupView& group) { return !group.IsReadable(); }
 
 std::string_view GetRedundancy(const GroupView& group) {
   if (group.GetUnreliableSlots() == 0) return "full";

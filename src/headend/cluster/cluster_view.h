@@ -7,7 +7,7 @@
 
 #include "base/callback.h"
 #include "base/ids.h"
-#include "protocol/membership.pb.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 
@@ -42,6 +42,11 @@ struct GroupView {
 
   // Returns the slots that may be unable to serve.
   [[nodiscard]] SlotMask GetFaultySlots() const { return suspected_slots | unreachable_slots | unrebuilt_slots; }
+  // Returns whether the group can serve all of its intact replicas without those slots.
+  [[nodiscard]] bool IsReadable() const { return CanTolerate(GetFaultySlots()); }
+  [[nodiscard]] bool CanTolerate(SlotMask faulty_slots) const {
+    return GetErasureScheme(config).CanTolerate(faulty_slots);
+  }
   // Returns 0 if the group has full redundancy.
   [[nodiscard]] SlotMask GetUnreliableSlots() const { return GetFaultySlots() | unverified_slots; }
 };

@@ -2,8 +2,8 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
 #include "headend/cluster/spare_policy.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -26,9 +26,10 @@ Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wa
 
 // A spare copies positions and revocations only from the present holders, so a running one must stay until then.
 Result<> CheckRecordsRemain(const GroupView& group, int slot) {
-  const uint32_t group_size = group.config.slots_size();
+  const QuorumPolicy quorums = GetQuorumPolicy(group.config);
   // In a group with hints, every running node has each record.
-  const uint32_t copy_count = UsesPositionHints(group_size) ? group_size : GetPositionWriteQuorum(group_size);
+  const uint32_t copy_count =
+      quorums.UsesPositionHints() ? group.config.slots_size() : quorums.GetPositionWriteQuorum();
   const int faulty_count = std::popcount(group.GetFaultySlots());
   if (HasSlot(group.GetFaultySlots(), slot) || std::cmp_less(faulty_count + 1, copy_count)) return {};
   return MakeError(ErrorCode::kFailedPrecondition,

@@ -36,7 +36,8 @@ bool IsSlotComplete(const proto::GroupConfig& config, int slot, const proto::Nod
          report.status().storage().complete_epoch() == config.slots(slot).epoch();
 }
 
-// A loss needs two slots, so damage that only one reports can be repaired, although that one may not know yet.
+// A loss needs more slots than the group tolerates, so damage that fewer report can be repaired, although they may not
+// know yet.
 SlotMask FindSlotsWithRepairableDamage(const GroupView& view) {
   std::map<uint64_t, SlotMask> slots_by_replica;
   for (SlotIndex slot = 0; slot < view.slots.size(); ++slot) {
@@ -44,7 +45,7 @@ SlotMask FindSlotsWithRepairableDamage(const GroupView& view) {
       slots_by_replica[id] |= GetSlotBit(slot);
   }
   SlotMask mask = 0;
-  for (const auto& [id, slots] : slots_by_replica) mask |= std::has_single_bit(slots) ? slots : 0;
+  for (const auto& [id, slots] : slots_by_replica) mask |= view.CanTolerate(slots) ? slots : 0;
   return mask;
 }
 
@@ -132,7 +133,7 @@ void ViewPublisher::RefreshView() {
   for (const proto::GroupConfig* config : state_.GetGroupConfigs()) {
     GroupView& view = groups_[config->group()] = std::move(reusable_groups[config->group()]);
     UpdateGroupView(state_, *config, spares, now, view);
-    view.awaits_reports = now - load_time_ < kReportTimeout && std::popcount(view.unreachable_slots) > 1;
+    view.awaits_reports = now - load_time_ < kReportTimeout && !view.CanTolerate(view.unreachable_slots);
     previous_groups_.try_emplace(config->group());
   }
   is_loaded_ = state_.records.read_count > 0;

@@ -99,7 +99,7 @@ class MovePlanner {
     std::optional<GroupIndex> target;
     for (const auto& [index, group] : groups_) {
       if (group.refusal_cause.empty() && FindActiveReplica(title, replica.info().rendition(), index) == nullptr &&
-          group.group_size == groups_.at(replica.info().group()).group_size && group.free_bytes > byte_count &&
+          group.scheme == groups_.at(replica.info().group()).scheme && group.free_bytes > byte_count &&
           !HasRefusedMove(title, replica, index) && (!target || group.GetFill() < groups_.at(*target).GetFill())) {
         target = index;
       }
@@ -125,7 +125,7 @@ class MovePlanner {
       if (index == source) continue;
       const proto::ReplicaRecord* existing = FindActiveReplica(title, replica.info().rendition(), index);
       std::string_view cause = group.refusal_cause;
-      if (group.group_size != groups_[source].group_size) {
+      if (group.scheme != groups_[source].scheme) {
         cause = "has another size";
       } else if (group.is_rebuilding || (existing != nullptr && IsCopying(*existing))) {
         return;  // That ends by itself.

@@ -38,7 +38,7 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
   for (const auto& [group_index, group] : groups) {
     uint64_t total_bytes = std::numeric_limits<uint64_t>::max();
     uint64_t free_bytes = total_bytes;
-    const bool is_readable = std::popcount(group.GetFaultySlots()) <= 1;
+    const bool is_readable = group.IsReadable();
     for (SlotIndex slot_index = 0; slot_index < group.slots.size(); ++slot_index) {
       const SlotView& slot = group.slots[slot_index];
       // This head-end may have no status of a node that is down.
@@ -46,11 +46,12 @@ GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const 
       total_bytes = std::min(total_bytes, slot.status.storage().total_bytes());
       free_bytes = std::min(free_bytes, slot.status.storage().free_bytes());
     }
-    const auto group_size = static_cast<uint32_t>(group.slots.size());
+    const ErasureScheme scheme = GetErasureScheme(group.config);
+    const uint32_t group_size = scheme.group_size();
     const GroupContents& contents = index.GetGroupContents(group_index);
     const uint64_t reserve_bytes = std::min(kMaxDiskReserve, total_bytes / kDiskReserveDivisor);
     free_bytes -= std::min(free_bytes, reserve_bytes + (contents.unwritten_bytes / group_size));
-    spaces[group_index] = {.group_size = group_size,
+    spaces[group_index] = {.scheme = scheme,
                            .is_draining = group.config.is_draining() && !group.is_config_outdated,
                            .refusal_cause = GetRefusalCause(group),
                            .accepts_copies = is_readable && !group.config.is_draining(),
@@ -69,12 +70,12 @@ bool IsReplicaIntact(const std::map<GroupIndex, GroupView>& groups, const proto:
   const auto reports_damage = [&](const SlotView& slot) {
     return std::ranges::binary_search(slot.status.storage().damaged_replica_ids(), replica.info().replica_id());
   };
-  return group != groups.end() && !replica.is_damaged() && std::popcount(group->second.GetFaultySlots()) <= 1 &&
+  return group != groups.end() && !replica.is_damaged() && group->second.IsReadable() &&
          std::ranges::none_of(group->second.slots, reports_damage);
 }
 
-uint64_t EstimateStoredBytes(uint64_t data_bytes, uint32_t group_size) {
-  return data_bytes + (data_bytes / (group_size - 1));
+uint64_t EstimateStoredBytes(uint64_t data_bytes, ErasureScheme scheme) {
+  return data_bytes + (data_bytes * scheme.parity_count() / scheme.data_count());
 }
 
 Result<GroupIndex> ChooseIngestGroup(const GroupSpaces& groups, uint64_t data_bytes) {
@@ -83,7 +84,7 @@ Result<GroupIndex> ChooseIngestGroup(const GroupSpaces& groups, uint64_t data_by
   std::vector<std::string> causes;
   ErrorCode code = ErrorCode::kResourceExhausted;
   for (const auto& [index, group] : groups) {
-    const uint64_t byte_count = EstimateStoredBytes(data_bytes, group.group_size);
+    const uint64_t byte_count = EstimateStoredBytes(data_bytes, group.scheme);
     if (!group.refusal_cause.empty()) {
       causes.push_back(fmt::format("group {} {}", index, group.refusal_cause));
       if (!group.is_draining) code = ErrorCode::kUnavailable;

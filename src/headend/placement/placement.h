@@ -16,7 +16,7 @@ struct GroupSpace {
   void AddBytes(uint64_t byte_count);
   [[nodiscard]] double GetFill(double added_bytes = 0) const;
 
-  uint32_t group_size = 0;
+  ErasureScheme scheme;
   bool is_draining = false;
   // Why the group accepts no ingests or moves, such as "slot 5 is down"; empty if it does.
   std::string refusal_cause;
@@ -26,7 +26,7 @@ struct GroupSpace {
   // Both count the writes in progress as complete.
   uint64_t used_bytes = 0;
   uint64_t free_bytes = 0;
-  // At most one slot is faulty.
+  // See GroupView::IsReadable.
   bool is_readable = true;
   // The refusal_cause is a rebuild on a running node.
   bool is_rebuilding = false;
@@ -36,11 +36,11 @@ using GroupSpaces = std::map<GroupIndex, GroupSpace>;
 
 GroupSpaces GetGroupSpaces(const std::map<GroupIndex, GroupView>& groups, const CatalogIndex& index);
 
-// A replica is intact if no node reports it as damaged and its group has at most one faulty slot.
+// A replica is intact if no node reports it as damaged and its group is readable.
 bool IsReplicaIntact(const std::map<GroupIndex, GroupView>& groups, const proto::ReplicaRecord& replica);
 
 // Returns the bytes that `data_bytes` take with parity, at a constant bitrate.
-uint64_t EstimateStoredBytes(uint64_t data_bytes, uint32_t group_size);
+uint64_t EstimateStoredBytes(uint64_t data_bytes, ErasureScheme scheme);
 
 // Returns the least filled group that accepts writes and has room. The error names each group's cause.
 Result<GroupIndex> ChooseIngestGroup(const GroupSpaces& groups, uint64_t data_bytes);

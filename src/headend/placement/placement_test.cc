@@ -17,7 +17,9 @@ struct PlacementTest : testing::Test {
     SlotView slot;
     slot.status.mutable_storage()->set_total_bytes(uint64_t{100} << 30);
     slot.status.mutable_storage()->set_free_bytes(uint64_t{100} << 30);
-    groups.emplace(groups.size(), GroupView{.slots = std::vector(group_size, slot)});
+    GroupView group{.slots = std::vector(group_size, slot)};
+    for (size_t index = 0; index < group_size; ++index) group.config.add_slots();
+    groups.emplace(groups.size(), std::move(group));
   }
 
   void AddTitles(uint64_t title_count, bool is_published = true) {

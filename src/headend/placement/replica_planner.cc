@@ -57,8 +57,7 @@ ReplicaPlanner::ReplicaPlanner(const CatalogContext& context, ViewerXor viewer_x
 void ReplicaPlanner::FetchPreparationStatus(TitleId title_id, Completion<PreparationStatus> done) {
   CollectDemand([this, title_id, done = std::move(done)](const proto::DemandReport& report) mutable {
     for (const auto& [index, group] : context_.cluster.GetGroups()) {
-      if (std::popcount(group.GetFaultySlots()) <= 1 &&
-          std::ranges::count(report.groups(), index, &proto::GroupDemand::group) == 0) {
+      if (group.IsReadable() && std::ranges::count(report.groups(), index, &proto::GroupDemand::group) == 0) {
         return done(MakeError(ErrorCode::kUnavailable, "the owner of group {} has not reported its load", index));
       }
     }

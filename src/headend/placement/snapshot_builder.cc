@@ -15,14 +15,14 @@ SnapshotBuilder::SnapshotBuilder(const std::map<GroupIndex, GroupView>& groups, 
     snapshot_.reclaiming_bytes += index.GetGroupContents(group_index).reclaiming_bytes;
     snapshot_.groups.resize(group_index + 1);
     GroupSnapshot& group = snapshot_.groups.back();
-    group.group_size = space.group_size;
+    group.group_size = space.scheme.group_size();
     group.is_healthy = space.refusal_cause.empty();
     group.writable_bytes = space.accepts_copies ? space.free_bytes : 0;
     group.total_bytes = space.is_readable ? space.total_bytes : 0;
     group.unused_bytes = space.free_bytes + index.GetGroupContents(group_index).reclaiming_bytes;
-    group.level_costs.resize(cost_model.has_mirrors ? GetMaxMirrorLevel(space.group_size) + 1 : 1);
+    group.level_costs.resize(cost_model.has_mirrors ? space.scheme.GetMaxMirrorLevel() + 1 : 1);
     for (uint32_t level = 0; level < group.level_costs.size(); ++level) {
-      group.level_costs[level] = GetDegradedCost(space.group_size, level, cost_model.viewer_xor).transfer_count;
+      group.level_costs[level] = GetDegradedCost(space.scheme, level, cost_model.viewer_xor).transfer_count;
     }
   }
   for (const auto& [id, title] : index.pending_replicas()) {

@@ -151,8 +151,7 @@ Task<SlotMask> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask rea
   const GroupView* group = context_.cluster.FindGroup(index);
   if (had_view != (group != nullptr))
     co_return MakeError(ErrorCode::kUnavailable, "group {} is changing; retry", index);
-  const int slot_count = had_view ? group->config.slots_size() : 0;
-  if (had_view && std::popcount(live_slots & ~empty_slots) + 1 >= slot_count) {
+  if (had_view && GetErasureScheme(group->config).IsReadableFrom(std::popcount(live_slots & ~empty_slots))) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "cannot abandon group {}: its titles are readable; drain and remove it instead", index);
   }
@@ -174,9 +173,9 @@ Task<SlotMask> AbandonmentRoute::CheckGroupIsLost(GroupIndex index, SlotMask rea
   if (!had_view) co_return live_slots;
   // A node with a failed disk sends heartbeats too, but a majority suspects it.
   const SlotMask running_slots = live_slots | (connected_slots & ~group->suspected_slots);
-  if (std::popcount(running_slots & ~empty_slots) + 1 >= slot_count ||
-      (std::popcount(live_slots) >= GetMajority(slot_count) &&
-       std::popcount(group->suspected_slots | empty_slots) <= 1)) {
+  if (GetErasureScheme(group->config).IsReadableFrom(std::popcount(running_slots & ~empty_slots)) ||
+      (std::popcount(live_slots) >= GetMajority(group->config.slots_size()) &&
+       group->CanTolerate(group->suspected_slots | empty_slots))) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot abandon group {}: the head-ends reach only {} of its nodes, but those reach the others",
                         index, std::popcount(live_slots));
@@ -260,8 +259,8 @@ void AbandonmentRoute::AddIndirectEvidence(GroupIndex index, proto::GroupProbe& 
       continue;
     }
     const GroupView* group = context_.cluster.FindGroup(index);
-    const int slot_count = (group != nullptr ? group->config : report.config()).slots_size();
-    if (slot_count == 0 || std::popcount(report.connected_slots()) + 2 < slot_count) continue;
+    const ErasureScheme scheme = GetErasureScheme(group != nullptr ? group->config : report.config());
+    if (!scheme.IsValid() || !scheme.IsReadableFrom(std::popcount(report.connected_slots()) + 1)) continue;
     if (group == nullptr) probe.set_is_reported_readable(true);
     if (group != nullptr && probe.answering_slots() == 0) probe.set_awaits_registration(true);
   }

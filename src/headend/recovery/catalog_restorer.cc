@@ -19,11 +19,11 @@ constexpr size_t kMaxConcurrentMerges = 256;
 
 bool IsTombstone(const proto::ReplicaMarker& marker) { return marker.state() == proto::REPLICA_STATE_DELETED; }
 
-// A change is on a write quorum, so reading all slots but one finds it even if another has lost its disk.
+// A change is on a write quorum, so a read without the tolerated faults finds it even if another slot has lost its
+// disk.
 Result<> CheckSlotCount(const proto::GroupConfig& group, SlotMask slots) {
-  const int missing_count = group.slots_size() - std::popcount(slots);
-  if (missing_count <= 1) return {};
-  return MakeError(ErrorCode::kUnavailable, "{} of its nodes do not answer", missing_count);
+  if (GetErasureScheme(group).IsReadableFrom(std::popcount(slots))) return {};
+  return MakeError(ErrorCode::kUnavailable, "{} of its nodes do not answer", group.slots_size() - std::popcount(slots));
 }
 
 // Of two titles with one name, the one with the greater rank keeps it.

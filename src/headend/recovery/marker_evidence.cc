@@ -39,7 +39,7 @@ Task<StateCounts> CountMarkerStates(RpcClient& client, const proto::GroupConfig&
 Task<> CheckReplicaIsDurable(RpcClient& client, proto::GroupConfig group, ReplicaId id) {
   auto result = co_await CountMarkerStates(client, group, id);
   StateCounts& counts = *result;
-  bool is_durable = counts[proto::REPLICA_STATE_SERVING] + 1 >= group.slots_size() &&
+  bool is_durable = GetErasureScheme(group).IsReadableFrom(counts[proto::REPLICA_STATE_SERVING]) &&
                     counts[proto::REPLICA_STATE_RETIRING] + counts[proto::REPLICA_STATE_DELETED] == 0;
   proto::ProbeReplicaRequest request;
   request.set_replica_id(std::to_underlying(id));
@@ -76,8 +76,9 @@ Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConf
   if (counts[proto::REPLICA_STATE_SERVING] + counts[proto::REPLICA_STATE_RETIRING] > 0) {
     co_return MakeError(ErrorCode::kFailedPrecondition, "a node of group {} has its commit marker", group.group());
   }
-  if (counts[proto::REPLICA_STATE_WRITING] + counts[proto::REPLICA_STATE_DELETED] + 1 < group.slots_size()) {
-    co_return MakeError(ErrorCode::kUnavailable, "more than one node of group {} does not answer", group.group());
+  if (!GetErasureScheme(group).IsReadableFrom(counts[proto::REPLICA_STATE_WRITING] +
+                                              counts[proto::REPLICA_STATE_DELETED])) {
+    co_return MakeError(ErrorCode::kUnavailable, "too few nodes of group {} answer", group.group());
   }
   co_return {};
 }
@@ -89,8 +90,8 @@ Task<bool> IsWithdrawalStored(const CatalogContext& context, proto::GroupConfig 
       co_return true;
     }
   }
-  if (std::ssize(*markers) + 1 >= group.slots_size()) co_return false;
-  co_return MakeError(ErrorCode::kUnavailable, "more than one node of group {} does not answer", group.group());
+  if (GetErasureScheme(group).IsReadableFrom(markers->size())) co_return false;
+  co_return MakeError(ErrorCode::kUnavailable, "too few nodes of group {} answer", group.group());
 }
 
 Task<> CheckSuccessorIsCommitted(const CatalogContext& context, const proto::TitleRecord& title,

@@ -42,7 +42,7 @@ void RepairService::RecordDamage() {
       if (contents.replicas.contains(id) && !contents.damaged_replicas.contains(id)) SetDamaged(id, true);
     }
     // A silent, rebuilding or unverified node may not have reported its damage, but a loss needs two such slots.
-    if (std::popcount(group.GetUnreliableSlots()) > 1) continue;
+    if (!group.CanTolerate(group.GetUnreliableSlots())) continue;
     for (const ReplicaId id : contents.damaged_replicas) {
       if (!reported_replicas.contains(id)) SetDamaged(id, false);
     }

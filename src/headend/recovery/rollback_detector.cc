@@ -2,9 +2,9 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
 #include "erasure/stripe_map.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -208,7 +208,7 @@ std::set<GroupIndex> RollbackDetector::ListWitnessGroups() const {
 // Each acknowledged change of a group's titles has left its stamp on a write quorum of that group.
 void RollbackDetector::RecordComparison(GroupIndex index, SlotMask accepting_slots) {
   const GroupView* group = context_.cluster.FindGroup(index);
-  if (group != nullptr && std::cmp_greater_equal(std::popcount(accepting_slots), GetReadQuorum(group->slots.size()))) {
+  if (group != nullptr && GetQuorumPolicy(group->config).IsReadQuorum(accepting_slots)) {
     context_.store.MarkComparedWithGroup(group->config.group_id());
   }
 }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 #include "rpc/rpc_tasks.h"
 
 namespace stripecast {
@@ -60,7 +60,7 @@ Task<> GroupClaims::UpdateClaim(GroupIndex group) {
   GroupState& state = states_.at(group);
   const GroupView& view = *context_.cluster.FindGroup(group);
   const bool is_owner = view.is_owned;
-  const uint32_t read_quorum = GetReadQuorum(view.config.slots_size());
+  const uint32_t read_quorum = GetQuorumPolicy(view.config).GetReadQuorum();
   const auto would_accept = [is_owner](const proto::ClaimStatus& status) {
     return (is_owner || status.is_idle()) && !status.is_sender_outdated();
   };

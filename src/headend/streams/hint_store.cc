@@ -1,9 +1,9 @@
 #include "headend/streams/hint_store.h"
 
-#include "erasure/quorum.h"
 #include "io/loop_tasks.h"
 #include "metadata/group_fence.h"
 #include "protocol/catalog.pb.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -94,7 +94,7 @@ bool HintStore::HasFallenBehind(SlotIndex slot) const {
     return other.second.has_caught_up && other.second.request_time - last_time > kMaxSlotLag;
   };
   return std::cmp_greater_equal(std::ranges::count_if(slots_, has_run_on),
-                                GetPositionWriteQuorum(GetGroup().config.slots_size()));
+                                GetQuorumPolicy(GetGroup().config).GetPositionWriteQuorum());
 }
 
 void HintStore::AnswerUrgentRequests() {

@@ -2,9 +2,9 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
 #include "headend/accounts/stream_search.h"
 #include "headend/streams/stream_id.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -50,7 +50,7 @@ Result<> PositionExporter::PrepareRemoval() {
   }
 
   // Imported records get no hints, so every node of such a group must take them. A new holder copies them by itself.
-  if (!has_final_copy_ && UsesPositionHints(successor->config.slots_size()) && successor->GetFaultySlots() != 0) {
+  if (!has_final_copy_ && GetQuorumPolicy(successor->config).UsesPositionHints() && successor->GetFaultySlots() != 0) {
     AbandonPass();
     return MakeError(ErrorCode::kUnavailable,
                      "the positions of group {} need every node of group {}, but {} is faulty; start or replace it",
@@ -75,10 +75,10 @@ Result<> PositionExporter::PrepareRemoval() {
   }
   // A pass retries its sources until kPassTimeout, so it would hide their outage.
   for (const GroupView* view : {context_.cluster.FindGroup(group_), successor}) {
-    if (const int faulty_count = std::popcount(view->GetFaultySlots()); faulty_count > 1) {
+    if (!view->IsReadable()) {
       return MakeError(ErrorCode::kUnavailable,
                        "the copy of the positions of group {} may not end while {} slots of group {} are faulty",
-                       group_, faulty_count, view->config.group());
+                       group_, std::popcount(view->GetFaultySlots()), view->config.group());
     }
   }
   if (context_.cluster.FindGroup(group_)->GetFaultySlots() != 0 && source_check_.running_count() == 0) {
@@ -103,7 +103,7 @@ void PositionExporter::StartPass(const proto::GroupConfig& successor, Duration m
                     if (!copied) last_failure_.emplace(context_.loop.Now(), copied.error());
                     if (copied) on_copied();
                   }),
-                  UsesPositionHints(successor.slots_size()));
+                  GetQuorumPolicy(successor).UsesPositionHints());
 }
 
 // It has the form of a revocation, which stays in the nodes' memory and which no list shows.

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
@@ -68,7 +68,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   QuorumReader(StreamContext context, const proto::GroupConfig& config, Request request, Completion<QuorumRead> done)
       : client_(context.rpc_client),
         request_(std::move(request)),
-        quorum_(GetReadQuorum(config.slots_size())),
+        quorum_(GetQuorumPolicy(config).GetReadQuorum()),
         counter_(config, quorum_,
                  [this, done = std::move(done)](const Result<>& result) mutable {
                    done(result ? Result<QuorumRead>(TakeResult()) : ForwardError(result));
@@ -188,7 +188,7 @@ bool FencesTickets(const proto::StreamRecord& record) {
 
 void CallWriteQuorum(RpcClient& client, const proto::GroupConfig& config, const google::protobuf::MessageLite& request,
                      Duration timeout, Completion<> done, bool needs_every_node) {
-  const uint32_t quorum = needs_every_node ? config.slots_size() : GetPositionWriteQuorum(config.slots_size());
+  const uint32_t quorum = needs_every_node ? config.slots_size() : GetQuorumPolicy(config).GetPositionWriteQuorum();
   const auto counter = std::make_shared<QuorumCounter>(config, quorum, std::move(done));
   for (const proto::SlotAssignment& slot : config.slots()) {
     client.Call<proto::Empty>(slot.internal_address(), request, timeout,
@@ -253,16 +253,16 @@ void PositionQuorum::FlushWrites() {
   writes_.set_needs_sync(!write_completions_.empty());
   const GroupView& view = *context_.cluster.FindGroup(fence_.group());
   const uint32_t group_size = view.config.slots_size();
+  const uint32_t write_quorum = GetQuorumPolicy(view.config).GetPositionWriteQuorum();
   QuorumCounter counter(
-      view.config, GetPositionWriteQuorum(group_size),
+      view.config, write_quorum,
       lifetime_.Bind([completions = std::exchange(write_completions_, {})](const Result<>& result) mutable {
         for (auto& [record, done] : completions) {
           done(result ? Result<proto::StreamRecord>(std::move(record)) : ForwardError(result));
         }
       }));
 
-  const size_t first_count =
-      std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : GetPositionWriteQuorum(group_size) + 1;
+  const size_t first_count = std::ranges::any_of(writes_.records(), FencesTickets) ? group_size : write_quorum + 1;
   const auto write = std::make_shared<PendingWrite>(
       std::exchange(writes_, {}), ListAddresses(view, context_.loop.GenerateRandom() % group_size), std::move(counter));
   write->hedge_timer = context_.loop.CreateTimer(lifetime_.Bind(

@@ -106,8 +106,7 @@ void StreamRouter::CountOutageDurations() {
   incomplete_duration_ = context_.catalog.CheckComplete() ? Duration() : incomplete_duration_ + kOutageSampleInterval;
   auto previous_durations = std::exchange(outage_durations_, {});
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    if (std::popcount(group.GetFaultySlots()) > 1)
-      outage_durations_[index] = previous_durations[index] + kOutageSampleInterval;
+    if (!group.IsReadable()) outage_durations_[index] = previous_durations[index] + kOutageSampleInterval;
   }
 }
 
@@ -177,7 +176,7 @@ void StreamRouter::SendToOwner(GroupIndex group, proto::StreamOperation operatio
 
 double StreamRouter::GetLoadScore(GroupIndex group) const {
   const GroupView* view = context_.cluster.FindGroup(group);
-  if (view == nullptr || !view->admission.is_admitting() || std::popcount(view->GetFaultySlots()) > 1) return 2;
+  if (view == nullptr || !view->admission.is_admitting() || !view->IsReadable()) return 2;
   return view->admission.utilization() + (kLoadJitter * static_cast<double>(context_.loop.GenerateRandom()) * 0x1p-64);
 }
 

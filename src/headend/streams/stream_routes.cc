@@ -99,7 +99,7 @@ SlotMask EstimateDeferrableSlots(const StripeMap& map, int64_t position_us, int6
   for (auto unit = static_cast<UnitIndex>((std::min(share, 1.0) * map.unit_count) + kRoundingMargin);
        unit < map.unit_count; ++unit) {
     needed_slots |= GetSlotBit(map.GetSlot(PieceId::ForUnit(unit)));
-    if (std::popcount(needed_slots) == 2) return (GetSlotBit(map.group_size) - 1) & ~needed_slots;
+    if (std::popcount(needed_slots) == 2) return map.scheme.GetAllSlots() & ~needed_slots;
   }
   return 0;
 }
@@ -277,7 +277,7 @@ RecordCompletion StreamRoutes::ReplyWithGrant(const ApiCall& call, prometheus::C
     grant.set_resume_epoch(ticket.resume_epoch());
     grant.set_ticket(SignTicket(keys_, ticket));
     grant.set_unavailable_slots(view->suspected_slots | view->unrebuilt_slots);
-    const StripeMap map{static_cast<uint32_t>(view->config.slots_size()), ticket.seed(), rendition->unit_count()};
+    const StripeMap map{GetErasureScheme(view->config), ticket.seed(), rendition->unit_count()};
     grant.set_deferrable_slots(EstimateDeferrableSlots(map, record->position_us(), rendition->duration_us()));
     grant.set_start_s(ToSeconds(Duration(std::min(record->position_us(), rendition->duration_us()))));
     grant.set_bits_per_second(GetMeanBitrate(*rendition));

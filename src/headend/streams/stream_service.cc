@@ -1,6 +1,5 @@
 #include "headend/streams/stream_service.h"
 
-#include "erasure/quorum.h"
 #include "headend/accounts/account_routes.h"
 #include "headend/accounts/stream_limiter.h"
 #include "headend/streams/experience_collector.h"
@@ -8,6 +7,7 @@
 #include "headend/streams/position_exporter.h"
 #include "headend/streams/stream_coordinator.h"
 #include "headend/streams/stream_routes.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -36,7 +36,8 @@ struct OwnedGroup {
         coordinator(context, router, quorum, admission, revocations),
         experience(context, group),
         exporter(context, quorum, [this] { return IsIdle(); }) {
-    if (UsesPositionHints(context.cluster.FindGroup(group)->config.slots_size())) hints.emplace(context, store, group);
+    if (GetQuorumPolicy(context.cluster.FindGroup(group)->config).UsesPositionHints())
+      hints.emplace(context, store, group);
   }
 
   [[nodiscard]] bool IsIdle() const {

@@ -1,8 +1,8 @@
 #include <gtest/gtest-spi.h>
 
-#include "erasure/quorum.h"
 #include "headend/streams/position_quorum.h"
 #include "headend/streams/stream_test_fixture.h"
+#include "protocol/group_config.h"
 #include "protocol/stream_operation.pb.h"
 #include "rpc/rpc.pb.h"
 
@@ -147,7 +147,7 @@ TEST_F(StreamServiceTest, ThreeStaleDisksAlsoCopyFromTheLastPeer) {
 TEST_F(StreamServiceTest, StaleDisksDoNotCatchUpFromEachOther) {
   for (int round = 0; round < 12; ++round) {
     std::vector<SlotIndex> quorum;
-    while (quorum.size() < GetPositionWriteQuorum(kGroupSize)) {
+    while (quorum.size() < GetQuorumPolicy(configs[0]).GetPositionWriteQuorum()) {
       const auto slot = static_cast<SlotIndex>(world.random().DrawInteger(0, kGroupSize - 1));
       if (std::ranges::count(quorum, slot) == 0) quorum.push_back(slot);
     }

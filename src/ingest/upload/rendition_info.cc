@@ -49,7 +49,7 @@ bool IsNextUnitReleasedEarly(const Timeline& timeline, UnitIndex unit) {
 
 }  // namespace
 
-proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group_size) {
+proto::RenditionInfo SummarizeRendition(const Manifest& manifest, ErasureScheme scheme) {
   proto::RenditionInfo info;
   info.set_manifest_sha256(ComputeSha256(AsBytes(manifest.Serialize())));
   info.set_sha256(manifest.sha256);
@@ -61,12 +61,12 @@ proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group
       std::ranges::all_of(std::views::iota(UnitIndex{0}, manifest.unit_count() - 1),
                           [&](UnitIndex unit) { return IsNextUnitReleasedEarly(manifest.timeline, unit); }));
 
-  info.set_partial_saving(ComputePartialSaving(manifest.unit_lengths, group_size - 2));
+  info.set_partial_saving(ComputePartialSaving(manifest.unit_lengths, scheme.data_count() - 1));
 
-  StripeMap map{.group_size = group_size, .unit_count = manifest.unit_count()};
+  StripeMap map{.scheme = scheme, .unit_count = manifest.unit_count()};
   map.tail_layer_masks = ChooseCompactLayers(manifest, map);
   info.set_parity_bytes(CountLayerBytes(manifest, map, 0));
-  for (uint32_t layer = 1; layer <= GetMaxMirrorLevel(group_size); ++layer) {
+  for (uint32_t layer = 1; layer <= scheme.GetMaxMirrorLevel(); ++layer) {
     info.add_mirror_layer_bytes(CountLayerBytes(manifest, map, layer));
   }
 
@@ -76,7 +76,7 @@ proto::RenditionInfo SummarizeRendition(const Manifest& manifest, uint32_t group
     const UnitRange units = map.GetCoveredUnits(PieceId::ForParity(stripe));
     const uint64_t length = std::accumulate(lengths + units.begin, lengths + units.end, uint64_t{0});
     info.set_data_bytes(info.data_bytes() + length);
-    if (stripe > 0 && units.end - units.begin < group_size - 1) break;
+    if (stripe > 0 && units.end - units.begin < scheme.data_count()) break;
     const Duration duration = manifest.timeline.GetStartTime(units.end) - manifest.timeline.GetStartTime(units.begin);
     bitrates.push_back(8 * static_cast<double>(length) / ToSeconds(duration));
   }

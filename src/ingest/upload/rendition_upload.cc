@@ -4,6 +4,7 @@
 #include "ingest/worker_sequence.h"
 #include "io/loop_tasks.h"
 #include "io/semaphore.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -43,7 +44,7 @@ class Pipeline {
   Pipeline(EventLoop& loop, ReplicaWriter& writer, const std::function<void(size_t)>& on_written)
       : writer_(writer),
         on_written_(on_written),
-        encoder_(std::make_shared<StripeEncoder>(writer.replica().group_size(), writer.replica().seed())),
+        encoder_(std::make_shared<StripeEncoder>(GetErasureScheme(writer.replica()), writer.replica().seed())),
         hashing_stage_(loop),
         encoding_stage_(loop) {}
 

@@ -4,8 +4,8 @@
 
 namespace stripecast {
 
-StripeEncoder::StripeEncoder(uint32_t group_size, uint64_t seed)
-    : map_{.group_size = group_size, .seed = seed}, pieces_by_slot_(group_size) {}
+StripeEncoder::StripeEncoder(ErasureScheme scheme, uint64_t seed)
+    : map_{.scheme = scheme, .seed = seed}, pieces_by_slot_(scheme.group_size()) {}
 
 Result<> StripeEncoder::AddUnit(const SourceUnit& unit) {
   const UnitIndex index = map_.unit_count;

@@ -18,7 +18,7 @@ struct SlotPieces {
 // thread-safe.
 class StripeEncoder {
  public:
-  StripeEncoder(uint32_t group_size, uint64_t seed);
+  StripeEncoder(ErasureScheme scheme, uint64_t seed);
 
   // Fails with kInvalidArgument for a unit that no manifest can describe.
   Result<> AddUnit(const SourceUnit& unit);

@@ -12,9 +12,10 @@ namespace {
 
 RC_GTEST_PROP(StripeEncoderTest, EachSlotGetsThePiecesOfTheStripeMap, (uint64_t seed)) {
   const auto units = *rc::gen::nonEmpty(rc::gen::container<std::vector<std::string>>(rc::gen::nonEmpty<std::string>()));
-  const StripeMap map{*rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1), seed, static_cast<UnitIndex>(units.size())};
-  StripeEncoder encoder(map.group_size, seed);
-  std::vector<std::string> files(map.group_size);
+  const StripeMap map{ErasureScheme(*rc::gen::inRange(kMinGroupSize, kMaxGroupSize + 1)), seed,
+                      static_cast<UnitIndex>(units.size())};
+  StripeEncoder encoder(map.scheme, seed);
+  std::vector<std::string> files(map.scheme.group_size());
   for (const std::string& unit : units) {
     RC_ASSERT(encoder.AddUnit({Buffer::CopyFrom(AsBytes(unit)), 2s}).has_value());
     const bool is_last = &unit == &units.back();
@@ -25,16 +26,16 @@ RC_GTEST_PROP(StripeEncoderTest, EachSlotGetsThePiecesOfTheStripeMap, (uint64_t 
   }
 
   uint64_t stored_bytes = 0;
-  for (SlotIndex slot = 0; slot < map.group_size; ++slot) {
+  for (SlotIndex slot = 0; slot < map.scheme.group_size(); ++slot) {
     RC_ASSERT(VerifyPieces(encoder.manifest(), map, map.ListPieces(slot, 0), AsBytes(files[slot])).has_value());
     stored_bytes += files[slot].size();
   }
-  const proto::RenditionInfo info = SummarizeRendition(encoder.manifest(), map.group_size);
+  const proto::RenditionInfo info = SummarizeRendition(encoder.manifest(), map.scheme);
   RC_ASSERT(info.data_bytes() + info.parity_bytes() == stored_bytes);
 }
 
 TEST(StripeEncoderLimitTest, RefusesUnitsThatNoManifestCanDescribe) {
-  StripeEncoder encoder(8, 0);
+  StripeEncoder encoder(ErasureScheme(8), 0);
   const Buffer byte = Buffer::CopyFrom(AsBytes("x"));
   EXPECT_FALSE(encoder.AddUnit({Buffer(), 2s}));
   EXPECT_FALSE(encoder.AddUnit({Buffer::Allocate(kMaxUnitLength + 1), 2s}));

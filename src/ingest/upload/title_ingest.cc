@@ -5,6 +5,7 @@
 #include "ingest/upload/rendition_info.h"
 #include "ingest/upload/rendition_upload.h"
 #include "io/loop_tasks.h"
+#include "protocol/group_config.h"
 #include "protocol/replica_reader.h"
 
 namespace stripecast {
@@ -200,7 +201,7 @@ class Ingest {
 
       const SourceSummary& summary = rendition->summary;
       proto::RenditionInfo& info = *publish_request.add_renditions();
-      info = SummarizeRendition(rendition->manifest, location.replica().group_size());
+      info = SummarizeRendition(rendition->manifest, GetErasureScheme(location.replica()));
       if (!summary.source_sha256.empty()) info.set_source_sha256(summary.source_sha256);
       for (const std::string& warning : summary.warnings) {
         result.warnings.push_back(sources_.size() == 1 ? warning : fmt::format("rendition {}: {}", index, warning));

@@ -170,7 +170,7 @@ class MembershipImpl final : public Membership {
       if (config_.slots(slot).needs_rebuild()) working_slots &= ~GetSlotBit(slot);
     }
     health.set_group(config_.group());
-    health.set_is_readable(std::popcount(working_slots) + 1 >= config_.slots_size());
+    health.set_is_readable(GetErasureScheme(config_).IsReadableFrom(std::popcount(working_slots)));
     return health;
   }
 

@@ -1,6 +1,6 @@
 #include "node/positions/hint_client.h"
 
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -24,7 +24,7 @@ HintClient::HintClient(NodeContext context, const Membership& membership, const 
       timer_(context.runtime.loop.CreateTimer([this] { StartExchange(); })) {}
 
 bool HintClient::IsEnabled() const {
-  return membership_.GetSlot() && UsesPositionHints(membership_.GetGroupConfig().slots_size());
+  return membership_.GetSlot() && GetQuorumPolicy(membership_.GetGroupConfig()).UsesPositionHints();
 }
 
 bool HintClient::IsSettled() const { return !IsEnabled() || settled_address_ == claims_.GetHolderAddress(); }

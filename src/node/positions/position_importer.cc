@@ -4,7 +4,7 @@
 
 #include "auth/ticket_renditions.h"
 #include "base/hash.h"
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 
 namespace stripecast {
 namespace {
@@ -25,7 +25,11 @@ void ClearSecondaryReleases(GroupIndex group, proto::StreamPage& page) {
 }  // namespace
 
 PositionImporter::PositionImporter(NodeContext context, PositionStore& store, Plan plan, Callback<> on_progress)
-    : context_(context), store_(store), plan_(std::move(plan)), on_progress_(std::move(on_progress)) {
+    : context_(context),
+      store_(store),
+      plan_(std::move(plan)),
+      quorums_(GetQuorumPolicy(plan_.get_source_config())),
+      on_progress_(std::move(on_progress)) {
   for (SlotIndex slot = 0; std::cmp_less(slot, plan_.get_source_config().slots_size()); ++slot) {
     if (HasSlot(plan_.skipped_slots, slot)) continue;
     sources_[slot].timer = context_.runtime.loop.CreateTimer([this, slot] { RequestPage(slot); });
@@ -38,8 +42,7 @@ uint32_t PositionImporter::CountCopiedSources() const { return std::popcount(cop
 uint32_t PositionImporter::CountCurrentSources() const { return std::popcount(current_slots_); }
 
 bool PositionImporter::IsComplete() const {
-  const uint32_t group_size = sources_.size() + std::popcount(plan_.skipped_slots);
-  return CountCopiedSources() == sources_.size() || CountCurrentSources() >= GetReadQuorum(group_size);
+  return CountCopiedSources() == sources_.size() || quorums_.IsReadQuorum(current_slots_);
 }
 
 void PositionImporter::RequestPage(SlotIndex slot) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "erasure/quorum_policy.h"
 #include "node/node_context.h"
 #include "node/positions/position_store.h"
 
@@ -45,6 +46,7 @@ class PositionImporter {
   NodeContext context_;
   PositionStore& store_;
   Plan plan_;
+  QuorumPolicy quorums_;  // Of the sources' group.
   Callback<> on_progress_;
   std::map<SlotIndex, Source> sources_;
   SlotMask copied_slots_ = 0;

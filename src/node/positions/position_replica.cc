@@ -1,6 +1,6 @@
 #include "node/positions/position_replica.h"
 
-#include "erasure/quorum.h"
+#include "protocol/group_config.h"
 #include "rpc/rpc.pb.h"
 
 namespace stripecast {
@@ -171,7 +171,7 @@ void PositionReplica::StartCatchUp() {
   confirmed_ids_.clear();
   hints_.Restart();
   if (!assignment_) return;
-  // A write that this node has lost is on at least GetWriteQuorum() - 1 peers, which any GetReadQuorum() peers
+  // A write that this node has lost is on at least GetMarkerWriteQuorum() - 1 peers, which any GetReadQuorum() peers
   // intersect.
   PositionImporter::Plan plan{.get_source_config = std::bind_front(&Membership::GetGroupConfig, &membership_),
                               .skipped_slots = GetSlotBit(*membership_.GetSlot())};
@@ -187,25 +187,27 @@ void PositionReplica::StartCatchUp() {
 }
 
 bool PositionReplica::MayOmitOnePeer() const {
-  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  const ErasureScheme scheme = GetErasureScheme(membership_.GetGroupConfig());
+  const QuorumPolicy quorums(scheme);
   const proto::CatchUpMark& mark = store_.log().catch_up_mark();
   if (!HasCopiedRecords() || !mark.has_spare_copies()) return false;
   // Any number of peers may have been restored too, so the current ones must intersect every write quorum.
-  if (mark.is_restored()) return catch_up_->CountCurrentSources() + GetPositionWriteQuorum(group_size) > group_size;
-  return !UsesPositionHints(group_size) || hints_.disk_version().IsCurrent();
+  if (mark.is_restored())
+    return catch_up_->CountCurrentSources() + quorums.GetPositionWriteQuorum() > scheme.group_size();
+  return !quorums.UsesPositionHints() || hints_.disk_version().IsCurrent();
 }
 
 void PositionReplica::HandleCatchUpProgress() {
   if (has_caught_up_ || !catch_up_) return;
-  const uint32_t group_size = membership_.GetGroupConfig().slots_size();
+  const ErasureScheme scheme = GetErasureScheme(membership_.GetGroupConfig());
   const bool has_copied_peers =
-      catch_up_->IsComplete() || (MayOmitOnePeer() && catch_up_->CountCopiedSources() + 2 >= group_size);
+      catch_up_->IsComplete() || (MayOmitOnePeer() && scheme.IsReadableFrom(catch_up_->CountCopiedSources() + 1));
   has_caught_up_ = has_copied_peers && hints_.IsSettled();
   if (has_caught_up_) {
     confirmed_ids_.clear();
     hints_.disk_version().RecordCatchUp();
     AdvanceCatchUpMark();
-  } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= GetReadQuorum(group_size)) {
+  } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= QuorumPolicy(scheme).GetReadQuorum()) {
     // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.
     SetCatchUpMark(WallTime());
   }

@@ -29,7 +29,7 @@ bool FitsBacklog(const ReplicaLayout& replica, const CrowdLoad& load, std::span<
                  SlotIndex failed_slot, Duration spread) {
   const Timeline& timeline = replica.manifest.timeline;
   const double share_per_byte = static_cast<double>(load.stream_count) / load.node_bytes_per_second / ToSeconds(spread);
-  std::vector<NodeQueue> queues(replica.map.group_size, {.growth_rate = -load.available_share});
+  std::vector<NodeQueue> queues(replica.map.scheme.group_size(), {.growth_rate = -load.available_share});
   const auto change_load = [&](UnitIndex unit, Duration time, double sign) {
     const auto [storing_slot, parity_slot] = senders[unit - load.first_unit];
     NodeQueue& queue = queues[storing_slot == failed_slot ? parity_slot : storing_slot];
@@ -59,8 +59,9 @@ Duration ComputeCrowdSpread(const ReplicaLayout& replica, const CrowdLoad& load,
   }
   for (Duration spread = kMinSpread; spread < max_spread; spread = FromSeconds(kSpreadGrowth * ToSeconds(spread))) {
     SlotIndex failed_slot = 0;
-    while (failed_slot < map.group_size && FitsBacklog(replica, load, senders, failed_slot, spread)) ++failed_slot;
-    if (failed_slot == map.group_size) return spread;
+    while (failed_slot < map.scheme.group_size() && FitsBacklog(replica, load, senders, failed_slot, spread))
+      ++failed_slot;
+    if (failed_slot == map.scheme.group_size()) return spread;
   }
   return std::max(max_spread, kMinSpread);
 }

@@ -6,7 +6,7 @@ namespace stripecast {
 namespace {
 
 ReplicaLayout MakeReplica(uint32_t peak_length) {
-  ReplicaLayout replica{.map = {.group_size = 8, .seed = 1, .unit_count = 700}};
+  ReplicaLayout replica{.map = {.scheme = ErasureScheme(8), .seed = 1, .unit_count = 700}};
   for (int unit = 0; unit < 700; ++unit) replica.manifest.AddUnit(unit / 10 == 30 ? peak_length : 100, 0, 2s, true);
   return replica;
 }

@@ -22,7 +22,7 @@ class PushScheduleTest : public testing::Test {
     return ToSeconds(schedule_.FindPush(0, now).value_or(Push{}).release_time - kStart);
   }
 
-  ReplicaLayout replica_{.map = {.group_size = 8, .seed = 1, .unit_count = 7}};
+  ReplicaLayout replica_{.map = {.scheme = ErasureScheme(8), .seed = 1, .unit_count = 7}};
   proto::Ticket ticket_;
   proto::Schedule message_;
   PushSchedule schedule_{ticket_, replica_, replica_.map.GetSlot(PieceId::ForUnit(kOwnUnit))};

@@ -31,8 +31,8 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
       own_slot_(own_slot),
       send_(std::move(send)),
       share_(pacer.GetPlayedShare(replica) *
-             GetDegradedCost(replica.map.group_size,
-                             std::min(ticket.mirror_level(), GetMaxMirrorLevel(replica.map.group_size)),
+             GetDegradedCost(replica.map.scheme,
+                             std::min(ticket.mirror_level(), replica.map.scheme.GetMaxMirrorLevel()),
                              ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone)
                  .transfer_count) {
   pacer_.total_share_ += share_;
@@ -146,7 +146,7 @@ Duration StartPacer::ComputeDelay(const Member& member, Duration playhead, TimeP
 }
 
 double StartPacer::GetPlayedShare(const ReplicaLayout& replica) const {
-  return replica.bytes_per_second / node_bytes_per_second_ / (replica.map.group_size - 1);
+  return replica.bytes_per_second / node_bytes_per_second_ / replica.map.scheme.GetSurvivorCount();
 }
 
 }  // namespace stripecast

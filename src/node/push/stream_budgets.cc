@@ -3,8 +3,6 @@
 namespace stripecast {
 namespace {
 
-// Of each stripe, a node sends at most its own unit and the reconstructed one.
-constexpr double kMaxUnitsPerStripe = 2;
 // Units with a deadline may also run a deficit of this size, so that the playback after many seeks does not stall.
 constexpr double kBurstSeconds = 16;
 // A longer unit is a single frame.
@@ -35,7 +33,9 @@ StreamBudgets::Budget& StreamBudgets::GetBudget(const Request& request, TimePoin
       return entry.second.media_seconds.GetBalance(now) >= kBurstSeconds && entry.second.playback_end_time <= now;
     });
   }
-  const TokenBucket full_bucket(kMaxUnitsPerStripe / (request.group_size - 1), kBurstSeconds, now);
+  // Of each stripe, a node sends at most its own unit and a reconstructed one for each faulty slot.
+  const double max_units_per_stripe = 1 + request.scheme.parity_count();
+  const TokenBucket full_bucket(max_units_per_stripe / request.scheme.data_count(), kBurstSeconds, now);
   return budgets_.try_emplace(request.stream, Budget{full_bucket, now}).first->second;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/token_bucket.h"
+#include "erasure/erasure_scheme.h"
 
 namespace stripecast {
 
@@ -14,7 +15,7 @@ class StreamBudgets {
  public:
   struct Request {
     StreamId stream{};
-    uint32_t group_size = 0;
+    ErasureScheme scheme;
     Duration cost{};            // The unit's length, in media time at the reserved bitrate.
     bool has_deadline = false;  // False for starts, seeks and stalls.
   };

@@ -6,8 +6,8 @@ namespace stripecast {
 namespace {
 
 constexpr TimePoint kStart(1h);
-constexpr StreamBudgets::Request kSeek{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/false};
-constexpr StreamBudgets::Request kPlayback{StreamId{1}, /*group_size=*/8, /*cost=*/2s, /*has_deadline=*/true};
+constexpr StreamBudgets::Request kSeek{StreamId{1}, ErasureScheme(8), /*cost=*/2s, /*has_deadline=*/false};
+constexpr StreamBudgets::Request kPlayback{StreamId{1}, ErasureScheme(8), /*cost=*/2s, /*has_deadline=*/true};
 
 int CountCharges(StreamBudgets& table, const StreamBudgets::Request& request, Duration duration) {
   int count = 0;
@@ -18,7 +18,7 @@ int CountCharges(StreamBudgets& table, const StreamBudgets::Request& request, Du
 TEST(StreamBudgetsTest, ASeekLoopExceedsItsReservationButNeitherItsPlaybackNorOtherStreams) {
   StreamBudgets table;
   EXPECT_LT(CountCharges(table, kSeek, 1s), 12);
-  EXPECT_TRUE(table.TryCharge({StreamId{2}, 8, 2s}, kStart));
+  EXPECT_TRUE(table.TryCharge({StreamId{2}, ErasureScheme(8), 2s}, kStart));
   for (TimePoint now = kStart; now < kStart + 1h; now += 14s) {
     for (int unit = 0; unit < 2; ++unit) ASSERT_TRUE(table.TryCharge(kPlayback, now));
   }

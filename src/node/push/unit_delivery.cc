@@ -61,7 +61,7 @@ StreamBudgets::Request UnitDelivery::MakeReservationRequest(WorkClass work_class
   const double reserved_rate = stream_.ticket.reserved_bits_per_second() / 8.0;
   const double rate_share = reserved_rate > replica.bytes_per_second ? replica.bytes_per_second / reserved_rate : 1;
   return {.stream = StreamId{stream_.ticket.stream_id()},
-          .group_size = replica.map.group_size,
+          .scheme = replica.map.scheme,
           .cost = FromSeconds(rate_share * ToSeconds(replica.manifest.timeline.GetDuration(push_.unit))),
           .has_deadline = work_class == WorkClass::kScheduled};
 }

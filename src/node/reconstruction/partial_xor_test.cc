@@ -77,7 +77,7 @@ Manifest CreateManifest(const std::vector<uint32_t>& unit_lengths) {
 }
 
 TEST(ChainPlanTest, NoPartialIsLongerThanItsOwnPieceOrTheResult) {
-  const StripeMap map{.group_size = 6, .seed = 3, .unit_count = 5};
+  const StripeMap map{.scheme = ErasureScheme(6), .seed = 3, .unit_count = 5};
   const Manifest manifest = CreateManifest({50, 70, 20, 40, 30});
   proto::HopTask common_task;
   common_task.set_length(50);
@@ -95,7 +95,7 @@ TEST(ChainPlanTest, NoPartialIsLongerThanItsOwnPieceOrTheResult) {
 
 TEST(ChainPlanTest, OnlyACollectorHasSeveralInputs) {
   const Manifest manifest = CreateManifest(std::vector<uint32_t>(7, 100));
-  const StripeMap map{.group_size = 8, .seed = 3, .unit_count = 7};
+  const StripeMap map{.scheme = ErasureScheme(8), .seed = 3, .unit_count = 7};
   std::vector<PieceId> pieces{PieceId::ForParity(0)};
   for (UnitIndex unit = 1; unit < 7; ++unit) pieces.push_back(PieceId::ForUnit(unit));
   const SlotIndex last_slot = map.GetSlot(pieces[2]);

@@ -59,7 +59,7 @@ Task<> LayerBuilder::BuildMirrorLayers(ReplicaId id, uint32_t level, SlotMask fa
   const auto lock = co_await context_.store.LockReplica(id);
   const auto replica = co_await context_.store.LoadLayout(id);
   if (!replica) co_return ForwardError(replica);
-  if (const uint32_t max_level = GetMaxMirrorLevel((*replica)->map.group_size); level > max_level) {
+  if (const uint32_t max_level = (*replica)->map.scheme.GetMaxMirrorLevel(); level > max_level) {
     co_return MakeError(ErrorCode::kInvalidArgument, "mirror level {} exceeds the maximum of {}", level, max_level);
   }
   const PieceSource source = CreateChainSource(

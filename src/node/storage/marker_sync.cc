@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "io/loop_tasks.h"
+#include "protocol/group_config.h"
 #include "protocol/slot_target.h"
 #include "rpc/rpc_tasks.h"
 
@@ -78,8 +79,8 @@ Task<> MarkerSync::SyncWithPeer(SlotIndex slot) {
     // The owner's popularities decide where a rebuild starts.
     if (published_digest_ && published_digest_ != context_.marker_log.digest()) PublishMarkers({});
     // An acknowledged marker is on several peers. A node that waited for two dead ones would be a third faulty slot.
-    has_peer_markers_ |=
-        std::popcount(uncopied_slots_) <= 1 || (uncopied_slots_ & ~context_.membership.GetSuspectedSlots()) == 0;
+    has_peer_markers_ |= GetErasureScheme(context_.membership.GetGroupConfig()).CanTolerate(uncopied_slots_) ||
+                         (uncopied_slots_ & ~context_.membership.GetSuspectedSlots()) == 0;
     co_await WaitForNextSync(fetched.has_value());
   }
 }

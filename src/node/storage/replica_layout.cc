@@ -18,7 +18,7 @@ constexpr size_t kMemoryBytesPerUnit = 24;
 
 uint64_t ReplicaLayout::GetPieceOffset(PieceId piece) const {
   const StripeIndex stripe = piece.is_parity ? piece.index : map.GetStripe(piece.index);
-  return piece_offsets[piece.layer][piece.layer == 0 ? stripe : stripe / map.group_size];
+  return piece_offsets[piece.layer][piece.layer == 0 ? stripe : stripe / map.scheme.group_size()];
 }
 
 size_t ReplicaLayout::EstimateMemoryUsage() const {
@@ -46,17 +46,17 @@ Buffer ManifestFile::Serialize() const {
 }
 
 Result<ReplicaHandle> ManifestFile::ComputeLayout(ReplicaKey key) const {
-  const uint32_t group_size = replica.group_size();
-  if (ReplicaId{replica.replica_id()} != key.id || replica.group() != key.group || key.slot >= group_size ||
-      group_size < kMinGroupSize || group_size > kMaxGroupSize) {
+  const ErasureScheme scheme = GetErasureScheme(replica);
+  if (ReplicaId{replica.replica_id()} != key.id || replica.group() != key.group || key.slot >= scheme.group_size() ||
+      !scheme.IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "replica {:016x} of group {} with {} slots does not belong in {}",
-                     replica.replica_id(), replica.group(), group_size, GetManifestFile(key).GetPath());
+                     replica.replica_id(), replica.group(), scheme.group_size(), GetManifestFile(key).GetPath());
   }
   auto parsed_manifest = Manifest::Parse(manifest.span());
   if (!parsed_manifest) return ForwardError(parsed_manifest);
   StripeMap map = CreateStripeMap(replica, *parsed_manifest);
 
-  const uint32_t layer_count = GetMaxMirrorLevel(group_size) + 1;
+  const uint32_t layer_count = scheme.GetMaxMirrorLevel() + 1;
   std::vector<std::vector<uint64_t>> piece_offsets(layer_count);
   std::vector<uint64_t> file_lengths(layer_count);
   for (PieceId piece : map.ListPieces(key.slot, 0)) {

@@ -22,7 +22,7 @@ TEST(ReplicaLayoutTest, PiecesAreContiguousInEveryLayer) {
   for (const auto& [group_size, unit_count] : {std::pair(3U, 9U), {8, 1}, {8, 200}, {16, 500}}) {
     for (SlotIndex slot = 0; slot < group_size; ++slot) {
       const auto layout = CreateManifestFile(group_size, unit_count).ComputeLayout({ReplicaId{5}, 0, slot}).value();
-      for (uint32_t layer = 0; layer <= GetMaxMirrorLevel(group_size); ++layer) {
+      for (uint32_t layer = 0; layer <= ErasureScheme(group_size).GetMaxMirrorLevel(); ++layer) {
         uint64_t offset = 0;
         for (const PieceId piece : layout->map.ListPieces(slot, layer)) {
           ASSERT_EQ(layout->GetPieceOffset(piece), offset);

@@ -38,8 +38,8 @@ class ClusterModel {
  public:
   explicit ClusterModel(const ModelSettings& settings) : settings_(settings), random_(settings.seed) {
     GroupSnapshot group{7 * settings.link_bitrate * settings.admission_share, {}, true, uint64_t{1} << 50};
-    for (uint32_t level = 0; level <= (settings.has_mirrors ? GetMaxMirrorLevel(8) : 0); ++level) {
-      group.level_costs.push_back(GetDegradedCost(8, level, settings.viewer_xor).transfer_count);
+    for (uint32_t level = 0; level <= (settings.has_mirrors ? ErasureScheme(8).GetMaxMirrorLevel() : 0); ++level) {
+      group.level_costs.push_back(GetDegradedCost(ErasureScheme(8), level, settings.viewer_xor).transfer_count);
     }
     built_.groups.assign(settings.group_count, group);
     jobs_.resize(settings.group_count);
@@ -212,7 +212,7 @@ class ClusterModel {
     const ReplicaSnapshot* replica = FindReplica(built_, title, action.group);
     uint64_t byte_count = replica == nullptr ? GetReplicaBytes(built_.renditions[title], 0) : 0;
     for (uint32_t layer = replica == nullptr ? 1 : replica->mirror_level + 1; layer <= action.mirror_level; ++layer) {
-      byte_count += GetMirrorCut(8, layer) * built_.renditions[title].parity_bytes;
+      byte_count += GetMirrorCut(ErasureScheme(8), layer) * built_.renditions[title].parity_bytes;
     }
     return 8 * static_cast<double>(byte_count);
   }
