@@ -22,13 +22,13 @@ include(cmake/web.cmake)
 
 stripecast_add_subdirectories(src/base src/io src/erasure src/auth src/rpc src/protocol src/media src/packaging
                               src/metadata src/node src/headend src/client src/ingest src/gateway src/cli
-                              tools/load tools/hls_load tools/scenario)
+                              tools/load tools/scenario)
 if(BUILD_TESTING)
   stripecast_add_subdirectories(tools/bench tests/simulation tests/fuzz tests/reproductions)
 endif()
 
 add_custom_target(programs)
-add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load stripecast-hls-load
+add_dependencies(programs stripecast stripecast-node stripecast-headend stripecast-gateway stripecast-load
                  stripecast-heap-probe)
 
 include(cmake/install.cmake)

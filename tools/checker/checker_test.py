@@ -21,7 +21,7 @@ from tools.scenario_file import load_scenario, parse_scenario
 Events = list[tuple[float, str]]
 
 UNIT_COUNT, UNIT_LENGTH, DURATION_S = 50, 1_000_000, 40
-LIBRARY = struct.pack("<8sQQQQ", b"SCLIBRY1", 2_000_000, 1, 0, UNIT_COUNT) + b"".join(
+LIBRARY = struct.pack("<8s6Q", b"SCLIBRY2", 2_000_000, 1, 1, 0, 0, UNIT_COUNT) + b"".join(
     struct.pack("<IQ", UNIT_LENGTH, 0xA0 + unit) for unit in range(UNIT_COUNT)
 )
 NODE_LOSS_SCENARIO = json.loads((Path(__file__).parents[2] / "scenarios/node_loss.json").read_text())

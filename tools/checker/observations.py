@@ -45,9 +45,13 @@ class Observations:
     # One row for each second, from a column name to its value.
     samples: list[dict[str, float]] = field(default_factory=list)
 
-    def get_headend_uptime(self, start: float, end: float) -> float:
-        """Returns the part of the period from `start` to `end` in which a head-end was up."""
-        return end - start - sum(get_overlap(start, end, *outage) for outage in self.headend_outages)
+    def get_uptime(self, start: float, end: float, needs_gateway: bool) -> float:
+        """Returns the part of the period in which a head-end was up, and also a gateway if `needs_gateway`."""
+        uptime_s = end - start
+        for outage_start, outage_end in sorted(self.headend_outages + (self.gateway_outages if needs_gateway else [])):
+            uptime_s -= get_overlap(start, end, outage_start, outage_end)
+            start = max(start, outage_end)
+        return uptime_s
 
 
 def get_overlap(start: float, end: float, other_start: float, other_end: float) -> float:

@@ -3,9 +3,11 @@
 import math
 from collections.abc import Callable
 
+from tools.checker.content_check import Session, UnitContent, count_unit_bytes, find_content_error
 from tools.checker.tally import SLACK_BINS_PER_SECOND, CheckContext
 
 BUFFER_S = 6.0
+HTTP_DEFAULT_BUFFER_S = 30.0
 # A node may release a unit while the viewer's pause message is in flight.
 BUFFER_TOLERANCE_S = 0.05
 # A longer wait for a first frame counts as a stall.
@@ -30,26 +32,25 @@ class PlaybackCheck:
         self,
         context: CheckContext,
         report: ViolationReporter,
-        title: int,
+        session: Session,
         first_unit: int,
         wait_start: float,
         waits: list[float],
-        is_slow: bool,
     ) -> None:
         """`waits` receives the wait for the first frame. A slow or congested viewer has neither waits nor slack."""
         self._context = context
         self._report = report
-        self._title = title
+        self._session = session
         self._first_unit = first_unit
         self._wait_start = wait_start
-        self._waits = None if is_slow or context.congestions else waits
-        self._is_slow = is_slow
+        self._waits = None if session.is_slow or context.congestions else waits
+        self._max_buffer_s = HTTP_DEFAULT_BUFFER_S if session.player == "http_default" else BUFFER_S
         self._unit_s = context.library.unit_duration_s
-        self._unit_count = context.library.get_unit_count(title)
+        self._unit_count = context.library.get_unit_count(session.title)
         self._next_received = first_unit
         self._next_played = first_unit
-        self._buffered_lengths: dict[int, int] = {}
-        self._playing_length = 0
+        self._buffered_bytes: dict[int, dict[str, float]] = {}  # For each unit, from count_unit_bytes.
+        self._playing_bytes: dict[str, float] = {}
         self._time = wait_start
         self._playhead = first_unit * self._unit_s
         self._clock_samples = [(self._time, self._playhead)]
@@ -76,18 +77,20 @@ class PlaybackCheck:
         self._time = time
         self._clock_samples.append((time, self._playhead))
 
-    def receive_unit(self, unit: int, length: int, checksum: int, reorder_delay_s: float) -> None:
+    def receive_unit(self, unit: int, content: UnitContent, reorder_delay_s: float) -> None:
         """`reorder_delay_s` is the time that the complete unit waited for an earlier one."""
+        library, session = self._context.library, self._session
         if unit != self._next_received:
             self._report(self._time, "wrong_units", f"received unit {unit}, expected unit {self._next_received}")
-        elif (length, checksum) != self._context.library.get_unit(self._title, unit):
-            self._report(self._time, "wrong_units", f"unit {unit} of title {self._title} has wrong bytes")
+        elif error := find_content_error(library, session, unit, content):
+            self._report(self._time, "wrong_units", f"unit {unit} of title {session.title} {error}")
         self._next_received = max(self._next_received, unit + 1)
-        self._buffered_lengths[unit] = length
+        self._buffered_bytes[unit] = count_unit_bytes(library, session, unit, content)
 
         buffer_s = (unit + 1) * self._unit_s - self._find_playhead(self._time - reorder_delay_s)
-        self._context.tally.record_maximum("max_buffer_s", buffer_s)
-        if buffer_s > BUFFER_S + BUFFER_TOLERANCE_S:
+        if self._max_buffer_s == BUFFER_S:
+            self._context.tally.record_maximum("max_buffer_s", buffer_s)
+        if buffer_s > self._max_buffer_s + BUFFER_TOLERANCE_S:
             self._report(self._time, "buffer_overruns", f"unit {unit} filled the buffer to {buffer_s:.3f} s")
 
         if self._missed_deadline is not None:
@@ -98,7 +101,7 @@ class PlaybackCheck:
 
     def play_unit(self, unit: int) -> None:
         delay_s = self._playhead - unit * self._unit_s
-        if unit != self._next_played or unit not in self._buffered_lengths:
+        if unit != self._next_played or unit not in self._buffered_bytes:
             self._report(self._time, "wrong_units", f"played unit {unit} out of order or before its arrival")
         elif delay_s < -MAX_PLAY_ADVANCE_S:
             # A viewer whose clock is ahead of its first frame also has its units released that much too early.
@@ -113,8 +116,8 @@ class PlaybackCheck:
             self.has_first_frame = True
             self._record_wait()
         self._next_played = unit + 1
-        self._playing_length = self._buffered_lengths.pop(unit, 0)
-        self._add_played_bytes(self._playing_length)
+        self._playing_bytes = self._buffered_bytes.pop(unit, {})
+        self._add_playing_bytes(1)
 
     def check_end_of_title(self) -> None:
         if self._next_played != self._unit_count:
@@ -147,10 +150,10 @@ class PlaybackCheck:
         # The units in progress at the end of the window stand for those in progress at its start.
         if self._time < self._context.window.end:
             unplayed_share = min(1.0, max(0.0, self._next_played - self._playhead / self._unit_s))
-            self._add_played_bytes(-round(self._playing_length * unplayed_share))
+            self._add_playing_bytes(-unplayed_share)
 
     def _has_sufficient_downlink(self, time: float) -> bool:
-        return not self._is_slow and not self._context.is_congested(time)
+        return not self._session.is_slow and not self._context.is_congested(time)
 
     def _find_playhead(self, time: float) -> float:
         """Returns the playhead at the earlier `time`. Between two samples the clock can stop, but not start."""
@@ -178,7 +181,8 @@ class PlaybackCheck:
         if self._time >= window.end - FINAL_PERIOD_S:
             tally.final_slacks.append(slack_s)
 
-    def _add_played_bytes(self, byte_count: int) -> None:
-        self._context.add_count(self._time, "played_bytes", byte_count)
+    def _add_playing_bytes(self, share: float) -> None:
+        for key, byte_count in self._playing_bytes.items():
+            self._context.add_count(self._time, key, round(byte_count * share))
         if self._time >= self._context.window.efficiency_start:
-            self._context.tally.sums["efficiency_bytes"] += byte_count
+            self._context.tally.sums["efficiency_bytes"] += round(self._playing_bytes.get("played_bytes", 0) * share)

@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-stripecast_add_library(load DEPENDS stripecast_config stripecast_client_api stripecast_ingest stripecast_viewer
+stripecast_add_library(load DIRECTORIES . http media
+                       DEPENDS stripecast_config stripecast_client_api stripecast_ingest_planner stripecast_viewer
                        TEST_DEPENDS stripecast_simulation)
 target_include_directories(stripecast_load PUBLIC ${PROJECT_SOURCE_DIR})
 

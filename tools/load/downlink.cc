@@ -109,6 +109,9 @@ class DownlinkTransport final : public Transport {
   std::unique_ptr<Connection> Connect(const std::string& address) override {
     return std::make_unique<DownlinkConnection>(transport_.Connect(address), scheduler_);
   }
+  std::unique_ptr<Connection> ConnectWithTls(const std::string& address) override {
+    return std::make_unique<DownlinkConnection>(transport_.ConnectWithTls(address), scheduler_);
+  }
 
  private:
   Transport& transport_;

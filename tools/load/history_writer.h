@@ -40,4 +40,15 @@ class HistoryWriter {
   std::future<void> last_write_;
 };
 
+// The events of one session in a history.
+struct SessionLog {
+  HistoryWriter& history;
+  std::string name;
+
+  template <typename... Args>
+  void RecordEvent(fmt::format_string<Args...> format, Args&&... args) const {
+    history.RecordEvent(name, format, std::forward<Args>(args)...);
+  }
+};
+
 }  // namespace stripecast

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "cli/config/files.h"
+#include "tools/load/media/generated_samples.h"
 #include "tools/load/random.h"
 #include "tools/load/threads.h"
 
@@ -16,6 +17,7 @@ namespace {
 constexpr double kMinLengthRatio = 0.25;
 constexpr double kSceneSigma = 0.3;
 constexpr double kUnitSigma = 0.2;
+constexpr uint32_t kMacroblockWidth = 16;
 
 class GeneratedSource final : public UnitSource {
  public:
@@ -56,7 +58,56 @@ void AppendInteger(std::string& output, std::integral auto value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
 }
 
+TrackLayout ParseLayout(const nlohmann::json& scenario) {
+  const nlohmann::json& library = scenario.at("library");
+  const nlohmann::json players = scenario.at("viewers").value("players", nlohmann::json::object());
+  const bool has_http_players = players.value("http_tuned", 0.0) + players.value("http_default", 0.0) > 0;
+  TrackLayout layout = {.is_mp4 = has_http_players || library.contains("ladder") || library.contains("audio_tracks"),
+                        .audio_track_count = library.value("audio_tracks", 0U)};
+  for (const double share : library.value("ladder", std::vector<double>())) layout.rendition_shares.push_back(share);
+  return layout;
+}
+
+void AppendRecords(const GeneratedTitle& title, UnitIndex unit, std::string& records) {
+  const auto append_record = [&](size_t length, Checksum checksum) {
+    AppendInteger(records, static_cast<uint32_t>(length));
+    AppendInteger(records, checksum);
+  };
+  if (!title.layout.is_mp4) {
+    const Buffer data = title.GenerateUnit(unit);
+    return append_record(data.size(), ComputeChecksum(data.span()));
+  }
+  for (GeneratedTrack track = 0; track < title.layout.track_count(); ++track) {
+    const SampleDigest digest = GenerateSamples(title, track, unit).ComputeDigest();
+    append_record(digest.length, digest.checksum);
+  }
+}
+
 }  // namespace
+
+uint32_t TrackLayout::GetWidth(GeneratedTrack rendition) const {
+  return (rendition_count() - rendition) * kMacroblockWidth;
+}
+
+// ISO 639-2 reserves the codes from "qaa" for local use, so no server replaces them with two-letter ones.
+std::string TrackLayout::GetLanguage(GeneratedTrack audio_track) const {
+  const uint32_t index = audio_track - rendition_count();
+  return {'q', static_cast<char>('a' + (index / 26)), static_cast<char>('a' + (index % 26))};
+}
+
+std::optional<GeneratedTrack> TrackLayout::FindRendition(uint32_t width) const {
+  for (GeneratedTrack track = 0; track < rendition_count(); ++track) {
+    if (GetWidth(track) == width) return track;
+  }
+  return std::nullopt;
+}
+
+std::optional<GeneratedTrack> TrackLayout::FindAudioTrack(std::string_view language) const {
+  for (GeneratedTrack track = rendition_count(); track < track_count(); ++track) {
+    if (GetLanguage(track) == language) return track;
+  }
+  return std::nullopt;
+}
 
 std::string GeneratedTitle::GetName() const { return fmt::format("title-{:06}-{:08x}", index, seed >> 32); }
 
@@ -94,7 +145,8 @@ Library::Library(const nlohmann::json& scenario)
       duration_s_(scenario.at("library").at("duration_s")),
       bitrate_mbit_(scenario.at("library").at("bitrate_mbit")),
       peak_ratio_(scenario.at("library").at("vbr_peak_ratio")),
-      mean_scene_s_(scenario.at("library").value("scene_s", 0.0)) {}
+      mean_scene_s_(scenario.at("library").value("scene_s", 0.0)),
+      layout_(ParseLayout(scenario)) {}
 
 GeneratedTitle Library::GetTitle(uint32_t index) const {
   LoadRandom random(MixHash(seed_, index));
@@ -106,7 +158,8 @@ GeneratedTitle Library::GetTitle(uint32_t index) const {
           .unit_count = static_cast<UnitIndex>(std::max(1.0, std::round(duration_s / unit_s))),
           .mean_unit_length = bitrate_mbit * 1e6 / 8 * unit_s,
           .peak_ratio = peak_ratio_,
-          .mean_scene_s = mean_scene_s_};
+          .mean_scene_s = mean_scene_s_,
+          .layout = layout_};
 }
 
 void Library::WriteChecksums(const std::filesystem::path& path, unsigned thread_count) const {
@@ -115,21 +168,19 @@ void Library::WriteChecksums(const std::filesystem::path& path, unsigned thread_
   RunOnThreads(thread_count, [&] {
     for (uint32_t index = next_index++; index < title_count_; index = next_index++) {
       const GeneratedTitle title = GetTitle(index);
-      for (UnitIndex unit = 0; unit < title.unit_count; ++unit) {
-        const Buffer data = title.GenerateUnit(unit);
-        AppendInteger(records[index], static_cast<uint32_t>(data.size()));
-        AppendInteger(records[index], ComputeChecksum(data.span()));
-      }
+      for (UnitIndex unit = 0; unit < title.unit_count; ++unit) AppendRecords(title, unit, records[index]);
     }
   });
 
-  std::string header = "SCLIBRY1";
-  uint64_t record_count = 0;
+  std::string header = "SCLIBRY2";
+  uint64_t unit_count = 0;
   AppendInteger(header, kGeneratedUnitDuration.count());
   AppendInteger(header, uint64_t{title_count_});
-  AppendInteger(header, record_count);
+  AppendInteger(header, uint64_t{layout_.rendition_count()});
+  AppendInteger(header, uint64_t{layout_.audio_track_count});
+  AppendInteger(header, unit_count);
   for (uint32_t index = 0; index < title_count_; ++index) {
-    AppendInteger(header, record_count += GetTitle(index).unit_count);
+    AppendInteger(header, unit_count += GetTitle(index).unit_count);
   }
   AtomicFile file(path, kPublicFileMode);
   file.Write(header);

@@ -10,8 +10,10 @@
 #include <numeric>
 
 #include "base/heap.h"
+#include "tools/load/http/static_files.h"
+#include "tools/load/http/static_service.h"
 #include "tools/load/load_viewer.h"
-#include "tools/load/segment_service.h"
+#include "tools/load/stripecast_service.h"
 #include "tools/load/title_transfer.h"
 
 namespace stripecast {
@@ -25,7 +27,8 @@ struct LoadOptions {
   std::string output_file;
   std::string token_file;
   ClusterAccess access;
-  SegmentStore segment_store;
+  std::vector<std::string> gateway_urls;
+  SegmentStoreOptions segment_store;
   TransferOptions transfer;
   std::vector<uint32_t> title_indexes;
   size_t shard_index = 0;
@@ -62,11 +65,10 @@ void RunTransfer(TransferKind kind, LoadOptions& options) {
   if (!TransferTitles(kind, options.access, titles, options.transfer)) ThrowError("at least one title failed");
 }
 
-void RunViewers(SystemRuntime& system, VideoService& service, const LoadOptions& options) {
+void RunViewers(SystemRuntime& system, VideoService& service, const Workload& workload, const LoadOptions& options) {
   if (options.shard_index >= options.shard_count) {
     ThrowError("--shard-index {} must be below --shard-count {}", options.shard_index, options.shard_count);
   }
-  const Workload workload(ReadScenario(options));
   const Runtime runtime = system.GetRuntime();
   ReserveHeapMemory(options.reserved_memory_mib << 20);
   double start_unix_s = options.start_unix_s;
@@ -119,7 +121,7 @@ void AddClusterCommands(CLI::App& app, LoadOptions& options) {
     command.final_callback([kind, &options] { RunTransfer(kind, options); });
   };
   add_transfer_command(TransferKind::kIngest, "ingest", "Save the library's titles");
-  add_transfer_command(TransferKind::kReadBack, "read-back", "Export the titles and compare every byte");
+  add_transfer_command(TransferKind::kReadBack, "read-back", "Export the titles and compare them with the generator's");
 
   CLI::App& checksums = AddCommand(app, options, "checksums", "Write the library's checksums for the checker");
   checksums.add_option("-o,--output", options.output_file)->required();
@@ -130,29 +132,44 @@ void AddClusterCommands(CLI::App& app, LoadOptions& options) {
   CLI::App& play = AddCommand(app, options, "play", "Run one shard of the viewers and record their history");
   AddClusterOptions(play, options);
   AddViewerOptions(play, options);
+  play.add_option("--gateway", options.gateway_urls, "A gateway's URL, for HTTP players; repeatable");
   play.final_callback([&] {
+    const Workload workload(ReadScenario(options));
+    const auto is_http = [](const ViewerPlan& plan) { return plan.player != PlayerKind::kLibrary; };
+    if (options.gateway_urls.empty() && std::ranges::any_of(workload.plans(), is_http)) {
+      ThrowError("viewers.players has HTTP players, which need --gateway");
+    }
     const ClusterClient cluster(options.access);
-    StripecastService service(*cluster.headends);
-    RunViewers(*cluster.system, service, options);
+    StripecastService service(*cluster.headends, options.gateway_urls);
+    RunViewers(*cluster.system, service, workload, options);
   });
 }
 
 void AddSegmentCommands(CLI::App& app, LoadOptions& options) {
-  SegmentStore& store = options.segment_store;
-  CLI::App& upload = AddCommand(app, options, "upload-segments", "Store the library on plain HTTP servers");
-  CLI::App& play = AddCommand(app, options, "play-segments", "Like play, from those servers");
+  SegmentStoreOptions& store = options.segment_store;
+  CLI::App& upload = AddCommand(app, options, "upload-segments", "Store the library as static HLS files");
+  CLI::App& play = AddCommand(app, options, "play-segments", "Like play, from those files");
   for (CLI::App* command : {&upload, &play}) {
-    command->add_option("--servers", store.servers, "Each server's HOST:PORT")->required()->expected(2, -1);
+    command->add_option("--servers", store.servers, "Each server's HOST:PORT, group by group")
+        ->required()
+        ->expected(2, -1);
     AddTlsOptions(*command, store.tls);
-    command->add_flag("--two-copies", store.has_two_copies, "The servers share no storage; keep each unit on two");
+    command->add_flag("--two-copies", store.has_two_copies, "The servers share no storage; keep each file on two");
   }
-  upload.final_callback([&] { UploadSegments(store, Library(ReadScenario(options))); });
+  upload.final_callback([&] {
+    const Json scenario = ReadScenario(options);
+    UploadLibrary(SegmentStore(store, scenario), Library(scenario), store.tls);
+  });
 
   AddViewerOptions(play, options);
-  play.add_option("--progress-timeout", store.progress_timeout_s, "Seconds of silence before a download moves");
+  play.add_option("--progress-timeout", store.progress_timeout_s,
+                  "Seconds of silence before a download of http_tuned moves");
   play.final_callback([&] {
+    const Json scenario = ReadScenario(options);
+    const SegmentStore servers(store, scenario);
     const auto system = GetValueOrThrow(SystemRuntime::Create(store.tls));
-    RunViewers(*system, *CreateSegmentService(system->GetRuntime().loop, store), options);
+    const auto service = CreateStaticService(system->GetRuntime().loop, servers, FromSeconds(store.progress_timeout_s));
+    RunViewers(*system, *service, Workload(scenario), options);
   });
 }
 

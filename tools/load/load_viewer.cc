@@ -12,7 +12,7 @@ constexpr Duration kMinRetryDelay = 250ms;
 LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
     : context_(context),
       loop_(context.runtime.loop),
-      history_(context.history),
+      log_{context.history},
       plan_index_(plan_index),
       plan_(context.workload.plans()[plan_index]),
       random_(plan_.seed),
@@ -24,59 +24,87 @@ LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
 }
 
 LoadViewer::~LoadViewer() {
-  if (viewer_) viewer_->Close();
+  if (player_ && state_ != State::kClosing) player_->Close([] {});
 }
 
 void LoadViewer::BeginSession(TimePoint request_time) {
   const bool is_first = session_count_ == 0;
   const Workload& workload = context_.workload;
-  state_ = State::kRequesting;
-  session_name_ = fmt::format("{}.{}", plan_index_, session_count_++);
-  title_ = workload.library().GetTitle(is_first && plan_.title ? *plan_.title : workload.ChooseTitle(random_));
-  const UnitIndex unit = is_first && plan_.starts_at_random_position ? random_.GenerateIndex(title_.unit_count) : 0;
-  request_ = {.title = title_.GetName(),
-              .start_time = unit * kGeneratedUnitDuration,
-              .account = fmt::format("viewer-{}", plan_index_),
-              .idempotency_key = fmt::format("{:016x}", loop_.GenerateRandom())};
+  player_.reset();
+  session_lifetime_.Reset();
+  state_ = workload.has_accounts() ? State::kListing : State::kRequesting;
+  // A second generator keeps the titles and actions of a seed independent of the keys for players and accounts.
+  LoadRandom session_random(MixHash(~plan_.seed, session_count_));
+  log_.name = fmt::format("{}.{}", plan_index_, session_count_++);
+  GeneratedTitle title =
+      workload.library().GetTitle(is_first && plan_.title ? *plan_.title : workload.ChooseTitle(random_));
+  const UnitIndex unit = is_first && plan_.starts_at_random_position ? random_.GenerateIndex(title.unit_count) : 0;
+  will_abandon_ = session_random.GenerateUniform() < workload.abandon_fraction();
+  session_ = {.kind = plan_.player,
+              .title = std::move(title),
+              .unit = unit,
+              .account = workload.ChooseAccount(plan_index_, session_random),
+              .max_streams = workload.max_streams(),
+              .idempotency_key = fmt::format("{:016x}", loop_.GenerateRandom()),
+              .seed = session_random.GenerateBits()};
   action_timer_->StartAt(request_time);
 }
 
 void LoadViewer::EndSession(Duration delay) {
-  viewer_.reset();
-  BeginSession(loop_.Now() + delay);
+  state_ = State::kClosing;
+  action_timer_->Cancel();
+  if (!player_) return BeginSession(loop_.Now() + delay);
+  player_->Close([this, delay] { BeginSession(loop_.Now() + delay); });
+}
+
+void LoadViewer::LeaveSession() {
+  log_.RecordEvent("{}", will_abandon_ ? "abandon" : "close");
+  if (will_abandon_) player_.reset();
+  EndSession(0s);
 }
 
 void LoadViewer::RequestStream() {
-  auto on_answer = lifetime_.Bind([this](AdmissionResult admission) { HandleAnswer(std::move(admission)); });
-  if (state_ == State::kResuming) {
-    history_.RecordEvent(session_name_, "resume");
-    context_.service.ResumeStream(stream_id_, std::move(on_answer));
+  if (session_.stream_id) {
+    log_.RecordEvent("resume");
   } else {
-    history_.RecordEvent(session_name_, "request {} {} {:d}", title_.index,
-                         request_.start_time / kGeneratedUnitDuration, plan_.is_slow);
-    context_.service.AdmitStream(request_, std::move(on_answer));
+    log_.RecordEvent("request {} {} {:d} {}", session_.title.index, session_.unit, plan_.is_slow,
+                     GetPlayerName(plan_.player));
   }
+  if (state_ != State::kListing) return StartPlayer();
+  context_.service.ListPositions(session_.account, session_lifetime_.Bind([this](const ApiResult& positions) {
+    positions ? StartPlayer() : OnRequestFailed(positions.error());
+  }));
 }
 
-void LoadViewer::HandleAnswer(AdmissionResult admission) {
-  if (!admission) {
-    const ApiError& error = admission.error();
-    if (error.code == ErrorCode::kResourceExhausted) {
-      history_.RecordEvent(session_name_, "refused {}", error.message);
-    } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
-      history_.RecordEvent(session_name_, "unavailable {}", error.message);
-    } else {
-      return OnError(error);
-    }
-    return action_timer_->StartAfter(std::max(error.retry_after, kMinRetryDelay));
+void LoadViewer::StartPlayer() {
+  state_ = State::kRequesting;
+  if (!player_) {
+    const Runtime runtime = {loop_, downlink_ ? *downlink_ : context_.runtime.transport, context_.runtime.metrics,
+                             context_.runtime.deleter};
+    player_ = context_.service.CreatePlayer({runtime, session_, log_, *this});
   }
+  player_->RequestStream();
+}
+
+void LoadViewer::OnRequestFailed(const ApiError& error) {
+  if (error.code == ErrorCode::kResourceExhausted) {
+    log_.RecordEvent("refused {}", error.message);
+  } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
+    log_.RecordEvent("unavailable {}", error.message);
+  } else {
+    return OnError(error);
+  }
+  action_timer_->StartAfter(std::max(error.retry_after, kMinRetryDelay));
+}
+
+void LoadViewer::OnAdmitted(StreamId stream_id, std::optional<GroupIndex> group, UnitIndex unit) {
   state_ = State::kStarting;
-  stream_id_ = admission->stream_id;
-  history_.RecordEvent(session_name_, "admitted {} {} {}", FormatId(stream_id_), admission->group.group(),
-                       admission->start_time / kGeneratedUnitDuration);
-  const Runtime runtime = {loop_, downlink_ ? *downlink_ : context_.runtime.transport, context_.runtime.metrics,
-                           context_.runtime.deleter};
-  viewer_ = context_.service.StartViewer(runtime, title_, *admission, *this);
+  session_.stream_id = stream_id;
+  session_.unit = unit;
+  log_.RecordEvent("admitted {} {} {}", FormatId(stream_id), group ? std::to_string(*group) : "-", unit);
+  if (group || !context_.workload.needs_groups()) return;
+  context_.service.FindGroup(stream_id,
+                             session_lifetime_.Bind([this](GroupIndex found) { log_.RecordEvent("group {}", found); }));
 }
 
 void LoadViewer::ScheduleRandomAction() {
@@ -86,20 +114,22 @@ void LoadViewer::ScheduleRandomAction() {
 
 void LoadViewer::RunNextAction() {
   switch (state_) {
+    case State::kListing:
     case State::kRequesting:
-    case State::kResuming:
       return RequestStream();
     case State::kStarting:
+    case State::kClosing:
       return;
+    case State::kLeaving:
+      return LeaveSession();
     case State::kPlaying:
       return RunRandomAction();
     case State::kPaused:
-      history_.RecordEvent(session_name_, "unpause_request");
+      log_.RecordEvent("unpause_request");
       state_ = State::kUnpausing;
       action_timer_->StartAfter(kMaxUnpauseWait);
-      return viewer_->Unpause();
+      return player_->Unpause();
     case State::kUnpausing:
-      viewer_->Close();
       return OnError({ErrorCode::kTimeout, fmt::format("an unpause has waited for {} s", ToSeconds(kMaxUnpauseWait))});
   }
 }
@@ -110,14 +140,12 @@ void LoadViewer::RunRandomAction() {
   if (choice < rates.seek) {
     StartSeek();
   } else if (choice < rates.seek + rates.pause) {
-    history_.RecordEvent(session_name_, "pause");
+    log_.RecordEvent("pause");
     state_ = State::kPaused;
     action_timer_->StartAfter(kPauseDuration);
-    viewer_->Pause();
+    player_->Pause();
   } else {
-    history_.RecordEvent(session_name_, "close");
-    viewer_->Close();
-    EndSession(0s);
+    LeaveSession();
   }
 }
 
@@ -129,60 +157,50 @@ void LoadViewer::ScheduleScriptedAction() {
 void LoadViewer::RunScriptedAction() {
   const ScriptedAction& action = plan_.script[script_index_++];
   ScheduleScriptedAction();
+  const bool has_stream = state_ != State::kListing && state_ != State::kRequesting && state_ != State::kClosing;
   if (action.kind == ScriptedAction::Kind::kSeek && state_ == State::kPlaying) {
     StartSeek(action.seek_distance);
-  } else if (action.kind == ScriptedAction::Kind::kReconnect && viewer_) {
-    history_.RecordEvent(session_name_, "crash");
-    viewer_.reset();
-    state_ = State::kResuming;
+  } else if (action.kind == ScriptedAction::Kind::kReconnect && has_stream) {
+    log_.RecordEvent("crash");
+    player_.reset();
+    state_ = State::kRequesting;
     action_timer_->StartAfter(0s);
   }
 }
 
 void LoadViewer::StartSeek(std::optional<Duration> distance) {
   const UnitIndex unit =
-      distance ? std::min<int64_t>(playing_unit_ + (*distance / kGeneratedUnitDuration), title_.unit_count - 1)
-               : random_.GenerateIndex(title_.unit_count);
-  history_.RecordEvent(session_name_, "seek {}", unit);
+      distance ? std::min<int64_t>(session_.unit + (*distance / kGeneratedUnitDuration), session_.title.unit_count - 1)
+               : random_.GenerateIndex(session_.title.unit_count);
+  log_.RecordEvent("seek {}", unit);
   state_ = State::kStarting;
-  viewer_->Seek(unit * kGeneratedUnitDuration);
+  player_->Seek(unit);
 }
 
-void LoadViewer::OnUnitReceived(const ReceivedUnit& unit) {
-  history_.RecordEvent(session_name_, "receive {} {} {:x} {} {:d}", unit.index, unit.data.size(), unit.checksum,
-                       (loop_.Now() - unit.arrival_time).count(), unit.is_reconstructed);
-}
-
-void LoadViewer::OnUnitPlaying(const ReceivedUnit& unit) {
-  history_.RecordEvent(session_name_, "play {}", unit.index);
-  playing_unit_ = unit.index;
-  if (state_ == State::kStarting) ScheduleRandomAction();
+void LoadViewer::OnUnitPlaying(UnitIndex unit) {
+  log_.RecordEvent("play {}", unit);
+  session_.unit = unit;
+  if (will_abandon_ && unit + 1 == session_.title.unit_count) {
+    // At the end of the title, the player would report that it has stopped.
+    state_ = State::kLeaving;
+    action_timer_->StartAfter(0s);
+  } else if (state_ == State::kStarting) {
+    ScheduleRandomAction();
+  }
 }
 
 void LoadViewer::OnUnpaused() {
-  history_.RecordEvent(session_name_, "unpause");
+  log_.RecordEvent("unpause");
   ScheduleRandomAction();
 }
 
-void LoadViewer::OnStall(UnitIndex unit) { history_.RecordEvent(session_name_, "stall {}", unit); }
-
-void LoadViewer::OnSlotExcluded(SlotIndex slot, std::string_view reason) {
-  history_.RecordEvent(session_name_, "exclude {} {}", slot, reason);
-}
-
-void LoadViewer::OnSlotReturned(SlotIndex slot) { history_.RecordEvent(session_name_, "return {}", slot); }
-
-void LoadViewer::OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) {
-  history_.RecordEvent(session_name_, "discard {} {} {:d}", unit, byte_count, is_corrupt);
-}
-
 void LoadViewer::OnEnded() {
-  history_.RecordEvent(session_name_, "end");
+  log_.RecordEvent("end");
   EndSession(0s);
 }
 
 void LoadViewer::OnError(const Error& error) {
-  history_.RecordEvent(session_name_, "error {}", error.message);
+  log_.RecordEvent("error {}", error.message);
   EndSession(kMinRetryDelay);
 }
 

@@ -17,7 +17,7 @@ struct LoadContext {
 
 // Follows one ViewerPlan: plays titles one after another, seeks and pauses at random, and records what happens. It
 // judges nothing; the checker does that from the history.
-class LoadViewer final : private ViewerObserver {
+class LoadViewer final : private PlayerObserver {
  public:
   // `context` must outlive the viewer.
   LoadViewer(const LoadContext& context, size_t plan_index);
@@ -25,13 +25,23 @@ class LoadViewer final : private ViewerObserver {
   ~LoadViewer() override;
 
  private:
-  // kStarting lasts from an admission or a seek to its first frame.
-  enum class State : uint8_t { kRequesting, kResuming, kStarting, kPlaying, kPaused, kUnpausing };
+  enum class State : uint8_t {
+    kListing,  // The account's positions are needed before the request.
+    kRequesting,
+    kStarting,  // From an admission or a seek to its first frame.
+    kPlaying,
+    kPaused,
+    kUnpausing,
+    kLeaving,  // The session is about to be abandoned.
+    kClosing,
+  };
 
   void BeginSession(TimePoint request_time);
+  // The next session's request follows `delay` after the player has closed.
   void EndSession(Duration delay);
+  void LeaveSession();
   void RequestStream();
-  void HandleAnswer(AdmissionResult admission);
+  void StartPlayer();
   void ScheduleRandomAction();
   void RunNextAction();
   void RunRandomAction();
@@ -40,19 +50,16 @@ class LoadViewer final : private ViewerObserver {
   // Seeks ahead by `distance`, at most to the last unit, or else to a random unit.
   void StartSeek(std::optional<Duration> distance = std::nullopt);
 
-  void OnUnitReceived(const ReceivedUnit& unit) override;
-  void OnUnitPlaying(const ReceivedUnit& unit) override;
+  void OnAdmitted(StreamId stream_id, std::optional<GroupIndex> group, UnitIndex unit) override;
+  void OnRequestFailed(const ApiError& error) override;
+  void OnUnitPlaying(UnitIndex unit) override;
   void OnUnpaused() override;
-  void OnStall(UnitIndex unit) override;
-  void OnSlotExcluded(SlotIndex slot, std::string_view reason) override;
-  void OnSlotReturned(SlotIndex slot) override;
-  void OnBytesDiscarded(UnitIndex unit, size_t byte_count, bool is_corrupt) override;
   void OnEnded() override;
   void OnError(const Error& error) override;
 
   const LoadContext& context_;
   EventLoop& loop_;
-  HistoryWriter& history_;
+  SessionLog log_;
   size_t plan_index_;
   const ViewerPlan& plan_;
   LoadRandom random_;
@@ -60,17 +67,14 @@ class LoadViewer final : private ViewerObserver {
   uint32_t session_count_ = 0;
 
   State state_ = State::kRequesting;
-  std::string session_name_;
-  GeneratedTitle title_;
-  AdmissionRequest request_;
-  StreamId stream_id_{};
-  UnitIndex playing_unit_ = 0;
+  SessionPlan session_;
+  bool will_abandon_ = false;
 
   std::unique_ptr<Transport> downlink_;  // Null if unlimited.
-  std::unique_ptr<Viewer> viewer_;
+  std::unique_ptr<Player> player_;
   std::unique_ptr<Timer> action_timer_;
   std::unique_ptr<Timer> script_timer_;
-  Lifetime lifetime_;
+  Lifetime session_lifetime_;
 };
 
 }  // namespace stripecast

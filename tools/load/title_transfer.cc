@@ -1,13 +1,19 @@
 #include "tools/load/title_transfer.h"
 
 #include <atomic>
+#include <numeric>
 
 #include "client/api/catalog_api.h"
 #include "ingest/title_client.h"
+#include "tools/load/export_comparison.h"
+#include "tools/load/media/source_files.h"
 #include "tools/load/threads.h"
 
 namespace stripecast {
 namespace {
+
+// Bounds the memory that the source files of concurrent ingests use, unless one title for each thread exceeds it.
+constexpr double kMaxSourceBytesPerThread = 1e9;
 
 // The work that the threads share.
 struct TransferQueue {
@@ -40,37 +46,39 @@ class TransferWorker {
   }
 
   void IngestTitle(const GeneratedTitle& title) {
-    client_->IngestTitle({.name = title.GetName(), .renditions = {[&title] { return title.OpenSource(); }}},
-                         [this, &title](const Result<IngestResult>& result) {
-                           result ? CompleteTransfer(title) : FailTransfer(title, result.error());
-                         });
-  }
-
-  void ReadBackTitle(const GeneratedTitle& title) {
-    struct Comparison {
-      UnitIndex unit_count = 0;
-      bool has_wrong_content = false;
-    };
-    auto comparison = std::make_shared<Comparison>();
-    const auto compare_unit = [&title, comparison](ByteSpan bytes) -> Result<> {
-      const UnitIndex unit = comparison->unit_count++;
-      if (AsText(bytes) == AsText(title.GenerateUnit(unit).span())) return {};
-      comparison->has_wrong_content = true;
-      return MakeError(ErrorCode::kDataLoss, "unit {} differs from the generator's", unit);
-    };
-    client_->ExportTitle(
-        {.name = title.GetName(), .sink = compare_unit}, [this, &title, comparison](Result<proto::TitleInfo> result) {
-          if (result && comparison->unit_count != title.unit_count) {
-            comparison->has_wrong_content = true;
-            result =
-                MakeError(ErrorCode::kDataLoss, "got {} units, expected {}", comparison->unit_count, title.unit_count);
-          }
-          result ? CompleteTransfer(title) : FailTransfer(title, result.error(), comparison->has_wrong_content);
+    if (!title.layout.is_mp4) {
+      return SendTitle(title, {.name = title.GetName(), .renditions = {[&title] { return title.OpenSource(); }}}, {});
+    }
+    auto files = std::make_shared<std::optional<SourceFiles>>();
+    auto request = std::make_shared<Result<IngestRequest>>();
+    cluster_.system->GetRuntime().loop.RunOnWorker(
+        [=, &title] { *request = CatchError([&] { return files->emplace(title).CreateIngestRequest(); }); },
+        [=, this, &title] {
+          *request ? SendTitle(title, std::move(**request), {files, &**files}) : FailTransfer(title, request->error());
         });
   }
 
-  void CompleteTransfer(const GeneratedTitle& title) {
-    ReportOutcome({{"title", title.index}, {"byte_count", title.ComputeLength()}});
+  // `files` is null for an opaque title.
+  void SendTitle(const GeneratedTitle& title, IngestRequest request, std::shared_ptr<const SourceFiles> files) {
+    client_->IngestTitle(std::move(request), [this, &title, files](const Result<IngestResult>& result) {
+      if (!result) return FailTransfer(title, result.error());
+      ReportOutcome({{"title", title.index}, {"byte_count", files ? files->byte_count() : title.ComputeLength()}});
+    });
+  }
+
+  void ReadBackTitle(const GeneratedTitle& title, GeneratedTrack rendition = 0) {
+    if (rendition == title.layout.rendition_count()) return ReportOutcome({{"title", title.index}});
+    auto comparison = std::make_shared<ExportComparison>(title, rendition);
+    const auto append_unit = [comparison](ByteSpan bytes) -> Result<> {
+      comparison->AppendUnit(bytes);
+      return {};
+    };
+    client_->ExportTitle({.name = title.GetName(), .rendition = rendition, .sink = append_unit},
+                         [=, this, &title](const Result<proto::TitleInfo>& result) {
+                           const Result<> equality = comparison->FindDifference(result.has_value());
+                           if (!equality) return FailTransfer(title, equality.error(), /*has_wrong_content=*/true);
+                           result ? ReadBackTitle(title, rendition + 1) : FailTransfer(title, result.error());
+                         });
   }
 
   void FailTransfer(const GeneratedTitle& title, const Error& error, bool has_wrong_content = false) {
@@ -100,12 +108,23 @@ class TransferWorker {
   unsigned active_count_ = 0;
 };
 
+unsigned LimitConcurrency(TransferKind kind, std::span<const GeneratedTitle> titles, unsigned concurrency) {
+  for (const GeneratedTitle& title : titles) {
+    if (kind != TransferKind::kIngest || !title.layout.is_mp4) continue;
+    const std::vector<double>& shares = title.layout.rendition_shares;
+    const double byte_count = title.unit_count * title.mean_unit_length * std::reduce(shares.begin(), shares.end());
+    concurrency = static_cast<unsigned>(std::clamp<double>(kMaxSourceBytesPerThread / byte_count, 1, concurrency));
+  }
+  return concurrency;
+}
+
 }  // namespace
 
 bool TransferTitles(TransferKind kind, const ClusterAccess& access, std::span<const GeneratedTitle> titles,
                     const TransferOptions& options) {
   TransferQueue queue = {kind, titles};
-  RunOnThreads(options.thread_count, [&] { TransferWorker(access, queue).RunTransfers(options.titles_per_thread); });
+  const unsigned concurrency = LimitConcurrency(kind, titles, options.titles_per_thread);
+  RunOnThreads(options.thread_count, [&] { TransferWorker(access, queue).RunTransfers(concurrency); });
   return !queue.has_failure;
 }
 

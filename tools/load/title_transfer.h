@@ -14,8 +14,9 @@ struct TransferOptions {
   unsigned titles_per_thread = 4;
 };
 
-// Ingests each of `titles`, or exports it and compares it with the generator's bytes. Prints one JSON line for each:
-// {"title", "byte_count"}, or {"title", "error", "groups"} with the groups that hold it. Returns true if none failed.
+// Ingests each of `titles`, or exports all of its renditions and compares them with the generator's. Prints one JSON
+// line for each: {"title"}, with the "byte_count" of its sources after an ingest, or {"title", "error", "groups"} with
+// the groups that hold it. Returns true if none failed.
 bool TransferTitles(TransferKind kind, const ClusterAccess& access, std::span<const GeneratedTitle> titles,
                     const TransferOptions& options);
 

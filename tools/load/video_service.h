@@ -1,36 +1,18 @@
 #pragma once
 
-#include "client/api/stream_api.h"
-#include "client/viewer/viewer.h"
-#include "tools/load/library.h"
+#include "tools/load/player.h"
 
 namespace stripecast {
 
-// The system that load viewers play from. Its methods have the contracts of StreamApi and Viewer::Start.
+// The system that load viewers play from.
 class VideoService {
  public:
   virtual ~VideoService() = default;
-  virtual void AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done) = 0;
-  virtual void ResumeStream(StreamId id, Callback<AdmissionResult> done) = 0;
-  virtual std::unique_ptr<Viewer> StartViewer(Runtime runtime, const GeneratedTitle& title, const StreamGrant& grant,
-                                              ViewerObserver& observer) = 0;
-};
-
-class StripecastService final : public VideoService {
- public:
-  explicit StripecastService(HeadendClient& headends) : api_(headends) {}
-
-  void AdmitStream(const AdmissionRequest& request, Callback<AdmissionResult> done) override {
-    api_.AdmitStream(request, std::move(done));
-  }
-  void ResumeStream(StreamId id, Callback<AdmissionResult> done) override { api_.ResumeStream(id, std::move(done)); }
-  std::unique_ptr<Viewer> StartViewer(Runtime runtime, const GeneratedTitle& /*title*/, const StreamGrant& grant,
-                                      ViewerObserver& observer) override {
-    return Viewer::Start(runtime, grant, api_.CreateGrantRenewer(), {.retains_data = false}, observer);
-  }
-
- private:
-  StreamApi api_;
+  virtual std::unique_ptr<Player> CreatePlayer(const PlayerContext& context) = 0;
+  // Asks for the "continue watching" list of `account`.
+  virtual void ListPositions(const std::string& account, Callback<ApiResult> done) = 0;
+  // `done` runs only if the group becomes known.
+  virtual void FindGroup(StreamId stream_id, Callback<GroupIndex> done) = 0;
 };
 
 }  // namespace stripecast

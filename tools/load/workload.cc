@@ -4,13 +4,33 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/exceptions.h"
+
 namespace stripecast {
 namespace {
 
 // A slow viewer's downlink over the library's lowest bitrate.
 constexpr double kSlowDownlinkRatio = 0.7;
 
+// The multiples of the golden ratio cover [0, 1) evenly, so any range of viewers and any shard has the scenario's mix.
+PlayerKind ChoosePlayer(const nlohmann::json& viewers, size_t plan_index) {
+  const nlohmann::json fractions = viewers.value("players", nlohmann::json::object());
+  double position = std::fmod(static_cast<double>(plan_index) * std::numbers::phi, 1);
+  PlayerKind chosen = PlayerKind::kLibrary;
+  for (const PlayerKind kind : {PlayerKind::kLibrary, PlayerKind::kHttpTuned, PlayerKind::kHttpDefault}) {
+    const double fraction = fractions.value(std::string(GetPlayerName(kind)), 0.0);
+    if (fraction > 0 && position >= 0) chosen = kind;
+    position -= fraction;
+  }
+  return chosen;
+}
+
 }  // namespace
+
+std::string_view GetPlayerName(PlayerKind kind) {
+  constexpr std::array kNames = {"library", "http_tuned", "http_default"};
+  return kNames.at(std::to_underlying(kind));
+}
 
 Workload::Workload(const nlohmann::json& scenario)
     : library_(scenario), duration_(FromSeconds(scenario.at("duration_s"))) {
@@ -18,6 +38,12 @@ Workload::Workload(const nlohmann::json& scenario)
   action_rates_ = {.seek = viewers.at("seeks_per_minute").get<double>() / 60,
                    .pause = viewers.at("pauses_per_minute").get<double>() / 60,
                    .leave = 1 / viewers.at("session_mean_s").get<double>()};
+  abandon_fraction_ = viewers.value("abandon_fraction", 0.0);
+  account_count_ = viewers.value("accounts", uint64_t{0});
+  max_streams_ = viewers.value("max_streams", 0U);
+  using Pointer = nlohmann::json::json_pointer;
+  needs_groups_ =
+      scenario.value(Pointer("/cluster/groups"), 1) > 1 && scenario.value(Pointer("/expect/stalls_allowed"), false);
   LoadRandom random(~scenario.at("seed").get<uint64_t>());
   RankTitles(viewers.at("zipf_exponent"), random);
   AddViewers(viewers, {.starts_at_random_position = true}, viewers.at("count"), viewers.at("ramp_s"), random);
@@ -29,6 +55,19 @@ Workload::Workload(const nlohmann::json& scenario)
     }
   }
   for (const auto& [time, event] : events) ApplyEvent(viewers, event, time, random);
+
+  // An abandoned stream counts toward its account's limit, and could displace an older stream of another viewer.
+  if (max_streams_ > 0 && abandon_fraction_ > 0 && account_count_ < plans_.size()) {
+    ThrowError("viewers.accounts is {}, but with max_streams and abandon_fraction each of the {} viewers needs its own",
+               account_count_, plans_.size());
+  }
+}
+
+std::string Workload::ChooseAccount(size_t plan_index, LoadRandom& random) const {
+  if (!has_accounts()) return fmt::format("viewer-{}", plan_index);
+  if (account_count_ <= plans_.size()) return fmt::format("account-{}", plan_index % account_count_);
+  const uint64_t choice_count = ((account_count_ - plan_index - 1) / plans_.size()) + 1;
+  return fmt::format("account-{}", plan_index + (random.GenerateBits() % choice_count * plans_.size()));
 }
 
 uint32_t Workload::ChooseTitle(LoadRandom& random) const {
@@ -51,6 +90,7 @@ void Workload::AddViewers(const nlohmann::json& viewers, const ViewerPlan& first
   for (uint32_t index = 0; index < count; ++index) {
     ViewerPlan& plan = plans_.emplace_back(first);
     plan.seed = random.GenerateBits();
+    plan.player = ChoosePlayer(viewers, plans_.size() - 1);
     plan.arrival_time += FromSeconds(period_s * (index + random.GenerateUniform()) / count);
     plan.is_slow = random.GenerateUniform() < viewers.at("slow_fraction").get<double>();
     plan.downlink_mbit =

@@ -16,9 +16,15 @@ struct ScriptedAction {
   std::optional<Duration> seek_distance;  // Without it, a seek goes to a random position.
 };
 
+enum class PlayerKind : uint8_t { kLibrary, kHttpTuned, kHttpDefault };
+
+// Returns the name of `kind` in scenario files and histories.
+std::string_view GetPlayerName(PlayerKind kind);
+
 // One of the viewers that are offered at once. Its sessions follow each other. Times count from the scenario's start.
 struct ViewerPlan {
   uint64_t seed = 0;
+  PlayerKind player = PlayerKind::kLibrary;
   Duration arrival_time{};
   bool starts_at_random_position = false;  // For the first session, like `title`.
   std::optional<uint32_t> title;
@@ -44,11 +50,19 @@ class Workload {
   [[nodiscard]] const Library& library() const { return library_; }
   [[nodiscard]] Duration duration() const { return duration_; }
   [[nodiscard]] const ActionRates& action_rates() const { return action_rates_; }
+  [[nodiscard]] double abandon_fraction() const { return abandon_fraction_; }
+  [[nodiscard]] bool has_accounts() const { return account_count_ > 0; }
+  [[nodiscard]] uint32_t max_streams() const { return max_streams_; }  // 0 is unlimited.
+  // Whether the checker needs the group of each stream, to excuse the stalls of only the groups that have failed.
+  [[nodiscard]] bool needs_groups() const { return needs_groups_; }
   // Includes flash crowds.
   [[nodiscard]] const std::vector<ViewerPlan>& plans() const { return plans_; }
 
   // Draws a title index from the Zipf distribution.
   uint32_t ChooseTitle(LoadRandom& random) const;
+  // Draws an account for a session of the viewer `plan_index`. Viewers share accounts only if there are fewer accounts
+  // than viewers, and then evenly, so that no account has more than max_streams() sessions at once.
+  std::string ChooseAccount(size_t plan_index, LoadRandom& random) const;
 
  private:
   void RankTitles(double zipf_exponent, LoadRandom& random);
@@ -60,6 +74,10 @@ class Workload {
   Library library_;
   Duration duration_;
   ActionRates action_rates_;
+  double abandon_fraction_ = 0;
+  uint64_t account_count_ = 0;
+  uint32_t max_streams_ = 0;
+  bool needs_groups_ = false;
   std::vector<uint32_t> titles_by_rank_;  // Shuffled, so that the order of ingest says nothing about popularity.
   std::vector<double> cumulative_weights_;
   std::vector<ViewerPlan> plans_;

@@ -1,4 +1,4 @@
-"""Expected: "A player may stop reading a response for 12 h" (docs/players.md), also behind tools/hls_load/nginx.conf.
+"""Expected: "A player may stop reading a response for 12 h" (docs/players.md), also behind packaging/nginx.conf.
 
 FFmpeg plays a 10 Mbit/s title with GOPs of 10 s through the documented load balancer, and is paused for 65 s. It must
 then get all frames. With --control, it connects to a gateway directly. Takes about 80 s.

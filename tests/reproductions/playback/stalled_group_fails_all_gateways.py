@@ -1,4 +1,4 @@
-"""Expected: behind tools/hls_load/nginx.conf, a group with two dead nodes does not stop the viewers of other groups.
+"""Expected: behind packaging/nginx.conf, a group with two dead nodes does not stop the viewers of other groups.
 
 Two nodes of the group of title "stalled" are killed. Twelve of its viewers report a pause, and wait for the answer.
 A viewer of a title in the other group requests a segment every second for 45 s, and must get all of them. With

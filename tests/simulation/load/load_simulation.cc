@@ -5,11 +5,13 @@
 #include <deque>
 #include <fstream>
 
+#include "base/exceptions.h"
 #include "ingest/title_client.h"
 #include "tests/simulation/load/scenario_faults.h"
 #include "tests/simulation/system/invariant.h"
 #include "tests/simulation/system/simulation_log.h"
 #include "tools/load/load_viewer.h"
+#include "tools/load/stripecast_service.h"
 
 namespace stripecast {
 namespace {
@@ -65,6 +67,9 @@ class LoadSimulation {
                  {kNodeCpuCosts.seconds_per_call, kNodeCpuCosts.seconds_per_byte * scale_}) {}
 
   void Run() {
+    if (workload_.library().layout().is_mp4) {
+      ThrowError("cannot simulate library.ladder, library.audio_tracks or HTTP players; use scripts/run-scenario");
+    }
     ConfigureSimulationLog(world_, /*is_verbose=*/true);
     ConfigureServers();
     IngestLibrary();

@@ -1,0 +1,124 @@
+#include "tools/load/http/gateway_player.h"
+
+#include "base/exceptions.h"
+#include "tools/load/http/position_reporter.h"
+
+namespace stripecast {
+namespace {
+
+// The wait for a playback before the next gateway is asked, and the wait for the last gateway.
+constexpr Duration kOpenTimeout = 2s;
+constexpr Duration kLastOpenTimeout = 20s;
+
+struct OpenedPlayback {
+  StreamId stream_id{};
+  UnitIndex stored_unit = 0;
+  std::string directory;
+};
+
+// Throws if `body` is malformed.
+OpenedPlayback ParsePlayback(const Json& body, std::string_view request_target) {
+  return {GetValueOrThrow(ParseId<StreamId>(body.at("stream_id").get<std::string>())),
+          static_cast<UnitIndex>(FromSeconds(body.at("position_s")) / kGeneratedUnitDuration),
+          GetValueOrThrow(ResolveTarget(request_target, body.at("url").get<std::string>()))};
+}
+
+class GatewayPlayer final : public Player {
+ public:
+  GatewayPlayer(const PlayerContext& context, HeadendClient& headends, const std::vector<ServerHandle>& gateways)
+      : context_(context),
+        headends_(headends),
+        gateways_(gateways, session_.seed),
+        pool_(context.runtime),
+        policy_(CreateFetchPolicy(session_.kind, context.runtime.loop, gateways_)) {}
+
+  void RequestStream() override { open_target_.empty() ? SignUrl() : OpenPlayback(1); }
+
+  void Seek(UnitIndex unit) override {
+    playback_->Seek(unit);
+    ReportChange();
+  }
+  void Pause() override {
+    playback_->Pause();
+    ReportChange();
+  }
+  void Unpause() override {
+    playback_->Unpause();
+    ReportChange();
+  }
+  void Close(Callback<> done) override {
+    if (!playback_) return done();
+    reporter_->ReportStop(playback_->GetPosition(), std::move(done));
+    playback_.reset();
+  }
+
+ private:
+  void SignUrl() {
+    const Json body = {
+        {"title", session_.title.GetName()}, {"account", session_.account}, {"max_streams", session_.max_streams}};
+    headends_.Call({.method = "POST", .target = "/v1/urls", .body = body}, lifetime_.Bind([this](ApiResult url) {
+      if (!url) return context_.observer.OnRequestFailed(url.error());
+      const Result<std::string> target = ResolveTarget(url->value("hls_path", ""), "playbacks");
+      if (!target) return context_.observer.OnError(target.error());
+      open_target_ = *target;
+      OpenPlayback(1);
+    }));
+  }
+
+  void OpenPlayback(size_t attempt_number) {
+    const Json body = session_.stream_id ? Json{{"stream_id", FormatId(*session_.stream_id)}} : Json::object();
+    const ServerHandle gateway = gateways_.SelectServer({});
+    const bool is_last = attempt_number == gateways_.gateway_count();
+    auto handle_response = [=, this](const Result<HttpResponse>& response) {
+      const ApiResult answer = response ? DecodeApiResult(*response) : std::unexpected(ApiError{response.error()});
+      if (answer) return StartPlayback(*answer);
+      gateways_.AvoidServer(gateway);
+      if (response || is_last) return context_.observer.OnRequestFailed(answer.error());
+      context_.log.RecordEvent("retry {} start: {}", gateway->address, answer.error().message);
+      OpenPlayback(attempt_number + 1);
+    };
+    exchange_ = HttpExchange::Start(pool_, gateway, {.method = "POST", .target = open_target_, .body = body.dump()},
+                                    is_last ? kLastOpenTimeout : kOpenTimeout, nullptr, std::move(handle_response));
+  }
+
+  void StartPlayback(const Json& body) {
+    const Result<OpenedPlayback> opened = CatchError([&] { return ParsePlayback(body, open_target_); });
+    if (!opened) return context_.observer.OnError(opened.error());
+    // A signed URL has no start time, so the player itself moves to the session's first unit.
+    const UnitIndex unit = session_.stream_id || opened->stored_unit != 0 ? opened->stored_unit : session_.unit;
+    if (unit >= session_.title.unit_count) {
+      return context_.observer.OnError({ErrorCode::kInternal, fmt::format("the title has no unit {} to resume", unit)});
+    }
+    context_.observer.OnAdmitted(opened->stream_id, std::nullopt, unit);
+    const FetchContext fetch = {pool_, *policy_, context_.log};
+    playback_.emplace(context_, fetch, opened->directory + "master.m3u8", unit);
+    reporter_.emplace(fetch, opened->directory + "position",
+                      [this](const Error& error) { context_.observer.OnError(error); });
+    ReportChange();
+  }
+
+  void ReportChange() {
+    if (session_.kind == PlayerKind::kHttpTuned) reporter_->ReportChange(*playback_);
+  }
+
+  PlayerContext context_;
+  const SessionPlan& session_ = context_.session;
+  HeadendClient& headends_;
+  GatewayOrder gateways_;
+  ConnectionPool pool_;
+  std::unique_ptr<FetchPolicy> policy_;
+  std::string open_target_;  // Empty until the URL is signed.
+  std::unique_ptr<HttpExchange> exchange_;
+  std::optional<HlsPlayback> playback_;
+  std::optional<PositionReporter> reporter_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Player> CreateGatewayPlayer(const PlayerContext& context, HeadendClient& headends,
+                                            const std::vector<ServerHandle>& gateways) {
+  return std::make_unique<GatewayPlayer>(context, headends, gateways);
+}
+
+}  // namespace stripecast
