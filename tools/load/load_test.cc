@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -73,6 +74,32 @@ TEST(WorkloadTest, PlansFollowTheFractionsOfTheScenario) {
   EXPECT_EQ(workload.plans().size(), 10'005);
   EXPECT_NEAR(seek_count, 4000, 200);
   EXPECT_NEAR(slow_count, 1000, 100);
+}
+
+TEST(WorkloadTest, EveryShardHasTheMixOfPlayers) {
+  nlohmann::json scenario = MakeScenario();
+  scenario["viewers"]["players"] = {{"library", 0.1}, {"http_tuned", 0.7}, {"http_default", 0.2}};
+  const Workload workload(scenario);
+  std::map<PlayerKind, int> counts;
+  for (size_t index = 3; index < 10'000; index += 10) ++counts[workload.plans()[index].player];
+  EXPECT_NEAR(counts[PlayerKind::kLibrary], 100, 5);
+  EXPECT_NEAR(counts[PlayerKind::kHttpTuned], 700, 5);
+  EXPECT_NEAR(counts[PlayerKind::kHttpDefault], 200, 5);
+}
+
+TEST(WorkloadTest, NoAccountHasMoreViewersThanItsLimit) {
+  nlohmann::json scenario = MakeScenario();
+  for (const auto& [account_count, max_viewer_count] : {std::pair(5003, 2), {10'005, 1}, {25'000, 1}}) {
+    scenario["viewers"].update({{"accounts", account_count}, {"max_streams", 2}});
+    const Workload workload(scenario);
+    LoadRandom random(1);
+    std::map<std::string, std::set<size_t>> viewers_by_account;
+    for (size_t draw = 0; draw < 40 * workload.plans().size(); ++draw) {
+      viewers_by_account[workload.ChooseAccount(draw / 40, random)].insert(draw / 40);
+    }
+    EXPECT_EQ(viewers_by_account.size(), account_count);
+    for (const auto& [account, viewers] : viewers_by_account) ASSERT_LE(viewers.size(), max_viewer_count) << account;
+  }
 }
 
 TEST(WorkloadTest, FlashCrowdAtRankOneWatchesTheMostChosenTitle) {
