@@ -24,7 +24,7 @@ stripecast_add_subdirectories(src/base src/io src/erasure src/auth src/rpc src/p
                               src/metadata src/node src/headend src/client src/ingest src/gateway src/cli
                               tools/load tools/scenario)
 if(BUILD_TESTING)
-  stripecast_add_subdirectories(tools/bench tests/simulation tests/fuzz tests/reproductions)
+  stripecast_add_subdirectories(tools/benchmark tests/simulation tests/fuzz tests/reproductions)
 endif()
 
 add_custom_target(programs)

@@ -61,7 +61,7 @@ so each replica has a histogram of phases. A seek does not update a stream's pha
 ## Admission rate
 
 The target is 250,000 streams held and 10,000 admissions a second with p99 under 50 ms.
-`python3 -m tools.bench.admission /dev/shm` runs it with five real head-ends and 1,000 stand-in nodes. The first two runs
+`python3 -m tools.benchmark.admission /dev/shm` runs it with five real head-ends and 1,000 stand-in nodes. The first two runs
 ended in timeouts, on a 32-core host whose other work held the load average at 130 to 190.
 
 One head-end's share (`--groups 25 --headends 1 --titles 400 --streams 50000 --resumes 480`), which has no forwarding

@@ -41,7 +41,7 @@ whatever the limit, and encodes a page as JSON on one core while the head-end wa
 sequence numbers after each page of 500, and has six reads in flight at one revision. Bisection needs no knowledge of
 where the records are, and the numbers of a long-lived catalog are mostly unused.
 
-`python3 -m tools.bench.catalog` on an idle 8-core machine: six groups of three nodes, tmpfs, and three head-ends that restart
+`python3 -m tools.benchmark.catalog` on an idle 8-core machine: six groups of three nodes, tmpfs, and three head-ends that restart
 together. A node then holds as many replicas as one of 48 nodes would. The old and the new reader ran alternately.
 
 | Three runs each | 9,000 titles | 100,000 titles |

@@ -104,10 +104,10 @@ From 8 to 1,000 nodes, a node with 160 low-bitrate viewers uses 1.8 to 2.1% of a
 |---|---|---|---|
 | A unit through a chain on idle 1 Gbit/s links | 10.2 to 11.1 ms, or 1.3 transfers | 1.5 | `scenarios/chain_latency.json`, with `MAX_BURST_BYTES` of the runner at 70,000 |
 | Rebuild of an idle group | 94% of a 2,500 Mbit/s link | 90% | `scenarios/idle_rebuild.json` |
-| Ingest of a 3 GB film from memory | MP4 3.0 to 3.2 s, MPEG-TS 4.7 to 5.0 s: 98 and 73% of the roofline; 60% on a machine with a faster disk | 70% | `tools/bench/measure-ingest` |
+| Ingest of a 3 GB film from memory | MP4 3.0 to 3.2 s, MPEG-TS 4.7 to 5.0 s: 98 and 73% of the roofline; 60% on a machine with a faster disk | 70% | `tools/benchmark/measure-ingest` |
 | Export of it to a file | 2.7 to 3.1 s, or 93%; 54 to 82% on that machine | 70% | The same |
-| Admission with 300,000 streams, five head-ends and stand-in nodes | 10,192 a second, p99 42 ms; one run, and 79 to 259 ms on 16 shared cores | 10,000, 50 ms | `python3 -m tools.bench.admission` |
-| Restart with 100,000 titles | Head-end 2.2 to 2.7 s in 142 MiB, node 1.2 s in 48 MiB. Listing them all takes up to 9 s | 5 s | `python3 -m tools.bench.catalog` |
+| Admission with 300,000 streams, five head-ends and stand-in nodes | 10,192 a second, p99 42 ms; one run, and 79 to 259 ms on 16 shared cores | 10,000, 50 ms | `python3 -m tools.benchmark.admission` |
+| Restart with 100,000 titles | Head-end 2.2 to 2.7 s in 142 MiB, node 1.2 s in 48 MiB. Listing them all takes up to 9 s | 5 s | `python3 -m tools.benchmark.catalog` |
 | 2,000 HLS viewers through a node and a gateway failure | No stall in three runs on 16 cores; on 8, one of three had 6. Gateways use 1.8 to 2.1 cores, nginx as a proxy 0.9 to 1.1 | No stall | `python3 -m tools.hls_load` |
 
 ## Sizing

@@ -10,7 +10,7 @@ The loop now runs on libev ([cpu-per-viewer.md](cpu-per-viewer.md)); the "Asio" 
 
 ## Method
 
-`tools/bench/measure-transport` runs pairs of `transport-probe` processes across tbf-shaped veth links (MTU 1500). A
+`tools/benchmark/measure-transport` runs pairs of `transport-probe` processes across tbf-shaped veth links (MTU 1500). A
 sender reads units of 0.5 to 1.5 MB from a cached 1 GB file, checksums them and sends them over 500 connections, four at
 a time. The receiver verifies each unit and keeps the last 256. The host is a shared 32-core AMD EPYC virtual machine.
 

@@ -33,7 +33,7 @@ They are lower bounds, and only runs that were made at the same time can be comp
 
 ## Ingest and export
 
-`tools/bench/measure-ingest`: 3.09 GB of MPEG-TS, eight nodes on one disk. Times are in seconds.
+`tools/benchmark/measure-ingest`: 3.09 GB of MPEG-TS, eight nodes on one disk. Times are in seconds.
 
 | Load average | SHA-256 | Write 8/7 of it | Ingest | Peak memory, MiB | Export to a file | Export to /dev/null |
 |---|---|---|---|---|---|---|
@@ -79,7 +79,7 @@ Variants alternated. These runs had `spare_delay_s = 1`:
 
 ## Ingest and export on reserved cores
 
-`tools/bench/measure-ingest` on 8 reserved cores; other work still shared the disk. Three alternating runs, in seconds. The
+`tools/benchmark/measure-ingest` on 8 reserved cores; other work still shared the disk. Three alternating runs, in seconds. The
 roofline of an ingest is the slower of the two probes of its run, and that of an export is 7/8 of the write probe.
 
 | | MPEG-TS, before | MPEG-TS, after | MP4, after |

@@ -1,4 +1,4 @@
-#include "tools/bench/engine.h"
+#include "tools/benchmark/transport/engine.h"
 
 #include <arpa/inet.h>
 

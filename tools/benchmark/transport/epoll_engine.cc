@@ -10,7 +10,7 @@
 #include <map>
 
 #include "io/disk/file.h"
-#include "tools/bench/engine.h"
+#include "tools/benchmark/transport/engine.h"
 
 namespace stripecast {
 namespace {

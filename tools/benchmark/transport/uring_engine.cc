@@ -1,6 +1,6 @@
 #include <liburing.h>
 
-#include "tools/bench/engine.h"
+#include "tools/benchmark/transport/engine.h"
 
 namespace stripecast {
 namespace {

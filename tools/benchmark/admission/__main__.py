@@ -1,6 +1,6 @@
 """Measures admission on real head-ends and etcd, with stand-ins for nodes and viewers.
 
-Usage, from the repository root: python3 -m tools.bench.admission DIRECTORY
+Usage, from the repository root: python3 -m tools.benchmark.admission DIRECTORY
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Measures restarts, listing, admission and memory on a local cluster with many titles of 1 kB.
 
-Usage, from the repository root: python3 -m tools.bench.catalog DIRECTORY
+Usage, from the repository root: python3 -m tools.benchmark.catalog DIRECTORY
 A later run on the same DIRECTORY reuses the titles that it holds.
 """
 

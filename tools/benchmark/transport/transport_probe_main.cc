@@ -1,5 +1,5 @@
 // Sends checksummed units from a file as fast as the link allows, or receives and verifies them, until it is killed.
-// tools/bench/measure-transport runs it.
+// tools/benchmark/measure-transport runs it.
 
 #include <CLI/CLI.hpp>
 #include <boost/circular_buffer.hpp>
@@ -7,7 +7,7 @@
 #include <queue>
 #include <random>
 
-#include "tools/bench/engine.h"
+#include "tools/benchmark/transport/engine.h"
 
 namespace stripecast {
 namespace {
