@@ -15,6 +15,9 @@
 **Why it is still open.** Starting a GOP earlier only moves the error to that keyframe. What remains is to decode from the last IDR picture, which with x264 can be the film's
 start, or to rewrite the reference commands in the slice headers. That needs a writer for H.264 slices, and would change the frames of every player.
 
-**Tests.** `known/chromium_cannot_seek_in_open_gops.py` is expected to fail.
+**The warning.** Ingest names the case if a frame that is shown before its keyframe is itself a reference (`nal_ref_idc`), which needs no slice header.
+That separates x264's `b-pyramid=2` from `b-pyramid=0`. Another encoder could release earlier references without such a frame, and gets no warning.
 
-**Cost.** None, as nothing was changed.
+**Tests.** `test_what_browsers_cannot_play_is_named`. `known/chromium_cannot_seek_in_open_gops.py` is expected to fail.
+
+**Cost.** None.

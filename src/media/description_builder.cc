@@ -98,6 +98,7 @@ void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::Media
   for (const Box& box : fragment.auxiliary_boxes) byte_count += box.bytes.size();
   for (const Box& box : fragment.movie_boxes) byte_count += box.bytes.size();
   for (const ByteSpan bytes : fragment.encryption_data) byte_count += bytes.size() + kMaxBoxHeaderSize;
+  if (!fragment.encryption_sizes.empty()) byte_count += fragment.encryption_sizes.size() + 2 * kMaxBoxHeaderSize;
   track.set_byte_counts(unit, byte_count);
   track.set_end_decode_time(std::min(decode_time + fragment.GetDuration(), kMaxTicks));
 }
@@ -156,8 +157,13 @@ void DescriptionBuilder::AddSubtitles(Duration origin, proto::SubtitleTrack trac
 std::string DescriptionBuilder::FinishDescription(Duration origin, std::vector<proto::SubtitleTrack> subtitles) {
   auto& tracks = *description_.mutable_tracks();
   const auto is_empty = [&](const proto::MediaTrack& track) { return !starts_.contains(track.track_id()); };
-  for (const proto::MediaTrack& track : tracks) {
-    if (is_empty(track)) warnings_.push_back(DescribeTrack(track) + " is left out: it has no frames");
+  for (auto inspector = inspectors_.begin(); const proto::MediaTrack& track : tracks) {
+    const std::optional<std::string> limit = inspector++->DescribeBrowserLimits();
+    if (is_empty(track)) {
+      warnings_.push_back(DescribeTrack(track) + " is left out: it has no frames");
+    } else if (limit) {
+      warnings_.push_back(fmt::format("{} {}", DescribeTrack(track), *limit));
+    }
   }
   inspectors_.clear();
   tracks.erase(std::remove_if(tracks.begin(), tracks.end(), is_empty), tracks.end());

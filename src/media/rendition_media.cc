@@ -80,6 +80,7 @@ Result<std::unique_ptr<const RenditionMedia>> RenditionMedia::Parse(const std::s
     return MakeError(ErrorCode::kFailedPrecondition, "the media description has format version {}; upgrade to read it",
                      description.format_version());
   }
+  CompleteSampleEntries(description);
   Result<Movie> movie = Movie::Parse(AsBytes(description.movie_header()));
   if (!movie) return ForwardError(movie);
   const int entry_count = static_cast<int>(unit_count);

@@ -51,7 +51,15 @@ void AddNamedRole(TrackKind kind, std::string_view scheme, std::string_view valu
   }
 }
 
+void AddCharacteristicRoles(TrackKind kind, std::string_view characteristics, proto::TrackLabel& label) {
+  for (const RoleNames& names : ListRoleNames(kind)) {
+    const std::string_view distinctive = names.hls_characteristics.substr(names.hls_characteristics.rfind(',') + 1);
+    if (!distinctive.empty() && characteristics.contains(distinctive)) AddRole(names.role, label);
+  }
+}
+
 void SetLanguage(std::string language, proto::TrackLabel& label) {
+  language.resize(std::min(language.find_first_of(",;/+"), language.size()));
   std::ranges::replace(language, '_', '-');
   std::erase_if(language, [](char character) { return !absl::ascii_isalnum(character) && character != '-'; });
   if (!language.empty() && language != "und") label.set_language(language);

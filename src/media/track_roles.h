@@ -25,7 +25,10 @@ std::span<const RoleNames> ListRoleNames(TrackKind kind);
 void AddRole(proto::TrackRole role, proto::TrackLabel& label);
 // Adds the role, if any, that a DASH descriptor or an MP4 `kind` box names.
 void AddNamedRole(TrackKind kind, std::string_view scheme, std::string_view value, proto::TrackLabel& label);
-// Removes the characters that no language tag has. An empty or undetermined `language` changes nothing.
+// Adds the roles that Apple's media characteristics name, as in HLS or an MP4 `tagc` box.
+void AddCharacteristicRoles(TrackKind kind, std::string_view characteristics, proto::TrackLabel& label);
+// Takes the first of a list of languages, and removes the characters that no language tag has. An empty or undetermined
+// `language` changes nothing.
 void SetLanguage(std::string language, proto::TrackLabel& label);
 // Applies the label that a manifest gives a track, unless that is empty, to the track's own `label`.
 void OverrideLabel(const proto::TrackLabel& manifest_label, proto::TrackLabel& label);

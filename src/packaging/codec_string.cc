@@ -2,25 +2,14 @@
 
 #include <absl/strings/ascii.h>
 
+#include "media/codecs/aac_extension.h"
 #include "media/mp4/sample_entry.h"
 
 namespace stripecast {
 namespace {
 
-// The payload of a `dvcC`, `dvvC` or `dvwC` box.
-struct DolbyVisionConfiguration {
-  std::string parameters;         // The profile and the level.
-  uint64_t compatibility_id = 0;  // What other decoders show: 0 is nothing, 1 and 6 are HDR10, 2 is SDR, 4 is HLG.
-};
-
-std::optional<DolbyVisionConfiguration> FindDolbyVision(const MovieTrack& track) {
-  for (const std::string_view type : {"dvcC", "dvvC", "dvwC"}) {
-    ByteReader reader(FindEntryBox(track, type));
-    const uint64_t fields = reader.SkipBytes(2).ReadInteger(3);
-    if (reader.has_failed()) continue;
-    return DolbyVisionConfiguration{fmt::format(".{:02}.{:02}", fields >> 17, fields >> 11 & 0x3f), fields >> 4 & 0xf};
-  }
-  return std::nullopt;
+std::string FormatDolbyVision(std::string_view type, const DolbyVisionConfiguration& configuration) {
+  return fmt::format("{}.{:02}.{:02}", type, configuration.profile, configuration.level);
 }
 
 // The short forms of VP9's and AV1's strings mean BT.709.
@@ -75,6 +64,8 @@ std::string FormatMpeg4Parameters(ByteSpan payload) {
     return fmt::format(".20.{}", descriptor.ReadInteger(1));
   }
   if (object_type != kMpeg4Audio) return fmt::format(".{:02X}", object_type);
+  if (const AacExtension extension = SplitAacConfiguration(decoder_info).extension; extension != AacExtension::kNone)
+    return extension == AacExtension::kSbr ? ".40.5" : ".40.29";
   const uint64_t audio_config = descriptor.ReadInteger(2);
   const uint64_t audio_object_type = audio_config >> 11;
   return fmt::format(".40.{}", audio_object_type == 31 ? 32 + (audio_config >> 5 & 0x3f) : audio_object_type);
@@ -105,52 +96,36 @@ std::string GetClearEntryType(const MovieTrack& track) {
   return type;
 }
 
-// Returns the Dolby Vision entry type that extends `base_type`, or an empty string if there is none.
-std::string_view GetDolbyVisionType(std::string_view base_type) {
-  static const std::map<std::string_view, std::string_view> kTypes = {
-      {"hvc1", "dvh1"}, {"hev1", "dvhe"}, {"avc1", "dva1"}, {"avc3", "dvav"}, {"av01", "dav1"}};
-  return kTypes.contains(base_type) ? kTypes.at(base_type) : "";
-}
-
 }  // namespace
 
 std::string GetCodecString(const RenditionMedia& media, TrackIndex track) {
   const MovieTrack& movie_track = media.GetMovieTrack(track);
   const std::string type = GetClearEntryType(movie_track);
-  const auto dolby_vision = FindDolbyVision(movie_track);
-  if (dolby_vision && GetDolbyVisionType(type).empty()) return type + dolby_vision->parameters;
-  if (dolby_vision && dolby_vision->compatibility_id == 0) {
-    return std::string(GetDolbyVisionType(type)) + dolby_vision->parameters;
-  }
+  const auto dolby_vision = FindDolbyVision(movie_track.sample_entry);
+  if (dolby_vision && GetDolbyVisionType(type).empty()) return FormatDolbyVision(type, *dolby_vision);
+  // The clear type of an encrypted track is as its source states it.
+  if (dolby_vision && dolby_vision->compatibility_id == 0)
+    return FormatDolbyVision(GetDolbyVisionType(type), *dolby_vision);
   return type + FormatParameters(movie_track, media.GetTrack(track));
 }
 
 std::optional<SupplementalCodec> GetSupplementalCodec(const RenditionMedia& media) {
   static const std::map<uint64_t, std::string_view> kBrands = {{1, "db1p"}, {2, "db2g"}, {4, "db4h"}};
   const MovieTrack& track = media.GetMovieTrack(kVideoTrack);
-  const auto dolby_vision = FindDolbyVision(track);
+  const auto dolby_vision = FindDolbyVision(track.sample_entry);
   const std::string type(GetDolbyVisionType(GetClearEntryType(track)));
   if (!dolby_vision || type.empty() || !kBrands.contains(dolby_vision->compatibility_id)) return std::nullopt;
-  return SupplementalCodec{type + dolby_vision->parameters, kBrands.at(dolby_vision->compatibility_id)};
+  return SupplementalCodec{FormatDolbyVision(type, *dolby_vision), kBrands.at(dolby_vision->compatibility_id)};
 }
 
 std::string_view GetVideoRange(const RenditionMedia& media) {
   constexpr uint32_t kPqTransfer = 16;
   constexpr uint32_t kHlgTransfer = 18;
-  if (const auto dolby_vision = FindDolbyVision(media.GetMovieTrack(kVideoTrack))) {
+  if (const auto dolby_vision = FindDolbyVision(media.GetMovieTrack(kVideoTrack).sample_entry)) {
     return dolby_vision->compatibility_id == 2 ? "SDR" : dolby_vision->compatibility_id == 4 ? "HLG" : "PQ";
   }
   const uint32_t transfer = media.GetTrack(kVideoTrack).color().transfer();
   return transfer == kPqTransfer ? "PQ" : transfer == kHlgTransfer ? "HLG" : "SDR";
-}
-
-uint32_t GetAudioObjectCount(const MovieTrack& track) {
-  ByteReader config(FindEntryBox(track, "dec3"));
-  for (uint64_t substream_count = (config.ReadInteger(2) & 7) + 1; substream_count > 0; --substream_count) {
-    const bool has_dependent_substreams = (config.ReadInteger(3) & 0x1e) != 0;
-    config.SkipBytes(has_dependent_substreams ? 1 : 0);
-  }
-  return (config.ReadInteger(1) & 1) != 0 ? config.ReadInteger(1) : 0;
 }
 
 }  // namespace stripecast

@@ -20,7 +20,5 @@ struct SupplementalCodec {
 std::optional<SupplementalCodec> GetSupplementalCodec(const RenditionMedia& media);
 // Returns "SDR", "PQ" or "HLG".
 std::string_view GetVideoRange(const RenditionMedia& media);
-// Returns the complexity index of E-AC-3 with joint object coding (Dolby Atmos), or 0 for any other audio.
-uint32_t GetAudioObjectCount(const MovieTrack& track);
 
 }  // namespace stripecast

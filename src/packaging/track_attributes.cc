@@ -74,7 +74,7 @@ double GetMeanFrameRate(const RenditionMedia& media) {
 }
 
 ProtectionSystem DescribeProtectionSystem(const Box& box) {
-  return {FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)),
+  return {FormatUuid(ByteReader(box.payload).SkipBytes(4).ReadBytes(16)), std::string(AsText(box.bytes)),
           absl::Base64Escape(std::string(AsText(box.bytes)))};
 }
 

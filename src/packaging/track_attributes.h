@@ -41,6 +41,7 @@ bool HasIndependentSegments(const Rendition& rendition);
 // One `pssh` box.
 struct ProtectionSystem {
   std::string uuid;
+  std::string box;
   std::string base64_box;
 };
 

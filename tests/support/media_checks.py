@@ -55,6 +55,11 @@ def ingest_title(cluster: LocalCluster, *paths: Path) -> tuple[SavedTitle, str]:
     return SavedTitle(cluster, paths[0].name), warnings.replace(str(paths[0].parent), "")
 
 
+def remove_codec_warnings(warnings: str) -> str:
+    """Returns `warnings` without those about a codec that no browser plays."""
+    return re.sub(r".* is saved, but no browser plays this codec .*\n", "", warnings)
+
+
 def assert_refused(cluster: LocalCluster, path: Path, expected_cause: str) -> None:
     result = cluster.run("ingest", path, check=False)
     assert result.returncode != 0 and expected_cause in result.stderr.replace(str(path), ""), f"{path}: {result.stderr}"

@@ -1,5 +1,7 @@
 #include "media/codecs/aac_format.h"
 
+#include <utility>
+
 #include "media/codecs/aac_upmix.h"
 #include "media/mp4/movie.h"
 #include "media/mpegts/elementary_stream.h"
@@ -21,11 +23,14 @@ bool CanUpmix(const AacFormat& first, const AacFormat& second) {
 // A recording can start before the first PCE.
 bool LacksPce(const AacFormat& format) { return format.GetAdtsFormat() && format.GetChannelConfiguration() == 0; }
 
-// Returns AAC-LC with the sample rate of `format`, or else 48 kHz, and with at least its channels.
-AacFormat FindEncodableFormat(const AacFormat& format) {
+// Returns AAC-LC with the sample rate to which `format` decodes with `extension`, or else 48 kHz, and with at least its
+// channels.
+AacFormat FindEncodableFormat(const AacFormat& format, AacExtension extension) {
   constexpr int kDefaultFrequencyIndex = 3;
-  const auto* rate = std::ranges::find(kAacSampleRates, format.GetSampleRate());
-  const auto frequency_index = format.GetSampleRate() > 0 ? rate - kAacSampleRates.data() : kDefaultFrequencyIndex;
+  const int sample_rate = (extension == AacExtension::kNone ? 1 : 2) * format.GetSampleRate();
+  const auto* rate = std::ranges::find(kAacSampleRates, sample_rate);
+  const auto frequency_index =
+      sample_rate > 0 && rate != kAacSampleRates.end() ? rate - kAacSampleRates.data() : kDefaultFrequencyIndex;
   const int channel_count = format.CountChannels();
   const int channel_configuration = channel_count <= 2 ? 2 : channel_count <= 6 ? 6 : 7;
   return AacFormat::FromAdtsFormat(kLowComplexityProfile | frequency_index << 10 | channel_configuration << 6);
@@ -92,6 +97,12 @@ AacFormat AacFormat::FromAdtsFormat(uint16_t format) {
   return AacFormat(std::array{static_cast<uint8_t>(fields >> 8), static_cast<uint8_t>(fields)});
 }
 
+AacFormat AacFormat::GetCore() const { return AacFormat(AsBytes(SplitAacConfiguration(AsBytes(configuration_)).core)); }
+
+AacFormat AacFormat::AddExtension(AacExtension extension) const {
+  return AacFormat(AsBytes(AddAacExtension(AsBytes(GetCore().configuration_), std::max(extension, GetExtension()))));
+}
+
 // 5 bits for the object type, 4 for the frequency, 4 for the channels, and 3 that are specific to the object type.
 uint16_t AacFormat::ReadFields() const { return ByteReader(AsBytes(configuration_)).ReadInteger(2); }
 
@@ -103,6 +114,7 @@ int AacFormat::GetSampleRate() const {
 int AacFormat::GetChannelConfiguration() const { return ReadFields() >> 3 & 0xf; }
 
 int AacFormat::CountChannels() const {
+  if (GetExtension() == AacExtension::kParametricStereo && GetChannelConfiguration() == 1) return 2;
   if (IsEncodable()) return GetChannelConfiguration() == 7 ? 8 : GetChannelConfiguration();
   const CodecPointer<AVCodecContext> decoder = OpenDecoder(AV_CODEC_ID_AAC, AsBytes(configuration_));
   return decoder ? decoder->ch_layout.nb_channels : 0;
@@ -146,50 +158,102 @@ const AacFormat& AacFormatTracker::AddPacket(const AVPacket& packet) {
 }
 
 bool AacPlan::IsLossless(const AacFormat& other) const {
-  return other == format || (LacksPce(other) && format.configuration().starts_with(other.configuration())) ||
-         (is_upmixed && CanUpmix(other, format));
+  const AacFormat core = other.GetCore();
+  return core == format.GetCore() || (LacksPce(core) && format.configuration().starts_with(core.configuration())) ||
+         (is_upmixed && CanUpmix(core, format.GetCore()) && !parametric_stereo_cores.contains(core));
 }
 
-void AacFormatCounter::AddFrame(const AacFormat& format) {
-  if (LacksPce(format)) return;
-  if (durations_.empty()) first_format_ = last_format_ = format;
-  // A reception error can change the header of one frame, which is then still in the format of its neighbors.
-  if (format != last_format_) {
-    last_format_ = format;
-    return;
+void AacExtensionDetector::AddFrame(ByteSpan frame, const AacFormat& format) {
+  extension_ = std::max(extension_, format.GetExtension());
+  const bool is_mono = format.GetChannelConfiguration() == 1;
+  if (extension_ >= (is_mono ? AacExtension::kParametricStereo : AacExtension::kSbr)) return;
+  // Any one frame shows SBR, but parametric stereo is parsed only after a frame with an SBR header. Few encoders apply
+  // SBR to a core above 24 kHz, so ordinary AAC-LC is hardly decoded.
+  const size_t interval = extension_ == AacExtension::kSbr ? 1 : format.GetSampleRate() <= kMaxUsualCoreRate ? 8 : 512;
+  if (frame_count_++ % interval != 0) return;
+  // With implicit signalling, libavcodec looks for SBR only in the first frame, and reports any mono core with it as
+  // version 2. With explicit signalling, its profile is that of the last frame.
+  if (frame_count_ == 1)
+    decoder_ = OpenDecoder(AV_CODEC_ID_AAC, AsBytes(format.AddExtension(AacExtension::kSbr).configuration()));
+  const CodecPointer<AVFrame> decoded(CheckAllocation(av_frame_alloc()));
+  const ByteSpan payload = RemoveAdtsHeader(frame);
+  if (!decoder_ || payload.empty() || avcodec_send_packet(decoder_.get(), CopyToPacket(payload).get()) < 0) return;
+  while (avcodec_receive_frame(decoder_.get(), decoded.get()) >= 0) {
+    if (decoder_->profile == FF_PROFILE_AAC_HE) extension_ = std::max(extension_, AacExtension::kSbr);
+    if (decoder_->profile == FF_PROFILE_AAC_HE_V2) extension_ = AacExtension::kParametricStereo;
   }
-  durations_[format] +=
-      ConvertTicksToDuration(kAacFrameSize, format.GetSampleRate() > 0 ? format.GetSampleRate() : 48000);
 }
 
-std::optional<AacPlan> AacFormatCounter::ChoosePlan() const {
-  if (durations_.size() == durations_.count(first_format_)) return std::nullopt;
-  const AacFormat& longest =
-      std::ranges::max_element(durations_, {}, [](const auto& entry) { return entry.second; })->first;
-  // A few frames, which may be corrupt, are no reason to encode all others again.
-  constexpr Duration kMaxStrayDuration = 200ms;
-  Duration other_duration{};
-  for (const auto& [format, duration] : durations_) other_duration += format == longest ? 0s : duration;
-  if (!longest.IsEncodable() && other_duration <= kMaxStrayDuration) return AacPlan{longest};
-  AacPlan plan{.format = longest.IsEncodable() ? longest : FindEncodableFormat(longest), .longest_format = longest};
-  plan.is_upmixed = std::ranges::any_of(
-      durations_, [&](const auto& entry) { return entry.first != plan.format && CanUpmix(entry.first, plan.format); });
-  if (plan.is_upmixed) plan.format = AacFormat::FromAdtsFormat(GetUpmixedAacFormat(*plan.format.GetAdtsFormat()));
-  for (const auto& [format, duration] : durations_) {
-    if (!plan.IsLossless(format)) plan.encoded_duration += duration;
+void AacFormatCounter::AddFrame(ByteSpan frame, const AacFormat& format) {
+  if (LacksPce(format)) return;
+  const AacFormat core = format.GetCore();
+  if (cores_.empty()) {
+    first_format_ = format;
+    last_core_ = core;
+  }
+  // A reception error can change the header of one frame, which is then still in the format of its neighbors.
+  if (std::exchange(last_core_, core) != core) return;
+  CoreUsage& usage = cores_[core];
+  usage.duration += ConvertTicksToDuration(kAacFrameSize, core.GetSampleRate() > 0 ? core.GetSampleRate() : 48000);
+  // Each decoder holds about 1 MB, and a corrupt stream can have any number of formats.
+  constexpr size_t kMaxDecodedCoreCount = 32;
+  if (cores_.size() <= kMaxDecodedCoreCount) usage.detector.AddFrame(frame, format);
+}
+
+// Returns the plan for a track that has `core`, or 5.1 at its rate.
+AacPlan AacFormatCounter::PlanAround(const AacFormat& core, const AacFormat& longest_format) const {
+  AacPlan plan{.format = core, .longest_format = longest_format};
+  for (const auto& [other, usage] : cores_) {
+    if (usage.detector.extension() == AacExtension::kParametricStereo) {
+      plan.parametric_stereo_cores.insert(other);
+    } else {
+      plan.is_upmixed |= other != core && CanUpmix(other, core);
+    }
+  }
+  plan.is_upmixed &= !plan.parametric_stereo_cores.contains(core);
+  if (plan.is_upmixed) plan.format = AacFormat::FromAdtsFormat(GetUpmixedAacFormat(*core.GetAdtsFormat()));
+  for (const auto& [other, usage] : cores_) {
+    if (plan.IsLossless(other)) {
+      plan.format = plan.format.AddExtension(usage.detector.extension());
+    } else {
+      plan.encoded_duration += usage.duration;
+    }
   }
   return plan;
+}
+
+std::optional<AacPlan> AacFormatCounter::ChoosePlan(Duration max_encoded_duration) const {
+  if (cores_.empty()) return std::nullopt;
+  const auto& [core, usage] =
+      *std::ranges::max_element(cores_, {}, [](const auto& entry) { return entry.second.duration; });
+  const AacFormat longest = core.AddExtension(usage.detector.extension());
+  if (cores_.size() == 1)
+    return longest.GetExtension() > first_format_.GetExtension() ? std::optional(AacPlan{longest}) : std::nullopt;
+  Duration total_duration{};
+  for (const auto& entry : cores_) total_duration += entry.second.duration;
+  // A few frames, which may be corrupt, are no reason to encode all others again.
+  constexpr Duration kMaxStrayDuration = 200ms;
+  if (!core.IsEncodable()) {
+    return total_duration - usage.duration <= kMaxStrayDuration
+               ? AacPlan{longest}
+               : PlanAround(FindEncodableFormat(core, usage.detector.extension()), longest);
+  }
+  const AacPlan plan = PlanAround(core, longest);
+  constexpr int kMaxBandLimitedPercent = 5;
+  const bool keeps_format =
+      plan.format.GetExtension() == AacExtension::kNone || total_duration > max_encoded_duration ||
+      plan.encoded_duration <= std::max(kMaxStrayDuration, total_duration / 100 * kMaxBandLimitedPercent);
+  return keeps_format ? plan : PlanAround(FindEncodableFormat(plan.format, plan.format.GetExtension()), longest);
 }
 
 void DeclareAacFormat(const AacFormat& format, HeaderTrack& track) {
   AVCodecParameters& codec = *track.stream->codecpar;
   av_freep(static_cast<void*>(&codec.extradata));
   SetExtradata(AsBytes(format.configuration()), codec);
-  // libavformat reports twice the core's rate and frame size if it has found spectral band replication.
-  if (format.GetSampleRate() > 0 &&
-      int64_t{codec.sample_rate} * kAacFrameSize != int64_t{format.GetSampleRate()} * codec.frame_size) {
-    codec.sample_rate = format.GetSampleRate();
-    codec.frame_size = kAacFrameSize;
+  if (format.GetSampleRate() > 0) {
+    const int factor = format.GetCore() == format ? 1 : 2;
+    codec.sample_rate = factor * format.GetSampleRate();
+    codec.frame_size = factor * kAacFrameSize;
   }
   av_channel_layout_uninit(&codec.ch_layout);
   av_channel_layout_default(&codec.ch_layout, format.CountChannels());

@@ -12,6 +12,13 @@ AacFormatTracker CreateTracker(const AVStream& stream) {
   return AacFormatTracker(ByteSpan(stream.codecpar->extradata, stream.codecpar->extradata_size));
 }
 
+bool MayBeHeAac(const AVStream* stream) {
+  const AVCodecParameters& codec = *stream->codecpar;
+  return codec.codec_id == AV_CODEC_ID_AAC &&
+         (codec.sample_rate <= kMaxUsualCoreRate || codec.profile == FF_PROFILE_AAC_HE ||
+          codec.profile == FF_PROFILE_AAC_HE_V2);
+}
+
 }  // namespace
 
 Result<std::map<int, AacPlan>> PlanAacStreams(const TrackInput& input, const Demuxer& demuxer) {
@@ -19,7 +26,8 @@ Result<std::map<int, AacPlan>> PlanAacStreams(const TrackInput& input, const Dem
   for (const AVStream* stream : demuxer.streams()) {
     if (stream->codecpar->codec_id == AV_CODEC_ID_AAC) streams[stream->index].first = CreateTracker(*stream);
   }
-  if (streams.empty() || (input.parts.size() == 1 && !demuxer.HasFormat("mpegts,mpeg,aac,flv,mov"))) return {};
+  const bool may_change = input.parts.size() > 1 || demuxer.HasFormat("mpegts,mpeg,aac,flv,mov");
+  if (streams.empty() || (!may_change && std::ranges::none_of(demuxer.streams(), MayBeHeAac))) return {};
   Result<PartReader> reader = PartReader::Open(input);
   if (!reader) return ForwardError(reader);
   if (input.parts.size() == 1 && demuxer.HasFormat("mov")) {  // Its index lets libavformat skip the other tracks.
@@ -30,7 +38,9 @@ Result<std::map<int, AacPlan>> PlanAacStreams(const TrackInput& input, const Dem
   Result<Packet> packet = reader->ReadPacket();
   for (; packet && *packet != nullptr; packet = reader->ReadPacket()) {
     const auto stream = streams.find((*packet)->stream_index);
-    if (stream != streams.end()) stream->second.second.AddFrame(stream->second.first.AddPacket(**packet));
+    if (stream == streams.end()) continue;
+    auto& [tracker, counter] = stream->second;
+    counter.AddFrame(ByteSpan((*packet)->data, (*packet)->size), tracker.AddPacket(**packet));
   }
   if (!packet) return ForwardError(packet);
   std::map<int, AacPlan> plans;
@@ -58,7 +68,7 @@ Result<std::vector<Packet>> AacPacketConverter::ConvertPacket(Packet packet) {
     std::vector<Packet> packets = FinishStream();
     if (plan_->is_upmixed) {
       std::string upmixed;
-      AppendUpmixedAacFrame(RemoveAdtsHeader(frame), *format.GetAdtsFormat(), upmixed);
+      AppendUpmixedAacFrame(RemoveAdtsHeader(frame), *format.GetCore().GetAdtsFormat(), upmixed);
       Packet copy = CopyToPacket(AsBytes(upmixed));
       CheckAllocation(av_packet_copy_props(copy.get(), packet.get()));
       packet = std::move(copy);

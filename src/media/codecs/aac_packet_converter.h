@@ -5,8 +5,9 @@
 
 namespace stripecast {
 
-// Returns a plan, by stream index, for each AAC stream of `input` that changes its format. `demuxer` has the first
-// part. It reads all of `input` if its parts or its container commonly permit a change.
+// Returns a plan, by stream index, for each AAC stream of `input` whose first configuration does not describe all of
+// its frames. `demuxer` has the first part. It reads all of `input` if its parts or its container commonly permit a
+// change, or if a stream may be HE-AAC.
 Result<std::map<int, AacPlan>> PlanAacStreams(const TrackInput& input, const Demuxer& demuxer);
 
 // Converts the packets of an AAC stream to one format, for the remuxer.

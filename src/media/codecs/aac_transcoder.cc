@@ -18,7 +18,7 @@ void AacTranscoder::Deleter::operator()(SwrContext* resampler) const { swr_free(
 
 // 96 kbit/s for each channel at 48 kHz.
 int64_t AacTranscoder::GetBitrate(const AacFormat& format) {
-  return int64_t{2} * std::min(format.GetSampleRate(), 48000) * format.CountChannels();
+  return int64_t{2} * std::min(format.GetSampleRate(), 48000) * format.GetCore().CountChannels();
 }
 
 void AacTranscoder::StartRun(const AacFormat& source_format) {

@@ -17,8 +17,9 @@ class AacTranscoder {
     std::optional<Duration> time;  // Present for the first frame that starts at or after a source frame with a time.
   };
 
-  // Requires `plan.format.IsEncodable()`.
-  explicit AacTranscoder(const AacPlan& plan) : format_(plan.format), bitrate_fraction_(plan.bitrate_fraction) {}
+  // Requires `plan.format.IsEncodable()`. The new frames have only its core.
+  explicit AacTranscoder(const AacPlan& plan)
+      : format_(plan.format.GetCore()), bitrate_fraction_(plan.bitrate_fraction) {}
 
   static int64_t GetBitrate(const AacFormat& format);
 

@@ -1,5 +1,7 @@
 #include "media/codecs/frame_inspector.h"
 
+#include "media/codecs/browser_support.h"
+#include "media/codecs/eac3_extension.h"
 #include "media/mp4/sample_entry.h"
 #include "media/mpegts/elementary_stream.h"
 
@@ -20,7 +22,7 @@ std::string DescribeAudioFrame(std::string_view codec_name, const AVCodecContext
 }  // namespace
 
 FrameInspector::FrameInspector(proto::MediaTrack& track, const MovieTrack& movie_track)
-    : track_(track), is_video_(movie_track.is_video()) {
+    : track_(track), movie_track_(movie_track), is_video_(movie_track.is_video()) {
   const bool is_hevc = track.codec_name() == "hevc";
   const ByteSpan configuration = FindEntryBox(movie_track, is_hevc ? "hvcC" : "avcC");
   if (!configuration.empty()) nal_length_size_ = GetNalLengthSize(configuration, is_hevc);
@@ -38,6 +40,8 @@ std::optional<std::string> FrameInspector::InspectFragment(const TrackFragment& 
   const bool had_changed = !second_format_.empty();
   for (const uint16_t format : fragment.adts_formats) RecordFormat(DescribeAdtsFormat(format));
   const std::vector<ByteSpan> frames = fragment.SplitSamples();
+  if (parser_ && track_.codec_name() == "eac3" && !frames.empty())
+    track_.set_audio_object_count(std::max(track_.audio_object_count(), ReadAudioObjectCount(frames.front())));
   bool needs_parsing = parser_.has_value();
   for (size_t index = 0; index < frames.size(); ++index) {
     const Sample& sample = fragment.samples[index];
@@ -49,7 +53,8 @@ std::optional<std::string> FrameInspector::InspectFragment(const TrackFragment& 
     const int64_t time = decode_time_ + sample.composition_offset;
     decode_time_ += sample.duration;
     if (sample.is_keyframe()) keyframe_time_ = time;
-    if (!keyframe_time_ || time < *keyframe_time_) track_.mutable_frame_properties()->set_has_leading_frames(true);
+    is_leading_frame_ = keyframe_time_ && time < *keyframe_time_;
+    if (!keyframe_time_ || is_leading_frame_) track_.mutable_frame_properties()->set_has_leading_frames(true);
     InspectVideoFrame(frames[index]);
   }
   if (is_video_) {
@@ -67,6 +72,14 @@ std::optional<std::string> FrameInspector::InspectFragment(const TrackFragment& 
                            "correctly; encode the audio again");
 }
 
+// With B-frame pyramids, the frames after a recovery point release references of the previous GOP, which Chromium
+// treats as an error if it has started there.
+std::optional<std::string> FrameInspector::DescribeBrowserLimits() const {
+  if (!has_leading_avc_reference_) return DescribeBrowserLimit(track_, movie_track_);
+  return "is saved, but has open GOPs with B-frame pyramids, in which Chromium can stop after a seek or a resume; for "
+         "that browser, encode it again with closed GOPs";
+}
+
 void FrameInspector::InspectVideoFrame(ByteSpan frame) {
   constexpr uint8_t kUserDataStartCode = 0xb2;
   constexpr uint8_t kFirstSliceStartCode = 1;
@@ -82,6 +95,7 @@ void FrameInspector::InspectVideoFrame(ByteSpan frame) {
 }
 
 void FrameInspector::InspectNalUnit(ByteSpan unit) {
+  constexpr int kAvcNonIdrSlice = 1;
   constexpr int kAvcSei = 6;
   constexpr int kAvcSequenceParameters = 7;
   constexpr int kHevcSequenceParameters = 33;
@@ -94,6 +108,9 @@ void FrameInspector::InspectNalUnit(ByteSpan unit) {
     proto::FrameProperties& properties = *track_.mutable_frame_properties();
     if (profile.size() == kHevcProfileSize)
       properties.set_max_hevc_profile(CombineHevcProfiles(profile, properties.max_hevc_profile()));
+  } else if ((unit[0] & 0x1f) == kAvcNonIdrSlice) {
+    const bool is_reference = unit[0] >> 5 != 0;
+    has_leading_avc_reference_ |= is_leading_frame_ && is_reference;
   } else if ((unit[0] & 0x1f) == kAvcSei) {
     captions_.ScanSei(unit.subspan(1));
   } else if ((unit[0] & 0x1f) == kAvcSequenceParameters) {

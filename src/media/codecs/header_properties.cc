@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_split.h>
 
+#include "media/codecs/aac_extension.h"
 #include "media/codecs/avc_parameter_set.h"
+#include "media/codecs/eac3_extension.h"
 #include "media/codecs/frame_parser.h"
 #include "media/mp4/sample_entry.h"
 #include "media/track_roles.h"
@@ -34,15 +36,15 @@ void CompleteVideo(const MovieTrack& movie_track, proto::MediaTrack& track) {
   if (ByteReader(FindEntryBox(movie_track, "fiel")).ReadInteger(1) == 2) track.set_is_interlaced(true);
 }
 
-// libavformat writes the names of subtitle roles for audio too.
-void ReadKindBoxes(const MovieTrack& movie_track, proto::TrackLabel& label) {
-  for (const Box& box : ParseBoxes(movie_track.user_data)) {
-    if (box.type != "kind") continue;
-    const std::string text(AsText(ByteReader(box.payload).SkipBytes(4).remainder()));
-    const std::pair<std::string, std::string> fields = absl::StrSplit(text, '\0');
-    for (const TrackKind kind : {TrackKind::kAudio, TrackKind::kSubtitles})
-      AddNamedRole(kind, fields.first, fields.second, label);
-  }
+EntryBoxes ListMissingBoxes(const proto::MediaTrack& track, const MovieTrack& movie_track) {
+  if (track.audio_object_count() > GetAudioObjectCount(movie_track))
+    return {{"dec3", WriteEac3Configuration(movie_track, track.audio_object_count())}};
+  if (track.codec_name() != "aac" || movie_track.is_encrypted()) return {};
+  const ByteSpan core = ParseMpeg4Configuration(FindEntryBox(movie_track, "esds")).decoder_info;
+  const AacExtension extension =
+      InferAacExtension(core, static_cast<int>(track.sample_rate()), static_cast<int>(track.channel_count()));
+  if (extension == AacExtension::kNone) return {};
+  return {{"esds", WriteAacDescriptor(AsBytes(AddAacExtension(core, extension)))}};
 }
 
 // The header has the subtitle tracks only if the source was stored unchanged.
@@ -52,7 +54,7 @@ void UpgradeSubtitles(const Movie& movie, proto::MediaDescription& description) 
   for (int index = 0; index < description.subtitles_size(); ++index) {
     proto::TrackLabel& label = *description.mutable_subtitles(index)->mutable_label();
     label.clear_is_default();  // Version 1 also set it for every enabled MP4 track.
-    if (std::ssize(text_tracks) == description.subtitles_size()) ReadKindBoxes(text_tracks[index], label);
+    if (std::ssize(text_tracks) == description.subtitles_size()) ReadRoleBoxes(text_tracks[index], label);
   }
 }
 
@@ -68,11 +70,39 @@ void SetMissingColor(uint32_t primaries, uint32_t transfer, uint32_t matrix, boo
   color.set_is_full_range(is_full_range);
 }
 
+// libavformat writes the names of subtitle roles for audio too.
+void ReadRoleBoxes(const MovieTrack& movie_track, proto::TrackLabel& label) {
+  for (const Box& box : ParseBoxes(movie_track.user_data)) {
+    if (box.type == "tagc") {
+      AddCharacteristicRoles(movie_track.handler == "soun" ? TrackKind::kAudio : TrackKind::kSubtitles,
+                             AsText(box.payload), label);
+    }
+    if (box.type != "kind") continue;
+    const std::string text(AsText(ByteReader(box.payload).SkipBytes(4).remainder()));
+    const std::pair<std::string, std::string> fields = absl::StrSplit(text, '\0');
+    for (const TrackKind kind : {TrackKind::kAudio, TrackKind::kSubtitles})
+      AddNamedRole(kind, fields.first, fields.second, label);
+  }
+}
+
+void CompleteSampleEntries(proto::MediaDescription& description) {
+  const ByteSpan header = AsBytes(description.movie_header());
+  const Movie movie = Movie::Parse(header).value_or(Movie());
+  BoxReplacements entries;
+  for (const proto::MediaTrack& track : description.tracks()) {
+    const MovieTrack* movie_track = movie.FindTrack(track.track_id());
+    if (movie_track == nullptr || movie_track->sample_entry.bytes.empty()) continue;
+    if (EntryBoxes boxes = ListMissingBoxes(track, *movie_track); !boxes.empty())
+      entries[movie_track->sample_entry.bytes.data()] = WriteSampleEntry(*movie_track, std::move(boxes));
+  }
+  if (!entries.empty()) description.set_movie_header(ReplaceBoxes(header, entries));
+}
+
 void CompleteFromHeader(const Movie& movie, proto::MediaDescription& description) {
   for (proto::MediaTrack& track : *description.mutable_tracks()) {
     const MovieTrack& movie_track = *movie.FindTrack(track.track_id());
     if (movie_track.is_video()) CompleteVideo(movie_track, track);
-    ReadKindBoxes(movie_track, *track.mutable_label());
+    ReadRoleBoxes(movie_track, *track.mutable_label());
   }
   if (description.format_version() == 1) UpgradeSubtitles(movie, description);
 }

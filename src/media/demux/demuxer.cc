@@ -4,7 +4,7 @@
 #include <mutex>
 #include <utility>
 
-#include "media/mp4/box.h"
+#include "media/demux/container_metadata.h"
 #include "media/mpegts/elementary_stream.h"
 #include "media/track_roles.h"
 
@@ -20,11 +20,6 @@ constexpr int kInputBufferSize = 32 << 10;
 constexpr int64_t kMaxProbeDurationUs = 60'000'000;
 constexpr int64_t kMaxProbeSize = 32 << 20;
 constexpr int64_t kDurationToleranceUs = 2'000'000;
-
-std::string GetMetadata(const AVStream& stream, const char* key) {
-  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, key, nullptr, 0);
-  return entry == nullptr ? "" : entry->value;
-}
 
 std::unexpected<Error> MakeFormatError(int status) {
   return MakeError(ErrorCode::kInvalidArgument,
@@ -43,7 +38,7 @@ void LimitAllocations(uint64_t file_size) {
   av_max_alloc(std::min<uint64_t>(max_size, INT_MAX));
 }
 
-int GetDispositions(proto::TrackRole role) {
+int GetRoleDispositions(proto::TrackRole role) {
   static const std::map<proto::TrackRole, int> kDispositions = {
       {proto::TRACK_ROLE_FORCED, AV_DISPOSITION_FORCED},
       {proto::TRACK_ROLE_HEARING_IMPAIRED, AV_DISPOSITION_HEARING_IMPAIRED | AV_DISPOSITION_CAPTIONS},
@@ -95,6 +90,7 @@ Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, const std:
   Result<std::unique_ptr<Demuxer>> opened = OpenHeader(file, options);
   if (!opened) return opened;
   std::unique_ptr<Demuxer> demuxer = std::move(*opened);
+  demuxer->AddContainerMetadata();
   if (const int status = avformat_find_stream_info(demuxer->context_, nullptr); status < 0)
     return MakeFormatError(status);
   for (const AVStream* stream : demuxer->streams()) {
@@ -112,6 +108,18 @@ Result<std::unique_ptr<Demuxer>> Demuxer::Open(const InputFile& file, const std:
     demuxer->time_offset_us_ = std::max<int64_t>(0, -start_time);
   }
   return demuxer;
+}
+
+void Demuxer::AddContainerMetadata() {
+  if (HasFormat("matroska")) AddMatroskaMetadata(file_, streams());
+  if (HasFormat("mov")) {
+    movie_header_ = ReadMovieHeader(file_);
+    movie_ = Movie::Parse(AsBytes(movie_header_)).value_or(Movie());
+  }
+  for (AVStream* stream : streams()) {
+    if (const MovieTrack* track = FindMovieTrack(*stream)) AddMovieTrackMetadata(*track, *stream);
+    AddTitleFromHandlerName(*stream);
+  }
 }
 
 int Demuxer::ReadInput(void* opaque, uint8_t* destination, int size) {
@@ -212,6 +220,17 @@ std::string FormatLibavError(int error_number) {
   return av_make_error_string(text, sizeof(text), error_number);
 }
 
+std::string GetMetadata(const AVStream& stream, const char* key) {
+  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, key, nullptr, 0);
+  return entry == nullptr ? "" : entry->value;
+}
+
+int GetDispositions(const proto::TrackLabel& label) {
+  int dispositions = 0;
+  for (const int role : label.roles()) dispositions |= GetRoleDispositions(static_cast<proto::TrackRole>(role));
+  return dispositions;
+}
+
 proto::TrackLabel GetTrackLabel(const AVStream& stream) {
   proto::TrackLabel label;
   SetLanguage(GetMetadata(stream, "language"), label);
@@ -219,7 +238,7 @@ proto::TrackLabel GetTrackLabel(const AVStream& stream) {
   label.set_is_default((stream.disposition & AV_DISPOSITION_DEFAULT) != 0);
   for (const RoleNames& names :
        ListRoleNames(stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ? TrackKind::kAudio : TrackKind::kSubtitles)) {
-    if ((stream.disposition & GetDispositions(names.role)) != 0) AddRole(names.role, label);
+    if ((stream.disposition & GetRoleDispositions(names.role)) != 0) AddRole(names.role, label);
   }
   return label;
 }

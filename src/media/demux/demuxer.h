@@ -7,6 +7,7 @@
 #include "media/codecs/frame_parser.h"
 #include "media/demux/input_file.h"
 #include "media/media_description.pb.h"
+#include "media/mp4/movie.h"
 
 extern "C" {
 #include <libavformat/avformat.h>
@@ -37,6 +38,9 @@ class Demuxer {
     return av_match_list(context_->iformat->name, names, ',') > 0;
   }
 
+  // Returns the header of `stream`, which has no samples. Returns null unless the file is MP4 or QuickTime.
+  [[nodiscard]] const MovieTrack* FindMovieTrack(const AVStream& stream) const { return movie_.FindTrack(stream.id); }
+
   // Returns the time of the first frame of any stream.
   [[nodiscard]] Duration GetStartTime() const {
     return Duration(context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time + time_offset_us_);
@@ -48,6 +52,7 @@ class Demuxer {
  private:
   static int ReadInput(void* opaque, uint8_t* destination, int size);
   static int64_t SeekInput(void* opaque, int64_t offset, int whence);
+  void AddContainerMetadata();
   [[nodiscard]] bool IsIncomplete(const AVPacket& packet) const;
   [[nodiscard]] Result<> CheckIndex() const;
   [[nodiscard]] Result<> CheckDuration() const;
@@ -56,6 +61,8 @@ class Demuxer {
   uint64_t offset_ = 0;
   AVIOContext* input_ = nullptr;
   AVFormatContext* context_ = nullptr;
+  std::string movie_header_;
+  Movie movie_;  // Refers to `movie_header_`.
   int64_t time_offset_us_ = 0;
   int64_t end_time_us_ = 0;
 };
@@ -69,7 +76,11 @@ bool HasNalLengths(const AVCodecParameters& codec);
 CodecPointer<AVCodecContext> OpenDecoder(AVCodecID codec_id, ByteSpan configuration);
 void ShiftTimestamps(Duration offset, AVRational time_base, AVPacket& packet);
 std::string FormatLibavError(int error_number);
+// Returns an empty string if `stream` lacks the entry.
+std::string GetMetadata(const AVStream& stream, const char* key);
 proto::TrackLabel GetTrackLabel(const AVStream& stream);
+// Returns libavformat's flags for the roles of `label`.
+int GetDispositions(const proto::TrackLabel& label);
 // Returns a phrase for messages, such as "audio stream 2 (truehd)".
 std::string DescribeStream(const AVStream& stream);
 

@@ -1,8 +1,12 @@
 #include "media/demux/header_muxer.h"
 
+#include <unicode/locid.h>
+
 #include <algorithm>
 
-#include "media/mp4/movie.h"
+#include "media/codecs/eac3_extension.h"
+#include "media/mp4/sample_entry.h"
+#include "media/track_roles.h"
 
 extern "C" {
 #include <libavcodec/ac3_parser.h>
@@ -18,11 +22,23 @@ void FreeMuxer(AVFormatContext* muxer) {
   avformat_free_context(muxer);
 }
 
-void AddStream(const AVStream& input, AVFormatContext& muxer) {
+// The `mdhd` box holds only a code of ISO 639-2. Some readers take the name from `udta`, and others from `hdlr`.
+void SetLabel(const proto::TrackLabel& label, AVStream& stream) {
+  std::string language = label.language().substr(0, label.language().find('-'));
+  if (language.size() == 2) language = icu::Locale(language.c_str()).getISO3Language();
+  if (!language.empty()) CheckAllocation(av_dict_set(&stream.metadata, "language", language.c_str(), 0));
+  for (const char* key : {"title", "handler_name"}) {
+    if (!label.name().empty()) CheckAllocation(av_dict_set(&stream.metadata, key, label.name().c_str(), 0));
+  }
+  stream.disposition |= GetDispositions(label);
+}
+
+void AddStream(const HeaderTrack& track, AVFormatContext& muxer) {
+  const AVStream& input = *track.stream;
   AVStream& output = *CheckAllocation(avformat_new_stream(&muxer, nullptr));
   AVCodecParameters& codec = *output.codecpar;
   CheckAllocation(avcodec_parameters_copy(&codec, input.codecpar));
-  if (codec.codec_id == AV_CODEC_ID_VP8) codec.codec_id = AV_CODEC_ID_VP9;  // See RestoreVp8EntryType.
+  if (codec.codec_id == AV_CODEC_ID_VP8) codec.codec_id = AV_CODEC_ID_VP9;  // See CompleteSampleEntry.
   if (av_codec_get_id(muxer.oformat->codec_tag, codec.codec_tag) != codec.codec_id || codec.codec_tag <= UINT16_MAX) {
     codec.codec_tag = 0;
   }
@@ -30,24 +46,67 @@ void AddStream(const AVStream& input, AVFormatContext& muxer) {
   if (input.sample_aspect_ratio.num != 0) codec.sample_aspect_ratio = input.sample_aspect_ratio;
   output.sample_aspect_ratio = codec.sample_aspect_ratio;
   output.disposition = input.disposition;
-  if (const AVDictionaryEntry* language = av_dict_get(input.metadata, "language", nullptr, 0)) {
-    av_dict_set(&output.metadata, "language", language->value, 0);
-  }
+  SetLabel(track.GetLabel(), output);
   for (const AVPacketSideData& entry : std::span(input.side_data, input.nb_side_data)) {  // Rotation and HDR metadata.
     std::copy_n(entry.data, entry.size, CheckAllocation(av_stream_new_side_data(&output, entry.type, entry.size)));
   }
 }
 
-// libavformat does not write VP8's sample entry, which differs from VP9's only in its type.
-void RestoreVp8EntryType(std::string& header) {
-  const std::string_view type = Movie::Parse(AsBytes(header))->tracks.front().sample_entry.type;
-  header.replace(type.data() - header.data(), type.size(), "vp08");
+// Returns the sample entry that libavformat has written in `muxed`, with what it has dropped.
+std::string CompleteSampleEntry(const HeaderTrack& track, MovieTrack muxed) {
+  // These describe the samples, which remuxing does not change: cropping, HDR, further layers, stereoscopic and spatial
+  // media, and channel layouts.
+  constexpr std::string_view kCopiedTypes[] = {"clap", "amve", "cclv", "SmDm", "CoLL", "dvcC", "dvvC", "dvwC",
+                                               "hvcE", "avcE", "lhvC", "vexu", "hfov", "SA3D", "chnl", "dec3"};
+  const AVCodecParameters& codec = *track.stream->codecpar;
+  EntryBoxes boxes;
+  if (track.source_track != nullptr) {
+    // Only the source's entry tells the variants of DTS apart.
+    if (!FindEntryBox(*track.source_track, "ddts").empty())
+      return std::string(AsText(track.source_track->sample_entry.bytes));
+    for (const std::string_view type : kCopiedTypes) {
+      if (const ByteSpan payload = FindEntryBox(*track.source_track, type); !payload.empty())
+        boxes[type] = AsText(payload);
+    }
+  }
+  if (codec.codec_id == AV_CODEC_ID_EAC3) {
+    const uint32_t object_count = ReadAudioObjectCount(ByteSpan(track.first_packet->data, track.first_packet->size));
+    if (object_count > 0)
+      boxes["dec3"] = WriteEac3Configuration(boxes.contains("dec3") ? *track.source_track : muxed, object_count);
+  }
+  // libavformat does not write VP8's sample entry, which differs from VP9's only in its type.
+  if (codec.codec_id == AV_CODEC_ID_VP8) {
+    muxed.sample_entry.type = "vp08";
+  } else if (boxes.empty()) {
+    return std::string(AsText(muxed.sample_entry.bytes));
+  }
+  return WriteSampleEntry(muxed, std::move(boxes));
+}
+
+// Adds an `elng` box before the `minf` box of `muxed`.
+void AddLanguageTag(std::string_view language, const MovieTrack& muxed, BoxReplacements& replacements) {
+  const std::vector<Box> boxes = ParseBoxes(muxed.media);
+  const Box& handler = *std::ranges::find(boxes, "hdlr", &Box::type);
+  BoxWriter writer;
+  writer.WriteBytes(handler.bytes);
+  writer.BeginFullBox("elng", 0, 0);
+  writer.WriteBytes(AsBytes(language));
+  writer.WriteInteger(0, 1);
+  writer.EndBox();
+  replacements[handler.bytes.data()] = writer.bytes();
+}
+
+// By default, libavformat writes a `colr` box only if primaries, transfer and matrix are all known.
+bool HasPartialColor(const AVCodecParameters& codec) {
+  return codec.color_primaries != AVCOL_PRI_UNSPECIFIED || codec.color_trc != AVCOL_TRC_UNSPECIFIED ||
+         codec.color_space != AVCOL_SPC_UNSPECIFIED;
 }
 
 bool InitializeMuxer(AVFormatContext& muxer) {
   AVDictionary* options = nullptr;
   av_dict_parse_string(&options, "movflags=frag_custom+delay_moov+default_base_moof:use_editlist=0:write_btrt=0", "=",
                        ":", 0);
+  if (HasPartialColor(*muxer.streams[0]->codecpar)) av_dict_set(&options, "movflags", "+write_colr", AV_DICT_APPEND);
   const int status = avformat_init_output(&muxer, &options);
   av_dict_free(&options);
   return status >= 0;
@@ -60,7 +119,7 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
   const std::unique_ptr<AVFormatContext, decltype(&FreeMuxer)> owner(muxer, FreeMuxer);
   muxer->flags |= AVFMT_FLAG_BITEXACT;
   muxer->strict_std_compliance = FF_COMPLIANCE_EXPERIMENTAL;  // For FLAC and TrueHD.
-  for (const HeaderTrack& track : tracks) AddStream(*track.stream, *muxer);
+  for (const HeaderTrack& track : tracks) AddStream(track, *muxer);
   if (!InitializeMuxer(*muxer)) return std::nullopt;
   muxer->flags |= AVFMT_FLAG_AUTO_BSF;  // Initialization clears it, but ADTS AAC needs its filter.
   if (avformat_write_header(muxer, nullptr) < 0) return std::nullopt;
@@ -81,11 +140,18 @@ std::optional<std::string> MuxHeaderInFormat(const char* format_name, std::span<
   if (FindBox(ByteSpan(output, output_size), {"moov", "mvex"}).empty()) return std::nullopt;
   TrackEdits edits;
   for (uint32_t track_id = 1; track_id <= tracks.size(); ++track_id) edits[track_id] = 0;
-  std::string header = WriteInitSegment({output, output_size}, edits);
-  const Result<Movie> movie = Movie::Parse(AsBytes(header));
+  const ByteSpan header(output, output_size);
+  const Result<Movie> movie = Movie::Parse(header);
   if (!movie || movie->tracks.size() != tracks.size()) return std::nullopt;
-  if (tracks.front().stream->codecpar->codec_id == AV_CODEC_ID_VP8) RestoreVp8EntryType(header);
-  return header;
+  BoxReplacements replacements;
+  for (auto muxed = movie->tracks.begin(); const HeaderTrack& track : tracks) {
+    if (muxed->sample_entry.bytes.empty()) return std::nullopt;
+    replacements[muxed->sample_entry.bytes.data()] = CompleteSampleEntry(track, *muxed);
+    if (const std::string language = track.GetLabel().language(); language.contains('-'))
+      AddLanguageTag(language, *muxed, replacements);
+    ++muxed;
+  }
+  return WriteInitSegment(AsBytes(ReplaceBoxes(header, replacements)), edits);
 }
 
 // The QuickTime muxer also accepts any WAVE codec, but the result is not always decodable, as for WMA.
@@ -113,6 +179,12 @@ bool HasWritableConfiguration(const HeaderTrack& track) {
 }
 
 }  // namespace
+
+proto::TrackLabel HeaderTrack::GetLabel() const {
+  proto::TrackLabel label = GetTrackLabel(*stream);
+  OverrideLabel(manifest_label, label);
+  return label;
+}
 
 bool CanStartTrack(const AVCodecParameters& codec, const AVPacket& packet) {
   constexpr uint64_t kTrueHdMajorSync = 0xf8726fba;

@@ -8,7 +8,6 @@
 #include "media/demux/track_selection.h"
 #include "media/mp4/fragment_writer.h"
 #include "media/subtitles/subtitle_reader.h"
-#include "media/track_roles.h"
 
 namespace stripecast {
 namespace {
@@ -169,7 +168,7 @@ Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, T
   std::vector<std::unique_ptr<Demuxer>> demuxers;
   std::vector<HeaderTrack> tracks;
   std::map<const AVStream*, TrackOrigin> origins_by_stream;
-  for (const TrackInput& input : inputs) {
+  for (TrackInput& input : inputs) {
     Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(input.parts.front());
     const auto streams = demuxer ? selection.FindMainStreams(**demuxer, demuxers.empty()) : ForwardError(demuxer);
     auto input_tracks = streams ? ReadFirstPackets(**demuxer, *streams) : ForwardError(streams);
@@ -182,19 +181,15 @@ Result<std::vector<TrackOrigin>> SelectTracks(std::vector<TrackInput>& inputs, T
         origin.aac_plan = plan->second;
         DeclareAacFormat(plan->second.format, track);
       }
+      if (IsAudioStream(*track.stream) && track.first_packet) track.manifest_label = std::exchange(input.label, {});
       tracks.push_back(std::move(track));
     }
     demuxers.push_back(std::move(*demuxer));
   }
   if (const Result<> added = selection.AddTracksAndHeader(tracks); !added) return ForwardError(added);
   std::vector<TrackOrigin> origins;
-  for (auto track = selection.description.mutable_tracks()->begin(); const HeaderTrack& header_track : tracks) {
-    origins.push_back(origins_by_stream.at(header_track.stream));
-    if (IsAudioStream(*header_track.stream)) {
-      OverrideLabel(std::exchange(inputs[origins.back().input_index].label, {}), *track->mutable_label());
-    }
-    ++track;
-  }
+  origins.reserve(tracks.size());
+  for (const HeaderTrack& track : tracks) origins.push_back(origins_by_stream.at(track.stream));
   return origins;
 }
 

@@ -35,7 +35,8 @@ std::string_view GetOmissionReason(const AVStream& stream) {
 
 Result<std::vector<HeaderTrack>> ReadFirstPackets(Demuxer& demuxer, const std::vector<const AVStream*>& streams) {
   std::vector<HeaderTrack> tracks;
-  for (const AVStream* stream : streams) tracks.push_back({stream});
+  for (const AVStream* stream : streams)
+    tracks.push_back({.stream = stream, .source_track = demuxer.FindMovieTrack(*stream)});
   for (size_t missing_count = tracks.size(); missing_count > 0;) {
     Result<Packet> packet = demuxer.ReadPacket();
     if (!packet) return ForwardError(packet);
@@ -53,6 +54,8 @@ Result<std::vector<const AVStream*>> TrackSelection::FindMainStreams(const Demux
   for (const AVStream* stream : demuxer.streams()) {
     if (IsVideoStream(*stream) && std::exchange(needs_video, false)) {
       streams.insert(streams.begin(), stream);
+      if (GetMetadata(*stream, "alpha_mode") == "1")
+        ReportOmission("the alpha channel of " + DescribeStream(*stream), "MP4 cannot hold it");
     } else if (IsAudioStream(*stream)) {
       streams.push_back(stream);
     } else if (!IsTextSubtitle(*stream)) {
@@ -109,7 +112,9 @@ Result<> TrackSelection::AddTracksAndHeader(std::vector<HeaderTrack>& tracks) {
   description.set_movie_header(*header);
   for (const HeaderTrack& track : tracks) {
     AddTrack(*track.stream);
-    description.mutable_tracks()->rbegin()->set_track_id(description.tracks_size());
+    proto::MediaTrack& added = *description.mutable_tracks()->rbegin();
+    added.set_track_id(description.tracks_size());
+    *added.mutable_label() = track.GetLabel();
   }
   return {};
 }

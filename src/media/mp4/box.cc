@@ -60,6 +60,25 @@ bool HasMp4Signature(ByteSpan file_start) {
   return std::ranges::count(kFirstBoxTypes, ParseBoxHeader(file_start, 0).type) > 0;
 }
 
+std::string ReplaceBoxes(ByteSpan boxes, const BoxReplacements& replacements) {
+  BoxWriter writer;
+  for (const Box& box : ParseBoxes(boxes)) {
+    const auto next = replacements.lower_bound(box.bytes.data());
+    if (next == replacements.end() || next->first >= std::to_address(box.bytes.end())) {
+      writer.WriteBytes(box.bytes);
+    } else if (next->first == box.bytes.data()) {
+      writer.WriteBytes(AsBytes(next->second));
+    } else {
+      ByteReader payload(box.payload);
+      writer.BeginBox(box.type);
+      writer.WriteBytes(payload.ReadBytes(box.type == "stsd" ? 8 : 0));
+      writer.WriteBytes(AsBytes(ReplaceBoxes(payload.remainder(), replacements)));
+      writer.EndBox();
+    }
+  }
+  return writer.bytes();
+}
+
 void BoxWriter::BeginBox(std::string_view type) {
   open_box_offsets_.push_back(size());
   WriteInteger(0, 4);

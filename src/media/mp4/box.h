@@ -1,6 +1,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,6 +51,12 @@ std::vector<Box> ParseBoxes(ByteSpan bytes);
 // Returns the payload of the first box at `path`, or no bytes.
 ByteSpan FindBox(ByteSpan bytes, std::initializer_list<std::string_view> path);
 bool HasMp4Signature(ByteSpan file_start);
+
+// New bytes for boxes, by the address of each box's first byte.
+using BoxReplacements = std::map<const uint8_t*, std::string>;
+
+// Returns `boxes` with `replacements`, and with new sizes for their ancestors. Those hold only boxes, or are `stsd`.
+std::string ReplaceBoxes(ByteSpan boxes, const BoxReplacements& replacements);
 
 // Serializes nested boxes.
 class BoxWriter {

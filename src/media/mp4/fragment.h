@@ -58,8 +58,9 @@ struct TrackFragment {
   std::vector<Box> movie_boxes;      // The `pssh` boxes of its `moof`.
   // Concatenated, the initialization vectors and subsamples that no box of `auxiliary_boxes` holds.
   std::vector<ByteSpan> encryption_data;
-  bool has_subsamples = false;         // Of `encryption_data`.
-  std::vector<uint16_t> adts_formats;  // Of the headers that were removed from the samples; one for each run.
+  std::vector<uint8_t> encryption_sizes;  // For each sample, unless `auxiliary_boxes` has a `saiz` box for that data.
+  bool has_subsamples = false;            // Of `encryption_data`.
+  std::vector<uint16_t> adts_formats;     // Of the headers that were removed from the samples; one for each run.
 };
 
 }  // namespace stripecast

@@ -1,6 +1,7 @@
 #include "media/mp4/fragment_reader.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "media/mp4/sample_entry.h"
@@ -64,6 +65,26 @@ void LocateEncryptionData(ByteSpan traf, const MovieTrack& track, uint64_t base_
   }
 }
 
+// In each track but its first, FFmpeg 9 lists the encryption parameters of all earlier samples before those of the
+// fragment. A player would decrypt with the wrong ones, so only the last remain.
+void RemoveEarlierEncryptionData(ByteSpan traf, TrackFragment& fragment) {
+  ByteReader entries(FindBox(traf, {"senc"}));
+  const uint32_t flags = entries.ReadUint32();
+  const size_t entry_count = entries.ReadUint32();
+  ByteReader sizes = SkipAuxiliaryType(FindBox(traf, {"saiz"}));
+  const auto default_size = static_cast<uint8_t>(sizes.ReadInteger(1));
+  if (entry_count <= fragment.samples.size() || sizes.ReadUint32() != entry_count) return;
+  std::vector<uint8_t> own_sizes(fragment.samples.size(), default_size);
+  if (default_size == 0)
+    std::ranges::copy(sizes.SkipBytes(entry_count - own_sizes.size()).ReadBytes(own_sizes.size()), own_sizes.begin());
+  const size_t data_size = std::accumulate(own_sizes.begin(), own_sizes.end(), size_t{0});
+  if (data_size == 0 || data_size > entries.remainder().size()) return;
+  std::erase_if(fragment.auxiliary_boxes, [](const Box& box) { return box.type == "senc" || box.type == "saiz"; });
+  fragment.encryption_data = {entries.remainder().last(data_size)};
+  fragment.encryption_sizes = std::move(own_sizes);
+  fragment.has_subsamples = (flags & 2) != 0;
+}
+
 // `data_offset` is the end of the previous track's data, which is the implicit base of this one.
 std::optional<LocatedFragment> ParseTrackFragment(const Movie& movie, ByteSpan traf, uint64_t moof_offset,
                                                   uint64_t& data_offset) {
@@ -98,6 +119,7 @@ std::optional<LocatedFragment> ParseTrackFragment(const Movie& movie, ByteSpan t
     }
   }
   if (track->is_encrypted() && !has_encryption_box) LocateEncryptionData(traf, *track, base_offset, run_ends, located);
+  if (has_encryption_box) RemoveEarlierEncryptionData(traf, located.fragment);
   return located;
 }
 

@@ -41,6 +41,13 @@ void WriteAuxiliaryBoxes(const TrackFragment& fragment, BoxWriter& writer) {
       first_entry_offset = payload_offset + kPiffIdSize + 8 + (has_overrides ? kPiffOverrideSize : 0);
     }
   }
+  if (!fragment.encryption_sizes.empty()) {
+    writer.BeginFullBox("saiz", 0, 0);
+    writer.WriteInteger(0, 1);  // No default size.
+    writer.WriteInteger(fragment.encryption_sizes.size(), 4);
+    writer.WriteBytes(fragment.encryption_sizes);
+    writer.EndBox();
+  }
   if (!fragment.encryption_data.empty()) {
     writer.BeginFullBox("senc", 0, fragment.has_subsamples ? 2 : 0);
     writer.WriteInteger(fragment.samples.size(), 4);

@@ -48,6 +48,7 @@ MovieTrack ParseTrack(ByteSpan trak, ByteSpan movie_extends, uint32_t movie_time
       .id = ReadFieldAfterTimes(FindBox(trak, {"tkhd"})),
       .handler = AsText(ByteReader(FindBox(trak, {"mdia", "hdlr"})).SkipBytes(8).ReadBytes(4)),
       .timescale = ReadFieldAfterTimes(FindBox(trak, {"mdia", "mdhd"})),
+      .media = FindBox(trak, {"mdia"}),
       .sample_table = FindBox(trak, {"mdia", "minf", "stbl"}),
       .user_data = FindBox(trak, {"udta"}),
   };
@@ -55,7 +56,10 @@ MovieTrack ParseTrack(ByteSpan trak, ByteSpan movie_extends, uint32_t movie_time
   const auto entries = ParseBoxes(ByteReader(FindBox(track.sample_table, {"stsd"})).SkipBytes(8).remainder());
   if (!entries.empty()) track.sample_entry = entries.front();
   const auto encrypted = std::ranges::find_if(entries, [](const Box& entry) { return entry.type.starts_with("enc"); });
-  if (encrypted != entries.end()) track.encrypted_entry = *encrypted;
+  if (encrypted != entries.end()) {
+    track.encrypted_entry = *encrypted;
+    track.encrypted_description_index = encrypted - entries.begin() + 1;
+  }
   for (const Box& box : ParseBoxes(movie_extends)) {
     if (box.type != "trex" || ReadExtendedTrackId(box) != track.id) continue;
     ByteReader reader(box.payload);

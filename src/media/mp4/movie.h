@@ -32,10 +32,12 @@ struct MovieTrack {
   uint32_t timescale = 0;
   int64_t edit_offset = 0;  // What the edit list adds to a composition time to give the presentation time.
   SampleDefaults defaults;
+  ByteSpan media;         // The payload of `mdia`.
   ByteSpan sample_table;  // The payload of `stbl`.
   Box sample_entry;
   ByteSpan user_data;   // The payload of `udta`.
   Box encrypted_entry;  // The first, if any. A track that starts in the clear has two sample entries.
+  uint32_t encrypted_description_index = 0;  // Of that entry, from 1.
 };
 
 // A view of a `moov` box.
@@ -53,9 +55,9 @@ struct Movie {
 // For each track id, the composition time at which presentation starts, or nullopt to keep the track's edit list.
 using TrackEdits = std::map<uint32_t, std::optional<int64_t>>;
 
-// Returns the `ftyp` and `moov` boxes of `header` with only the tracks in `edits` and with no samples. An `hev1` entry
-// that holds its parameter sets becomes `hvc1`, which Apple's players require. As RFC 8216 requires, the brands
-// include `iso6`, the durations are zero and `mvex` follows the tracks.
+// Returns the `ftyp` and `moov` boxes of `header` with only the tracks in `edits` and with no samples. Sample entries
+// get the types of GetPreferredEntryType. As RFC 8216 requires, the brands include `iso6`, the durations are zero and
+// `mvex` follows the tracks.
 std::string WriteInitSegment(ByteSpan header, const TrackEdits& edits);
 
 }  // namespace stripecast

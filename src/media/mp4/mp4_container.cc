@@ -54,6 +54,19 @@ class Mp4Container : public Container {
   size_t next_point_index_ = 0;
 };
 
+// libavformat probes audio by decoding it, and an encrypted frame can pass for another format.
+Result<> ReadDeclaredAudioFormats(const InputFile& file, TrackSelection& selection) {
+  const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::OpenHeader(file);
+  if (!demuxer) return ForwardError(demuxer);
+  for (proto::MediaTrack& track : *selection.description.mutable_tracks()) {
+    const auto stream = std::ranges::find((*demuxer)->streams(), static_cast<int>(track.track_id()), &AVStream::id);
+    if (stream == (*demuxer)->streams().end() || !IsAudioStream(**stream)) continue;
+    track.set_sample_rate((*stream)->codecpar->sample_rate);
+    track.set_channel_count((*stream)->codecpar->ch_layout.nb_channels);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
@@ -64,6 +77,9 @@ Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4In
   const auto streams = selection.FindMainStreams(**demuxer);
   if (!streams) return ForwardError(streams);
   for (const AVStream* stream : *streams) selection.AddTrack(*stream);
+  if (const Result<> read = index.is_encrypted ? ReadDeclaredAudioFormats((*demuxer)->file(), selection) : Result<>();
+      !read)
+    return ForwardError(read);
   return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection),
                                         SubtitleReader(**demuxer).has_tracks());
 }

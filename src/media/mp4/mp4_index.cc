@@ -5,6 +5,7 @@
 
 #include "erasure/manifest.h"
 #include "media/mp4/fragment_reader.h"
+#include "media/mp4/sample_entry.h"
 
 namespace stripecast {
 namespace {
@@ -28,6 +29,19 @@ uint64_t GetIndexedSize(ByteSpan segment_index) {
     reader.SkipBytes(8);
   }
   return size;
+}
+
+// Returns whether the samples of `located` need initialization vectors that it does not have. A sample group may mark
+// them as clear.
+bool LacksEncryptionData(const MovieTrack& track, const LocatedFragment& located) {
+  const auto is_encryption_box = [](const Box& box) {
+    return box.type == "senc" || IsPiffEncryptionBox(box) ||
+           (box.type == "sbgp" && AsText(ByteReader(box.payload).SkipBytes(4).ReadBytes(4)) == "seig");
+  };
+  return located.fragment.description_index == track.encrypted_description_index &&
+         GetProtection(track).vector_size > 0 && located.encryption_ranges.empty() &&
+         located.fragment.encryption_data.empty() &&
+         std::ranges::none_of(located.fragment.auxiliary_boxes, is_encryption_box);
 }
 
 class Mp4Indexer {
@@ -117,10 +131,19 @@ class Mp4Indexer {
     if (!fragments) return ForwardError(fragments);
     if (data_end_offset_ > fragment_offset_) index_.remux_reason = "the data of its fragments overlap";
     std::optional<CutPoint> cut_point;
-    for (const auto& [fragment, ranges, encryption_ranges] : *fragments) {
-      for (const ByteRange& range : ranges) data_end_offset_ = std::max(data_end_offset_, range.offset + range.size);
+    for (const LocatedFragment& located : *fragments) {
+      const TrackFragment& fragment = located.fragment;
+      for (const ByteRange& range : located.ranges)
+        data_end_offset_ = std::max(data_end_offset_, range.offset + range.size);
       if (data_end_offset_ > file_.size()) return MakeTruncationError(file_, "last fragment", data_end_offset_);
       const MovieTrack& track = *movie_->FindTrack(fragment.track_id);
+      if (LacksEncryptionData(track, located)) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "track {} is encrypted, but the fragment at byte {} has no initialization vectors (senc box), "
+                         "so no player can decrypt it; FFmpeg writes such fragments. Encrypt the clear file again "
+                         "with Shaka Packager, or with FFmpeg 9 and -movflags frag_keyframe+delay_moov",
+                         track.id, offset_);
+      }
       const bool is_main_video =
           track.is_video() && std::ranges::find_if(movie_->tracks, &MovieTrack::is_video)->id == track.id;
       if (!is_main_video && track.handler != "soun") continue;

@@ -1,5 +1,7 @@
 #include "media/mp4/sample_entry.h"
 
+#include <array>
+
 namespace stripecast {
 namespace {
 
@@ -10,10 +12,28 @@ ByteSpan GetChildBoxes(const Box& entry, bool is_video) {
   return ByteReader(entry.payload).SkipBytes(version == 0 ? 28 : version == 1 ? 44 : 64).remainder();
 }
 
-// Skips the tag and the variable-length size of an MPEG-4 descriptor.
-void SkipDescriptorHeader(ByteReader& reader) {
+// Skips the tag of an MPEG-4 descriptor, and returns its size.
+uint32_t ReadDescriptorHeader(ByteReader& reader) {
   reader.SkipBytes(1);
-  while ((reader.ReadInteger(1) & 0x80) != 0) {
+  uint32_t size = 0;
+  for (uint64_t byte = 0x80; (byte & 0x80) != 0;) {
+    byte = reader.ReadInteger(1);
+    size = size << 7 | (byte & 0x7f);
+  }
+  return size;
+}
+
+void WriteBox(std::string_view type, ByteSpan payload, BoxWriter& writer) {
+  writer.BeginBox(type);
+  writer.WriteBytes(payload);
+  writer.EndBox();
+}
+
+// Removes from `replacements` those that it has used.
+void CopyEntryBoxes(ByteSpan boxes, EntryBoxes& replacements, BoxWriter& writer) {
+  for (const Box& box : ParseBoxes(boxes)) {
+    const auto replacement = replacements.extract(box.type);
+    WriteBox(box.type, replacement ? AsBytes(replacement.mapped()) : box.payload, writer);
   }
 }
 
@@ -21,21 +41,72 @@ void SkipDescriptorHeader(ByteReader& reader) {
 
 Mpeg4Configuration ParseMpeg4Configuration(ByteSpan descriptor) {
   ByteReader reader(descriptor);
-  SkipDescriptorHeader(reader.SkipBytes(4));
+  ReadDescriptorHeader(reader.SkipBytes(4));
   const uint64_t flags = reader.SkipBytes(2).ReadInteger(1);
   if ((flags & 0x80) != 0) reader.SkipBytes(2);
   if ((flags & 0x40) != 0) reader.SkipBytes(reader.ReadInteger(1));
   if ((flags & 0x20) != 0) reader.SkipBytes(2);
-  SkipDescriptorHeader(reader);
+  ReadDescriptorHeader(reader);
   const uint64_t object_type = reader.ReadInteger(1);
-  SkipDescriptorHeader(reader.SkipBytes(12));
-  return {object_type, reader.remainder()};
+  constexpr std::string_view kDecoderInfoTag = "\5";
+  if (!AsText(reader.SkipBytes(12).remainder()).starts_with(kDecoderInfoTag)) return {object_type};
+  const size_t size = ReadDescriptorHeader(reader);
+  return {object_type, reader.ReadBytes(std::min(size, reader.remainder().size()))};
+}
+
+std::string WriteAacDescriptor(ByteSpan configuration) {
+  BoxWriter writer;
+  writer.WriteInteger(0, 4);
+  writer.WriteInteger(0x0300 | (23 + configuration.size()), 2);  // The ES descriptor, with an id and flags of 0.
+  writer.WriteInteger(0, 3);
+  writer.WriteInteger(0x0400 | (15 + configuration.size()), 2);  // The decoder configuration.
+  writer.WriteInteger(0x4015, 2);                                // An MPEG-4 audio stream.
+  writer.WriteBytes(std::array<uint8_t, 11>{});                  // The buffer size and the bitrates are unknown.
+  writer.WriteInteger(0x0500 | configuration.size(), 2);
+  writer.WriteBytes(configuration);
+  writer.WriteInteger(0x060102, 3);  // MP4's predefined sync layer.
+  return writer.bytes();
+}
+
+std::optional<DolbyVisionConfiguration> FindDolbyVision(const Box& entry) {
+  for (const std::string_view type : {"dvcC", "dvvC", "dvwC"}) {
+    ByteReader reader(FindBox(GetChildBoxes(entry, true), {type}));
+    const uint64_t fields = reader.SkipBytes(2).ReadInteger(3);
+    if (!reader.has_failed()) return DolbyVisionConfiguration{fields >> 17, fields >> 11 & 0x3f, fields >> 4 & 0xf};
+  }
+  return std::nullopt;
+}
+
+std::string_view GetDolbyVisionType(std::string_view base_type) {
+  static const std::map<std::string_view, std::string_view> kTypes = {
+      {"hvc1", "dvh1"}, {"hev1", "dvhe"}, {"avc1", "dva1"}, {"avc3", "dvav"}, {"av01", "dav1"}};
+  return kTypes.contains(base_type) ? kTypes.at(base_type) : "";
 }
 
 std::string_view GetPreferredEntryType(const Box& entry) {
-  if (entry.type != "hev1") return entry.type;
+  std::string_view type = entry.type;
   const uint64_t array_count = ByteReader(FindBox(GetChildBoxes(entry, true), {"hvcC"})).SkipBytes(22).ReadInteger(1);
-  return array_count >= 3 ? "hvc1" : "hev1";
+  if (array_count >= 3 && type == "hev1") type = "hvc1";
+  if (array_count >= 3 && type == "dvhe") type = "dvh1";
+  const std::optional<DolbyVisionConfiguration> dolby_vision = FindDolbyVision(entry);
+  const bool needs_dolby_vision = dolby_vision && dolby_vision->compatibility_id == 0;
+  return needs_dolby_vision && !GetDolbyVisionType(type).empty() ? GetDolbyVisionType(type) : type;
+}
+
+std::string WriteSampleEntry(const MovieTrack& track, EntryBoxes boxes) {
+  const Box& entry = track.sample_entry;
+  const ByteSpan children = GetChildBoxes(entry, track.is_video());
+  BoxWriter writer;
+  writer.BeginBox(entry.type);
+  writer.WriteBytes(entry.payload.first(entry.payload.size() - children.size()));
+  for (const Box& child : ParseBoxes(children)) {
+    if (child.type == "wave") writer.BeginBox(child.type);
+    CopyEntryBoxes(child.type == "wave" ? child.payload : child.bytes, boxes, writer);
+    if (child.type == "wave") writer.EndBox();
+  }
+  for (const auto& [type, payload] : boxes) WriteBox(type, AsBytes(payload), writer);
+  writer.EndBox();
+  return writer.bytes();
 }
 
 ByteSpan FindEntryBox(const MovieTrack& track, std::string_view type) {

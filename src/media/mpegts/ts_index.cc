@@ -127,7 +127,7 @@ class TsIndexer {
     Track& track = tracks_[index];
     if (description_.tracks(index).codec_name() != "aac") return AddToRuns(track, offset_, timestamp);
     const AacFormat& format = track.aac_tracker.AddFrame(frame);
-    track.aac_counter.AddFrame(format);
+    track.aac_counter.AddFrame(frame, format);
     if (format.GetChannelConfiguration() == 0) {
       if (track.pce_frame.empty() && StartsWithPce(frame)) track.pce_frame = AsText(frame);
       track.needs_pce_frame |= !track.pce_frame.empty() && !StartsWithPce(frame);
@@ -158,7 +158,9 @@ class TsIndexer {
         index.warnings.push_back(*warning + " for HLS and DASH; the stored file is unchanged");
     }
     index.audio_runs.push_back(std::move(track.runs));
-    if (auto plan = track.aac_counter.ChoosePlan()) index.aac_plans.emplace(track_index, std::move(*plan));
+    constexpr Duration kMaxEncodedDuration = 5min;  // Of stereo, the description holds that much at the usual bitrate.
+    if (auto plan = track.aac_counter.ChoosePlan(kMaxEncodedDuration))
+      index.aac_plans.emplace(track_index, std::move(*plan));
   }
 
   [[nodiscard]] Result<> CheckTracks() const {

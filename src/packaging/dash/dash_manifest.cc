@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "media/codecs/eac3_extension.h"
 #include "media/mp4/sample_entry.h"
 #include "media/track_roles.h"
 #include "packaging/codec_string.h"

@@ -4,15 +4,20 @@
 #include <cmath>
 #include <set>
 
-#include "media/mp4/sample_entry.h"
+#include "media/codecs/eac3_extension.h"
 #include "media/track_roles.h"
 #include "packaging/codec_string.h"
+#include "packaging/hls/key_tags.h"
 #include "packaging/track_attributes.h"
 
 namespace stripecast {
 namespace {
 
-constexpr const char* kPlaylistHeader = "#EXTM3U\n#EXT-X-VERSION:6\n";
+// RFC 8216, section 7.
+constexpr int kVersionWithInitSegments = 6;
+constexpr int kVersionWithCaptionServices = 7;
+
+std::string FormatHeader(int version) { return fmt::format("#EXTM3U\n#EXT-X-VERSION:{}\n", version); }
 
 // EXT-X-MEDIA tags, and what they add to each variant that refers to them.
 struct MediaGroup {
@@ -21,6 +26,7 @@ struct MediaGroup {
   std::set<std::string> codecs;  // Each has a leading comma.
   uint64_t peak_bitrate = 0;
   uint64_t mean_bitrate = 0;
+  int min_version = kVersionWithInitSegments;
 };
 
 std::string FormatMediaTag(TrackKind kind, std::string_view group_id, const TrackChoice& choice) {
@@ -146,6 +152,7 @@ MediaGroup MakeCaptionGroup(const Presentation& presentation) {
   MediaGroup group{.attribute = is_known ? ",CLOSED-CAPTIONS=NONE" : ""};
   for (const std::string& stream_id : stream_ids) {
     group.attribute = ",CLOSED-CAPTIONS=\"captions\"";
+    if (stream_id.starts_with("SERVICE")) group.min_version = kVersionWithCaptionServices;
     group.tags += fmt::format(
         "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"{0}\",DEFAULT=NO,AUTOSELECT={1},INSTREAM-ID=\"{"
         "0}\"\n",
@@ -165,38 +172,23 @@ std::string FormatVideoAttributes(const RenditionMedia& media) {
       supplement ? fmt::format(",SUPPLEMENTAL-CODECS=\"{}/{}\"", supplement->codec, supplement->brand) : "");
 }
 
-std::string FormatKeyTags(const RenditionMedia& media, TrackIndex track) {
-  const TrackProtection protection = GetProtection(media.GetMovieTrack(track));
-  if (protection.scheme.empty()) return "";
-  std::vector<ProtectionSystem> systems = ListProtectionSystems(media);
-  // A playlist without the tag would declare that its segments are not encrypted.
-  if (systems.empty()) systems.push_back(MakeCommonProtectionSystem(protection.default_key_id));
-  std::string text;
-  for (const ProtectionSystem& system : systems) {
-    text +=
-        fmt::format("#EXT-X-KEY:METHOD={},URI=\"data:text/plain;base64,{}\",KEYID=0x{:02X},KEYFORMAT=\"urn:uuid:{}\"\n",
-                    protection.scheme == "cbcs" ? "SAMPLE-AES" : "SAMPLE-AES-CTR", system.base64_box,
-                    fmt::join(protection.default_key_id, ""), system.uuid);
-  }
-  return text;
-}
-
 std::string FormatVodPlaylist(Duration max_segment_duration, std::string_view body) {
-  return fmt::format("{}#EXT-X-TARGETDURATION:{}\n#EXT-X-PLAYLIST-TYPE:VOD\n{}#EXT-X-ENDLIST\n", kPlaylistHeader,
-                     std::max(1L, std::lround(ToSeconds(max_segment_duration))), body);
+  return fmt::format("{}#EXT-X-TARGETDURATION:{}\n#EXT-X-PLAYLIST-TYPE:VOD\n{}#EXT-X-ENDLIST\n",
+                     FormatHeader(kVersionWithInitSegments), std::max(1L, std::lround(ToSeconds(max_segment_duration))),
+                     body);
 }
 
 }  // namespace
 
 std::string WriteMasterPlaylist(const Presentation& presentation, std::string_view base_url) {
   const std::vector<RenditionIndex> indexes = presentation.ListRenditions();
-  std::string text = kPlaylistHeader;
+  const MediaGroup captions = MakeCaptionGroup(presentation);
+  std::string text = FormatHeader(captions.min_version);
   if (std::ranges::all_of(
           indexes, [&](RenditionIndex index) { return HasIndependentSegments(*presentation.renditions[index]); })) {
     text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
   }
   const MediaGroup subtitles = MakeSubtitleGroup(presentation, base_url);
-  const MediaGroup captions = MakeCaptionGroup(presentation);
   text += subtitles.tags + captions.tags;
   for (const MediaGroup& audio : ListAudioGroups(presentation, base_url)) {
     text += audio.tags;

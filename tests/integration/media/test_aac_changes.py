@@ -168,4 +168,5 @@ def test_too_much_other_audio_is_served_in_one_format(cluster: LocalCluster, tmp
 def test_comment_of_a_program_configuration_is_no_change(cluster: LocalCluster, tmp_path: Path) -> None:
     parts = encode_parts(tmp_path, [OTHER_FORMATS[-1], f"{OTHER_FORMATS[-1]} -flags:a +bitexact"])
     title, warnings = ingest_title(cluster, join_files(parts))
-    assert (warnings, title.list_attribute("AUDIO", "CHANNELS")) == ("", ["7"])
+    assert "Chromium cannot play its custom channel layout" in warnings and warnings.count("warning") == 1
+    assert title.list_attribute("AUDIO", "CHANNELS") == ["7"]

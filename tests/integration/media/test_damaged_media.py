@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.local_cluster import LocalCluster
-from tests.support.media_checks import assert_refused, ingest_title
+from tests.support.media_checks import assert_refused, ingest_title, remove_codec_warnings
 from tests.support.media_samples import AAC, H264, VPX, encode_media
 
 HLS = f"{H264} {AAC} -f hls -hls_time 2 -hls_playlist_type vod"
@@ -52,7 +52,8 @@ def test_valid_runs_of_zeros_are_saved(cluster: LocalCluster, tmp_path: Path) ->
         "stuffing.vob": "-c:v mpeg2video -b:v 2M -minrate 2M -maxrate 2M -bufsize 1835k -qmin 20 -c:a ac3",
         "filler.mp4": f"{H264} -crf -1 -b:v 4M -maxrate 4M -bufsize 4M -x264-params nal-hrd=cbr {AAC}",
     }.items():
-        assert ingest_title(cluster, encode_media(tmp_path / name, arguments, 2))[1] == "", name
+        _, warnings = ingest_title(cluster, encode_media(tmp_path / name, arguments, 2))
+        assert remove_codec_warnings(warnings) == "", name
 
 
 @pytest.mark.parametrize("arguments", [H264, "-c:v libx265 -x265-params log-level=none"])

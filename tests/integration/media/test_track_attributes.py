@@ -108,6 +108,7 @@ def test_caption_channels_and_services_with_text_are_declared(cluster: LocalClus
         )
         title, _ = ingest_title(cluster, path)
         assert title.list_attribute("CLOSED-CAPTIONS", "INSTREAM-ID") == ["CC3", "SERVICE2"], name
+        assert "#EXT-X-VERSION:7\n" in title.client.master_playlist
         assert title.variants[0]["CLOSED-CAPTIONS"] == title.list_media("CLOSED-CAPTIONS")[0]["GROUP-ID"]
         assert list_values(title.fetch_adaptation_sets("video")[0], "Accessibility") == ["CC3=und", "2=lang:und"]
 

@@ -50,10 +50,7 @@ proto::TrackLabel ParseLabel(TrackKind kind, Attributes& media) {
   label.set_name(media["NAME"]);
   label.set_is_default(media["DEFAULT"] == "YES");
   if (media["FORCED"] == "YES") AddRole(proto::TRACK_ROLE_FORCED, label);
-  for (const RoleNames& names : ListRoleNames(kind)) {
-    const std::string_view distinctive = names.hls_characteristics.substr(names.hls_characteristics.rfind(',') + 1);
-    if (!distinctive.empty() && media["CHARACTERISTICS"].contains(distinctive)) AddRole(names.role, label);
-  }
+  AddCharacteristicRoles(kind, media["CHARACTERISTICS"], label);
   return label;
 }
 
