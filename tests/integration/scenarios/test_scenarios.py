@@ -1,5 +1,6 @@
 """Runs the small scenarios, and the scenario runner's own options, on kernel-shaped links."""
 
+import csv
 import json
 import signal
 import subprocess
@@ -104,3 +105,26 @@ def test_benchmark_viewers_play_from_nginx_through_a_kill(tmp_path: Path) -> Non
     flags = [f"--report={tmp_path}/report.json", f"--programs={PROGRAM_DIRECTORY}", f"--data-directory={tmp_path}"]
     command = [sys.executable, "-m", "tools.benchmark.peer_trial", "nginx", f"{tmp_path}/scenario.json", *flags]
     assert subprocess.run(command, cwd=REPOSITORY).returncode == 0
+
+
+def test_http_players_play_from_nginx_through_a_kill_in_every_group(tmp_path: Path) -> None:
+    events = '[{at_s=3, action="kill", target="node:*.1"}, {at_s=4, action="kill", target="gateway:all"}]'
+    settings = [f"events={events}", "cluster.groups=2", "cluster.group_size=3", "viewers.abandon_fraction=0"]
+    command = make_runner_command(tmp_path, "small_http_players", "--tls", *SHORT_RUN_FLAGS)[1:]
+    command += [f"--set=scenario.{setting}" for setting in settings]
+    subprocess.run([sys.executable, "-m", "tools.benchmark.peer_trial", "nginx", *command], cwd=REPOSITORY, check=True)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["viewers_mean"] > 19 and report["server_gbit_per_cpu_s"] > 0 and report["storage_overhead"] >= 2
+    assert report["system_link_efficiency"] == report["link_efficiency"]
+    with (tmp_path / "report.series.csv").open() as series_file:
+        rows = list(csv.DictReader(series_file))[5:]
+    peak_mbit = [max(float(row[f"egress_mbit:node-{index}"]) for row in rows) for index in range(6)]
+    assert [mbit > 0.1 for mbit in peak_mbit] == [True, False, True] * 2
+
+
+def test_partition_of_a_node_from_viewers_also_cuts_off_the_gateways(tmp_path: Path) -> None:
+    events = '[{at_s=3, action="partition", target="node:0.1", from="viewers", for_s=9}]'
+    flags = [f"--set=scenario.{setting}" for setting in (f"events={events}", "viewers.players={http_tuned=1}")]
+    report = run_scenario(tmp_path, "small_http_players", *SHORT_RUN_FLAGS, *flags)
+    assert report["gateway_byte_share"] == 1 and report["max_gateway_rss_mib"] > 0
+    assert report["reconstruction_mean_s"] is not None

@@ -1,0 +1,2 @@
+add_subdirectory(admission)
+add_subdirectory(transport)
