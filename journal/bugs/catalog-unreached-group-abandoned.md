@@ -32,7 +32,7 @@ rewrites when fewer than two are current. That costs about 60 bytes for each gro
 **Nothing is erased.** The returning nodes became spares, and the next failure in any group gave one a slot, which erased its files. If at most
 one slot answers, the group's final configuration now says so and names the nodes that did answer. Any other former node with files is `orphaned`
 and no spare until its `data_directory` is emptied, and the command warns. The node stores that configuration, so a loss of etcd changes nothing.
-The cost is that manual step, also for a group that was only switched off. The titles still leave the catalog, and no command reads the files.
+The cost is that manual step, also for a group that was only switched off. The titles still leave the catalog.
 
 **Rejected: leaving those nodes in their slots,** from which a second cluster could export the titles. They would serve streams that no revocation
 reaches, and the second cluster's later epoch would make the first discard its catalog if they met again.
@@ -40,7 +40,11 @@ reaches, and the second cluster's later epoch would make the first discard its c
 **Rejected, by design only: undoing the abandonment when the group returns.** Its nodes keep their files, but those
 are of use only if the catalog takes the group back. Meanwhile the cluster has answered 404 to deletions of its titles and to revocations of its streams, and has
 acknowledged revocations of accounts without it. A return would bring back those titles and streams, and undo an acknowledged removal.
-A command that exports titles from the former nodes would be safe, but is a new feature.
+
+**Export from the former nodes.** `titles --orphaned` and `export --orphaned` read their markers and files, and `ingest` saves the result as a new version, so nothing that
+was acknowledged is undone. The client uses the three requests with which a slot's new holder reads from its former one, now open to an `admin` token, and reconstructs from parity itself.
+Two other designs were rejected. Reading the data directories offline needs all disks on one machine. Reconstructing on the nodes needs their chains, which need a group's configuration and slots.
+`tests/integration/catalog/test_orphaned_titles.py` follows the runbook, with a corrupt node, a dead one and two dead ones.
 
 **Test.** `tests/reproductions/commands/unreached_group_is_abandoned.py`, `known/isolated_group_is_abandoned.py`, `known/isolated_group_is_abandoned_after_wipe.py`, `UnreachedGroupTest` and
 `AbandonmentTest.NodesThatReturnWithAllTitlesKeepTheirFiles` fail without the fixes.

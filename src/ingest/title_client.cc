@@ -10,7 +10,7 @@ class TitleClientImpl final : public TitleClient {
   TitleClientImpl(Runtime runtime, HeadendClient& headends, std::string token)
       : catalog_(headends),
         nodes_(RpcClient::Create(runtime, [token = std::move(token)] { return token; })),
-        context_{runtime.loop, catalog_, *nodes_} {}
+        context_{runtime.loop, headends, catalog_, *nodes_} {}
 
   void IngestTitle(IngestRequest request, Completion<IngestResult> done) override {
     operations_.AddTask(CompleteOperation(RunIngest(context_, std::move(request)), std::move(done)));
@@ -22,6 +22,10 @@ class TitleClientImpl final : public TitleClient {
 
   void VerifyTitle(std::string name, Completion<VerifyResult> done) override {
     operations_.AddTask(CompleteOperation(RunVerification(context_, std::move(name)), std::move(done)));
+  }
+
+  void ListOrphanedTitles(Completion<std::vector<proto::TitleInfo>> done) override {
+    operations_.AddTask(CompleteOperation(RunOrphanedListing(context_), std::move(done)));
   }
 
  private:

@@ -47,6 +47,7 @@ struct ExportRequest {
   ProgressObserver on_progress;          // Optional.
   // Optional. Runs on the loop, once for each rendition, and returns bytes that the sink receives before its units.
   std::function<std::string(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest)> on_manifest;
+  bool is_orphaned = false;  // The title is one of ListOrphanedTitles, which needs the admin role.
 };
 
 struct VerifyResult {
@@ -73,6 +74,9 @@ class TitleClient {
   // Has every node read, check and repair its data and parity of every replica of the title. Then reads each replica
   // and compares it with the title's content hash. It starts again if a replica is withdrawn meanwhile.
   virtual void VerifyTitle(std::string name, Completion<VerifyResult> done) = 0;
+  // Lists the titles that the nodes of abandoned groups have kept, in the versions that those nodes know as current.
+  // Fails with kNotFound if no node is orphaned.
+  virtual void ListOrphanedTitles(Completion<std::vector<proto::TitleInfo>> done) = 0;
 };
 
 }  // namespace stripecast

@@ -10,6 +10,7 @@ namespace stripecast {
 // What the operations of one TitleClient share. The referents outlive them.
 struct TitleContext {
   EventLoop& loop;
+  HeadendClient& headends;
   CatalogApi& catalog;
   RpcClient& nodes;
 };
@@ -18,6 +19,10 @@ struct TitleContext {
 Task<IngestResult> RunIngest(const TitleContext& context, IngestRequest request);
 Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request);
 Task<VerifyResult> RunVerification(const TitleContext& context, std::string name);
+Task<std::vector<proto::TitleInfo>> RunOrphanedListing(const TitleContext& context);
+
+// Like CatalogApi::LocateTitle, for a title on orphaned nodes. The group of each replica there has a `file_retention`.
+Task<proto::TitleLocation> LocateOrphanedTitle(const TitleContext& context, std::string name);
 
 // Passes the units of one replica of `title` to `sink`, in one attempt and without falling back on another replica.
 Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title, const proto::ReplicaLocation& location,

@@ -15,6 +15,11 @@ TitleList ListTitles(ClientSession& session, decltype(&CatalogApi::ListAllTitles
   return session.Await<TitleList>([&](auto done) { (catalog.*list)(std::move(done)); });
 }
 
+TitleList ListOrphanedTitles(ClientSession& session) {
+  const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
+  return session.Await<TitleList>([&](auto done) { client->ListOrphanedTitles(std::move(done)); });
+}
+
 // Each title is serialized at once, on its own line, because JSON values take several times the memory of their text.
 std::string FormatTitlesAsJson(const TitleList& titles) {
   std::vector<std::string> lines;
@@ -40,23 +45,27 @@ struct TitlesCommand {
                  "Only titles with lost units or in unavailable groups; ingest their sources again to repair them");
     app.add_flag("--prepared", is_prepared_only, "Only titles that are prepared for an audience")
         ->excludes("--damaged");
+    app.add_flag("--orphaned", is_orphaned_only,
+                 "The titles that the nodes of abandoned groups have kept; see `export --orphaned`")
+        ->excludes("--damaged", "--prepared");
   }
 
   void Run(CommandContext& context) const {
     auto list = &CatalogApi::ListAllTitles;
     if (is_damaged_only) list = &CatalogApi::ListDamagedTitles;
     if (is_prepared_only) list = &CatalogApi::ListPreparedTitles;
-    ClientSession& session = context.OpenSession(Role::kBackend);
+    ClientSession& session = context.OpenSession(is_orphaned_only ? Role::kAdmin : Role::kBackend);
     if (is_damaged_only && session.CallApi({.target = "/v1/titles?damaged=true&limit=1"}).at("may_be_incomplete")) {
       PrintDiagnostic(
           "stripecast: if etcd was restored, this list lacks later titles of the groups that do not answer");
     }
-    const TitleList titles = ListTitles(session, list);
+    const TitleList titles = is_orphaned_only ? ListOrphanedTitles(session) : ListTitles(session, list);
     PrintLine(context.is_json() ? FormatTitlesAsJson(titles) : FormatTitlesAsTable(titles));
   }
 
   bool is_damaged_only = false;
   bool is_prepared_only = false;
+  bool is_orphaned_only = false;
 };
 
 struct DeleteCommand {

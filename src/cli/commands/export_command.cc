@@ -41,10 +41,11 @@ class ExportCommand {
     app.add_flag("--backup", request_.includes_all_renditions,
                  "Write all renditions and subtitles as a file that `ingest` restores")
         ->excludes(rendition);
+    app.add_flag("--orphaned", request_.is_orphaned, "Read the title from the nodes of an abandoned group");
   }
 
   void Run(CommandContext& context) {
-    ClientSession& session = context.OpenSession(Role::kIngest);
+    ClientSession& session = context.OpenSession(request_.is_orphaned ? Role::kAdmin : Role::kIngest);
     if (OutputStream::FindDescriptor(path_) || std::filesystem::is_other(path_)) {
       ExportTitle(session, [stream = std::make_shared<OutputStream>(path_)](ByteSpan unit) { stream->Write(unit); });
       return;

@@ -51,7 +51,7 @@ Task<> AbandonmentRoute::AnswerAbandonment(ApiCall call, uint64_t command) {
   if (entry != nullptr && entry->has_file_retention()) {
     response["warning"] =
         "its unreachable nodes may still have its titles; one that returns with files stays orphaned until you empty "
-        "its data_directory";
+        "its data_directory, and `stripecast export --orphaned` reads them";
   }
   call.Reply(std::move(response));
   co_return {};

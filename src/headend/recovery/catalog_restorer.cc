@@ -8,6 +8,7 @@
 #include "headend/recovery/marker_evidence.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
+#include "protocol/replica_marker.h"
 
 namespace stripecast {
 namespace {
@@ -16,8 +17,6 @@ using Draft = CatalogStore::Draft;
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxConcurrentMerges = 256;
-
-bool IsTombstone(const proto::ReplicaMarker& marker) { return marker.state() == proto::REPLICA_STATE_DELETED; }
 
 // A change is on a write quorum, so a read without the tolerated faults finds it even if another slot has lost its
 // disk.
@@ -39,9 +38,7 @@ struct CatalogRestorer::Scan {
     if (marker.title().version() == 0 || marker.replica().group() != group.group()) return;
     proto::ReplicaMarker& newest =
         markers[TitleId{marker.title().title_id()}][ReplicaId{marker.replica().replica_id()}];
-    if (std::pair(IsTombstone(marker), marker.revision()) > std::pair(IsTombstone(newest), newest.revision())) {
-      newest = std::move(marker);
-    }
+    if (SupersedesMarker(marker, newest)) newest = std::move(marker);
   }
 
   proto::GroupConfig group;

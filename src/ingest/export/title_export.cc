@@ -1,3 +1,4 @@
+#include "ingest/export/orphaned_replica_reader.h"
 #include "ingest/title_operations.h"
 #include "ingest/worker_sequence.h"
 #include "io/loop_tasks.h"
@@ -15,6 +16,11 @@ constexpr size_t kInitialReadBytes = 2 * kMinBatchBytes;
 // Consecutive rounds over all replicas in which no unit was exported.
 constexpr int kMaxFailedRoundCount = 3;
 constexpr Duration kRetryDelay = 1s;
+
+Task<proto::TitleLocation> LocateTitle(const TitleContext& context, const ExportRequest& request) {
+  if (request.is_orphaned) return LocateOrphanedTitle(context, request.name);
+  return CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, request.name);
+}
 
 // Exports one rendition. After a failure it continues at the same unit, from another replica or with new slot
 // assignments.
@@ -45,8 +51,7 @@ class Export {
       if (status || failed_round_count == kMaxFailedRoundCount) break;
 
       co_await SleepFor(context_.loop, kRetryDelay);
-      const auto current =
-          co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context_.catalog, request_.name);
+      const auto current = co_await LocateTitle(context_, request_);
       if (current && current->title().version() == title.title().version()) title = *current;
     }
     // kNotFound would say that the title does not exist, although only a replica has been erased.
@@ -71,7 +76,12 @@ class Export {
 
   // Passes units to the sink until the end of the rendition or until the sink has failed.
   Task<> ReadReplica(const proto::ReplicaLocation& location) {
-    ReplicaReader reader(context_.loop, context_.nodes, location);
+    if (location.group().has_file_retention()) return ReadUnits(OrphanedReplicaReader(context_.nodes, location));
+    return ReadUnits(ReplicaReader(context_.loop, context_.nodes, location));
+  }
+
+  template <typename Reader>
+  Task<> ReadUnits(Reader reader) {
     const auto manifest_bytes = co_await reader.FetchManifest(rendition_.manifest_sha256());
     if (!manifest_bytes) co_return ForwardError(manifest_bytes);
     const auto manifest = Manifest::Parse(manifest_bytes->span());
@@ -169,8 +179,7 @@ Task<> ExportReplica(const TitleContext& context, const proto::TitleInfo& title,
 }
 
 Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest request) {
-  const auto location =
-      co_await CallAsync<proto::TitleLocation>(&CatalogApi::LocateTitle, context.catalog, request.name);
+  const auto location = co_await LocateTitle(context, request);
   if (!location) co_return ForwardError(location);
   const proto::TitleInfo& title = location->title();
   if (std::cmp_greater_equal(request.rendition, title.renditions_size())) {

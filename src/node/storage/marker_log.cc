@@ -103,11 +103,8 @@ Result<> MarkerLog::MergeStamp(const proto::CatalogStamp& stamp) {
 }
 
 void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
-  const auto get_rank = [](const proto::ReplicaMarker& value) {
-    return std::pair(IsTombstone(value), value.revision());
-  };
   const proto::ReplicaMarker* present_marker = FindMarker(GetReplicaId(marker));
-  if (present_marker != nullptr && get_rank(*present_marker) >= get_rank(marker)) return;
+  if (present_marker != nullptr && !SupersedesMarker(marker, *present_marker)) return;
   proto::ReplicaMarker merged = marker;
   if (IsTombstone(merged)) {  // It never expires, and a restore needs only the title's identity from it.
     merged.mutable_title()->mutable_renditions()->DeleteSubrange(0, merged.title().renditions_size());

@@ -7,15 +7,11 @@
 #include "base/ids.h"
 #include "io/disk/disk.h"
 #include "io/semaphore.h"
-#include "protocol/catalog.pb.h"
+#include "protocol/replica_marker.h"
 
 namespace stripecast {
 
 inline ReplicaId GetReplicaId(const proto::ReplicaMarker& marker) { return ReplicaId{marker.replica().replica_id()}; }
-inline bool IsTombstone(const proto::ReplicaMarker& marker) { return marker.state() == proto::REPLICA_STATE_DELETED; }
-inline bool IsCommitMarker(const proto::ReplicaMarker& marker) {
-  return !IsTombstone(marker) && marker.state() != proto::REPLICA_STATE_WRITING;
-}
 // Returns an empty message for the marker of an ingest that was not published.
 const proto::RenditionInfo& GetMarkerRendition(const proto::ReplicaMarker& marker);
 

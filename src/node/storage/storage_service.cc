@@ -187,14 +187,15 @@ class StorageServiceImpl final : public StorageService {
     AddSlotMethod<proto::ProbeReplicaRequest>(Role::kServer, [this](const auto& request, const Buffer&) {
       return ProbeReplica(ReplicaId{request.replica_id()});
     });
-    AddMethod<proto::GetFormerManifestRequest>(Role::kServer, [this](const auto& request) {
+    // An operator uses the next three to export the titles of an abandoned group.
+    AddMethod<proto::GetFormerManifestRequest>(Role::kAdmin, [this](const auto& request) {
       return piece_server_.GetFormerManifest({ReplicaId{request.replica_id()}, request.group(), request.slot()});
     });
     context_.node.rpc_server.AddMethod<proto::ReadLayerRangeRequest>(
-        Role::kServer, lifetime_.Bind([this](proto::ReadLayerRangeRequest request, RpcResponder responder) {
+        Role::kAdmin, lifetime_.Bind([this](proto::ReadLayerRangeRequest request, RpcResponder responder) {
           tasks_.AddTask(piece_server_.ServeLayerRange(std::move(request), std::move(responder)));
         }));
-    AddMethod<proto::ListMarkersRequest>(Role::kServer, [this](const auto& request) { return ServeMarkers(request); });
+    AddMethod<proto::ListMarkersRequest>(Role::kAdmin, [this](const auto& request) { return ServeMarkers(request); });
     AddMethod<proto::GetMarkersRequest>(Role::kServer, [this](const auto& request) { return GetMarkers(request); });
   }
 
