@@ -107,7 +107,10 @@ void EtcdSession::ChangePassword() {
   });
 }
 
-void EtcdSession::FinishAuthentication(const Error& error) {
+void EtcdSession::FinishAuthentication(Error error) {
+  // etcd answers that authentication is not enabled, whatever has prevented that.
+  const std::string cause = std::exchange(enabling_failure_, {});
+  if (error.code == ErrorCode::kFailedPrecondition && !cause.empty()) error.message = cause;
   for (PendingCall& call : std::exchange(unauthenticated_calls_, {})) {
     if (token_.empty()) {
       FailAttempt(std::move(call), error, true);
@@ -142,10 +145,20 @@ void EtcdSession::EnableAuthenticationUnlessShared() {
 // Other head-ends may run the same steps concurrently, so only the final authentication decides on success.
 void EtcdSession::EnableAuthentication() {
   spdlog::info("enabling authentication in etcd");
-  SendRequest({"/v3/auth/user/add", {{"name", "root"}, {"password", passwords_.current}}}, [this](const auto&) {
-    SendRequest({"/v3/auth/user/grant", {{"user", "root"}, {"role", "root"}}}, [this](const auto&) {
-      SendRequest({"/v3/auth/enable", json::object()}, [this](const auto&) { Authenticate(false); });
+  SendEnablingStep({"/v3/auth/user/add", {{"name", "root"}, {"password", passwords_.current}}}, [this] {
+    SendEnablingStep({"/v3/auth/user/grant", {{"user", "root"}, {"role", "root"}}}, [this] {
+      SendEnablingStep({"/v3/auth/enable", json::object()}, [this] { Authenticate(false); });
     });
+  });
+}
+
+void EtcdSession::SendEnablingStep(const EtcdRequest& request, Callback<> next) {
+  SendRequest(request, [this, path = request.path, next = std::move(next)](const Result<json>& response) mutable {
+    if (!response && enabling_failure_.empty() && !response.error().message.ends_with("already exists")) {
+      enabling_failure_ = fmt::format("cannot enable authentication with etcd.user and etcd.password: {} failed: {}",
+                                      path, response.error().message);
+    }
+    next();
   });
 }
 

@@ -38,9 +38,11 @@ class EtcdSession {
   // Tries `password_index` and the later ones of the current, previous and next passwords.
   void AuthenticateWith(size_t password_index, bool may_enable_authentication);
   void ChangePassword();
-  void FinishAuthentication(const Error& error);
+  void FinishAuthentication(Error error);
   void EnableAuthenticationUnlessShared();
   void EnableAuthentication();
+  // Runs `next` also after a failure.
+  void SendEnablingStep(const EtcdRequest& request, Callback<> next);
   void SendRequest(const EtcdRequest& request, Completion<nlohmann::json> done);
 
   std::unique_ptr<HttpClient> http_;
@@ -49,6 +51,7 @@ class EtcdSession {
   size_t endpoint_index_ = 0;
   EtcdPasswords passwords_{.current = options_.password};
   std::string token_;
+  std::string enabling_failure_;  // Of the first step of EnableAuthentication that failed.
   std::vector<PendingCall> unauthenticated_calls_;
 };
 
