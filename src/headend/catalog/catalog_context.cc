@@ -1,6 +1,7 @@
 #include "headend/catalog/catalog_context.h"
 
 #include <bit>
+#include <set>
 
 #include "base/hash.h"
 #include "headend/placement/placement.h"
@@ -26,22 +27,43 @@ bool CatalogContext::IsRestored(const GroupView& group) const { return store.IsG
 Result<> CatalogContext::CheckGroupsAreRestored() const {
   if (!cluster.IsLoaded()) return MakeError(ErrorCode::kUnavailable, "the head-end is starting");
   const proto::CatalogStamp& stamp = store.state().stamp();
-  const auto make_error = [](GroupIndex index) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "the catalog has not read the markers of group {0} yet, which needs all its nodes but one; start "
-                     "them, or run `stripecast groups abandon {0}` if their disks are lost",
-                     index);
-  };
+  std::set<GroupIndex> unread_groups;
   for (const proto::GroupEntry& entry : stamp.groups()) {
-    const GroupView* group = cluster.FindGroup(entry.group());
-    if (!entry.is_removed() && (group == nullptr || !store.IsGroupRestored(entry.group_id())))
-      return make_error(entry.group());
+    if (!entry.is_removed() &&
+        (cluster.FindGroup(entry.group()) == nullptr || !store.IsGroupRestored(entry.group_id()))) {
+      unread_groups.insert(entry.group());
+    }
   }
   for (const auto& [index, group] : cluster.GetGroups()) {
-    if (FindGroupEntry(stamp, index) == nullptr) return make_error(index);
+    if (FindGroupEntry(stamp, index) == nullptr) unread_groups.insert(index);
+  }
+  const auto lost = std::ranges::find_if(unread_groups, std::bind_front(&CatalogContext::MayBeLost, this));
+  if (lost != unread_groups.end()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the catalog has not read the markers of group {}, because too few of its nodes answer; {}", *lost,
+                     SuggestRemedy(*lost));
+  }
+  if (!unread_groups.empty()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the catalog is being restored from the nodes: it has {} titles so far, and has yet to read the "
+                     "markers of group {}{}; retry",
+                     store.index().totals().title_count, *unread_groups.begin(),
+                     unread_groups.size() == 1 ? "" : fmt::format(" and {} more", unread_groups.size() - 1));
   }
   if (stamp.groups().empty()) return MakeError(ErrorCode::kUnavailable, "no group has registered yet");
   return {};
+}
+
+// Healthy nodes look unreachable until they have registered, and to a head-end that is busy with a restore.
+bool CatalogContext::MayBeLost(GroupIndex index) const {
+  const GroupView* group = cluster.FindGroup(index);
+  return (group == nullptr || !group->CanTolerate(group->unreachable_slots)) &&
+         loop.Now() - store.restore_progress_time() >= kRegistrationWindow;
+}
+
+std::string CatalogContext::SuggestRemedy(GroupIndex index) const {
+  if (!MayBeLost(index)) return "retry, and start any that `stripecast status` shows as down";
+  return fmt::format("start them, or run `stripecast groups abandon {}` if their disks are lost", index);
 }
 
 Result<> CatalogContext::CheckGroupIsEmpty(GroupIndex group) const {

@@ -14,6 +14,9 @@
 
 namespace stripecast {
 
+// The nodes of all groups register within this time of each other.
+constexpr Duration kRegistrationWindow = 8s;
+
 // Returns a function to be called once for each of `count` > 0 operations. The last call runs `done` with the first
 // error.
 std::function<void(Result<>)> JoinCompletions(size_t count, Completion<> done);
@@ -26,6 +29,10 @@ struct CatalogContext {
   [[nodiscard]] Result<> CheckGroupsAreRestored() const;
   // Fails while titles may be missing or outdated. No title may be changed then.
   [[nodiscard]] Result<> CheckComplete() const { return store.CheckComplete(); }
+  // Returns whether too many nodes of the group are unreachable, and neither a start nor a restore explains that.
+  [[nodiscard]] bool MayBeLost(GroupIndex index) const;
+  // Returns the end of an error about nodes of the group that have not answered. Only then does it name abandonment.
+  [[nodiscard]] std::string SuggestRemedy(GroupIndex index) const;
   [[nodiscard]] Result<> CheckGroupIsEmpty(GroupIndex group) const;
   // Returns null unless this head-end owns the replica's group and that group is restored.
   [[nodiscard]] const GroupView* FindOwnedGroup(const proto::ReplicaRecord& replica) const;

@@ -60,6 +60,9 @@ Result<Json> HandleLocate(const CatalogContext& context, const ApiCall& call) {
   if (std::ranges::none_of(title.replicas(), is_in_restored_group)) {
     if (const auto complete = context.CheckComplete(); !complete) return ForwardError(complete);
   }
+  const Result<> current =
+      call.GetParameter("cached") == "true" ? Result<>() : context.store.CheckTitleIsCurrent(title);
+  if (!current) return ForwardError(current);
   return ConvertMessageToJson(context.LocateVersion(title, *FindCurrentVersion(title)));
 }
 

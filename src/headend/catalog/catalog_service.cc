@@ -46,7 +46,7 @@ class CatalogServiceImpl final : public CatalogService {
     restorer_.RestoreUnknownGroups();
     reconciler_.StartSteps();
     marker_sender_.SendPendingMarkers();
-    if (is_confirming_ || !marker_sender_.NeedsConfirmation()) return;
+    if (is_confirming_ || !(detector_.HasUncheckedGap() || marker_sender_.NeedsConfirmation())) return;
     is_confirming_ = true;
     detector_.ConfirmState([this](const Result<>&) {
       is_confirming_ = false;

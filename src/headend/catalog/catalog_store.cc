@@ -24,6 +24,8 @@ Condition MakeStateCondition(const std::string& state_value) {
   return state_value.empty() ? Condition{kCatalogStateKey, Revision{0}} : Condition{kCatalogStateKey, state_value};
 }
 
+void RaiseValue(uint64_t& value, uint64_t minimum) { value = std::max(value, minimum); }
+
 }  // namespace
 
 CatalogStore::CatalogStore(EventLoop& loop, KeyValueStore& store)
@@ -92,16 +94,40 @@ void CatalogStore::UpdateState(StateEdit edit, Completion<> done) {
 
 Result<> CatalogStore::CheckComplete() const {
   if (auto restored = check_groups_(); !restored) return restored;
-  if (state_.is_complete() && is_compared_with_witnesses_) return {};
+  if (state_.is_complete() && witness_gap_count_) return {};
   return MakeError(ErrorCode::kUnavailable,
                    "the catalog is being compared with the nodes, which needs a majority of each group");
 }
 
 Result<> CatalogStore::CheckAllTitlesAreKnown() const {
-  if (auto complete = CheckComplete(); !complete || is_compared_with_majority_) return complete;
-  return MakeError(ErrorCode::kUnavailable,
-                   "etcd may lack titles, because only half of the nodes of the lowest groups have answered since this "
-                   "head-end started; start one more, or run `stripecast groups abandon` if a group's disks are lost");
+  if (auto complete = CheckComplete(); !complete || IsComparedWithMajority()) return complete;
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "etcd may lack titles, because at most half of the nodes of the lowest groups have answered since this "
+      "head-end started or its reads of etcd were interrupted; see `stripecast status`, and start those that are down");
+}
+
+// Each acknowledged change of a title has left its stamp on a write quorum of every group that served the title.
+Result<> CatalogStore::CheckTitleIsCurrent(const proto::TitleRecord& title) const {
+  const auto is_in_compared_group = [this](const proto::ReplicaRecord& replica) {
+    const proto::GroupEntry* entry = FindGroupEntry(state_.stamp(), replica.info().group());
+    return IsServing(replica) && entry != nullptr && IsComparedWithGroup(entry->group_id(), read_gap_count_);
+  };
+  if (witness_gap_count_ == read_gap_count_ || std::ranges::any_of(title.replicas(), is_in_compared_group)) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "etcd may lack a change of \"{}\", because neither its groups nor a majority of the nodes of the lowest groups "
+      "have answered since this head-end started or its reads of etcd were interrupted; see `stripecast status`",
+      title.name());
+}
+
+void CatalogStore::MarkComparedWithGroup(uint64_t group_id, uint64_t gap_count) {
+  RaiseValue((HasUnexplainedStamp() ? pending_gap_counts_ : gap_counts_by_group_id_)[group_id], gap_count);
+}
+
+bool CatalogStore::IsComparedWithGroup(uint64_t group_id, uint64_t min_gap_count) const {
+  const auto entry = gap_counts_by_group_id_.find(group_id);
+  return entry != gap_counts_by_group_id_.end() && entry->second >= min_gap_count;
 }
 
 Result<> CatalogStore::CheckEpoch(uint64_t epoch) const {
@@ -172,9 +198,11 @@ void CatalogStore::RecordCurrentCopy() {
 }
 
 Task<> CatalogStore::RunRead() {
-  std::set<uint64_t> group_ids = std::exchange(pending_group_ids_, {});
+  const auto gap_counts = std::exchange(pending_gap_counts_, {});
   const Result<> result = co_await UpdateIndex();
-  (result ? compared_group_ids_ : pending_group_ids_).merge(group_ids);
+  for (const auto& [group_id, gap_count] : gap_counts) {
+    RaiseValue((result ? gap_counts_by_group_id_ : pending_gap_counts_)[group_id], gap_count);
+  }
   needs_read_ = !result;
   if (result) RecordCurrentCopy();
   for (Completion<>& done : std::exchange(active_refreshes_, {})) done(result);
@@ -234,6 +262,7 @@ Task<Revision> CatalogStore::StartEpoch(const CatalogChanges& changes, std::span
 }
 
 void CatalogStore::SetState(proto::CatalogState state, std::string state_value) {
+  if (!state.is_complete() && state.sequence() != state_.sequence()) restore_progress_time_ = loop_.Now();
   state_ = std::move(state);
   state_value_ = std::move(state_value);
   std::erase_if(unexplained_stamps_, std::bind_front(IncludesStamp, std::cref(state_.stamp())));

@@ -54,15 +54,18 @@ class CatalogStore final : public CatalogView {
   [[nodiscard]] bool HasUnexplainedStamp() const { return !unexplained_stamps_.empty(); }
   // A process that has just started may have read a restored snapshot. The catalog is not complete until the witnesses
   // have accepted its stamp, and until then a group counts as restored only if a read quorum of it has.
-  void MarkComparedWithWitnesses() { is_compared_with_witnesses_ = true; }
+  // Listings and lookups need the same again after each gap between reads, but admissions do not. `gap_count` is the
+  // read_gap_count() at which the stamp was sent.
+  void MarkComparedWithWitnesses(uint64_t gap_count) { witness_gap_count_ = std::max(witness_gap_count_, {gap_count}); }
   // A first version is acknowledged by half of the witnesses, so only more than half can show that none is missing.
-  void MarkComparedWithMajority() { is_compared_with_majority_ = true; }
-  [[nodiscard]] bool IsComparedWithMajority() const { return is_compared_with_majority_; }
-  // It takes effect when a read has explained the stamps that were observed before.
-  void MarkComparedWithGroup(uint64_t group_id) {
-    (HasUnexplainedStamp() ? pending_group_ids_ : compared_group_ids_).insert(group_id);
+  void MarkComparedWithMajority(uint64_t gap_count) {
+    majority_gap_count_ = std::max(majority_gap_count_, {gap_count});
   }
-  [[nodiscard]] bool IsComparedWithGroup(uint64_t group_id) const { return compared_group_ids_.contains(group_id); }
+  [[nodiscard]] bool IsComparedWithMajority() const { return majority_gap_count_ == read_gap_count_; }
+  // It takes effect when a read has explained the stamps that were observed before.
+  void MarkComparedWithGroup(uint64_t group_id, uint64_t gap_count);
+  // Returns whether that has happened at `min_gap_count` or later.
+  [[nodiscard]] bool IsComparedWithGroup(uint64_t group_id, uint64_t min_gap_count = 0) const;
   // CheckComplete also requires `check_groups`, which compares the catalog with the cluster's records.
   void SetGroupCheck(std::function<Result<>()> check_groups) { check_groups_ = std::move(check_groups); }
   // Fails with kUnavailable if the catalog of `epoch` has been discarded.
@@ -72,10 +75,12 @@ class CatalogStore final : public CatalogView {
   }
   // When this process first read the catalog of the present epoch.
   [[nodiscard]] TimePoint load_time() const { return load_time_; }
+  // That time, or when this process last saw the catalog change while it was incomplete.
+  [[nodiscard]] TimePoint restore_progress_time() const { return std::max(load_time_, restore_progress_time_); }
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
   [[nodiscard]] bool IsGroupRestored(uint64_t group_id) const override {
-    return (is_compared_with_witnesses_ || IsComparedWithGroup(group_id)) && usable_group_ids_.contains(group_id);
+    return (witness_gap_count_ || IsComparedWithGroup(group_id)) && usable_group_ids_.contains(group_id);
   }
   [[nodiscard]] const proto::TitleRecord* FindByName(std::string_view name) const override {
     return index_.FindByName(name);
@@ -86,6 +91,7 @@ class CatalogStore final : public CatalogView {
   }
   [[nodiscard]] Result<> CheckComplete() const override;
   [[nodiscard]] Result<> CheckAllTitlesAreKnown() const override;
+  [[nodiscard]] Result<> CheckTitleIsCurrent(const proto::TitleRecord& title) const override;
   void Refresh(Completion<> done) override;
   void SettleUpdates(Completion<> done) override;
 
@@ -134,13 +140,15 @@ class CatalogStore final : public CatalogView {
   std::string state_value_;
   bool is_loaded_ = false;
   TimePoint load_time_;
+  TimePoint restore_progress_time_;
   std::set<uint64_t> usable_group_ids_;  // Of the groups that are restored and not removed.
   uint64_t writer_id_;
   std::vector<proto::CatalogStamp> unexplained_stamps_;  // Observed, and not included in that of `state_`.
-  bool is_compared_with_witnesses_ = false;
-  bool is_compared_with_majority_ = false;
-  std::set<uint64_t> compared_group_ids_;
-  std::set<uint64_t> pending_group_ids_;  // They are compared once the next read has succeeded.
+  // The gap count of the last comparison of each kind.
+  std::optional<uint64_t> witness_gap_count_;
+  std::optional<uint64_t> majority_gap_count_;
+  std::map<uint64_t, uint64_t> gap_counts_by_group_id_;
+  std::map<uint64_t, uint64_t> pending_gap_counts_;  // They take effect once the next read has succeeded.
   std::function<Result<>()> check_groups_ = [] { return Result<>(); };
   bool needs_read_ = true;
   // One read or transaction runs at a time.

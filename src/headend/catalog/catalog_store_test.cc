@@ -203,11 +203,11 @@ TEST_F(CatalogStoreTest, ALookupAnswersAbsentOnlyIfNoNodeCanHaveTheTitle) {
     return Result<>();
   };
   ASSERT_TRUE(world.Await([&](auto done) { first.catalog.UpdateState(mark_complete, done); }));
-  first.catalog.MarkComparedWithWitnesses();
+  first.catalog.MarkComparedWithWitnesses(first.catalog.read_gap_count());
   EXPECT_EQ(get_error_code("deleted"), ErrorCode::kNotFound);
   EXPECT_EQ(get_error_code(TitleId{1}), ErrorCode::kNotFound);
   EXPECT_EQ(get_error_code("other"), ErrorCode::kUnavailable);
-  first.catalog.MarkComparedWithMajority();
+  first.catalog.MarkComparedWithMajority(first.catalog.read_gap_count());
   EXPECT_EQ(get_error_code("other"), ErrorCode::kNotFound);
 }
 

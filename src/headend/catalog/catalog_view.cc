@@ -20,8 +20,9 @@ Result<const proto::TitleRecord*> CatalogView::LookUpTitle(TitleId id) const {
 std::unexpected<Error> CatalogView::ExplainMissingTitle(std::string_view name) const {
   const proto::TitleRecord* title = FindByName(name);
   const bool was_published = title != nullptr && title->last_version() != 0;
-  Result<> known = was_published ? CheckCurrentVersionIsKnown(*title) : CheckAllTitlesAreKnown();
-  if (known) known = CheckComplete();
+  Result<> known = was_published ? CheckComplete() : CheckAllTitlesAreKnown();
+  if (known && was_published) known = CheckCurrentVersionIsKnown(*title);
+  if (known && was_published) known = CheckTitleIsCurrent(*title);
   return known ? MakeTitleNotFoundError(name) : ForwardError(known);
 }
 

@@ -43,6 +43,8 @@ class CatalogView {
   [[nodiscard]] virtual Result<> CheckComplete() const { return {}; }
   // Also fails while etcd may have lost the first version of a title, which only unreachable nodes would show.
   [[nodiscard]] virtual Result<> CheckAllTitlesAreKnown() const { return CheckComplete(); }
+  // Fails while etcd may have lost a change of `title` that this head-end has never read, and no node has refuted that.
+  [[nodiscard]] virtual Result<> CheckTitleIsCurrent(const proto::TitleRecord& /*title*/) const { return {}; }
 };
 
 }  // namespace stripecast

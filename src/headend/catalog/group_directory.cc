@@ -125,8 +125,8 @@ Task<> GroupDirectory::StoreOnEveryGroup(bool includes_spares) {
       const auto slots = accepting_slots.find(index);
       if (group == nullptr || slots == accepting_slots.end() ||
           std::popcount(slots->second) < GetMajority(group->config.slots_size())) {
-        return MakeError(ErrorCode::kUnavailable,
-                         "no majority of the nodes of group {} answers; start them, or abandon the group", index);
+        return MakeError(ErrorCode::kUnavailable, "no majority of the nodes of group {} answers; {}", index,
+                         context_.SuggestRemedy(index));
       }
     }
     return {};

@@ -152,9 +152,8 @@ Result<> IngestRoutes::CheckNameIsUnused(const proto::TitleRecord& title) const 
     detector_.ConfirmState([](const Result<>&) {});  // The group may be new.
     return MakeError(ErrorCode::kUnavailable,
                      "cannot save \"{0}\": group {1} may have a title with this name, and fewer than {2} of its nodes "
-                     "have answered since this head-end started; start them, or run `stripecast groups abandon {1}` "
-                     "if their disks are lost",
-                     title.name(), index, GetQuorumPolicy(group.config).GetReadQuorum());
+                     "have answered since this head-end started; {3}",
+                     title.name(), index, GetQuorumPolicy(group.config).GetReadQuorum(), context_.SuggestRemedy(index));
   }
   return {};
 }
@@ -167,9 +166,9 @@ Result<> IngestRoutes::CheckWithdrawalIsPossible(const proto::TitleRecord& title
     if (quorums.IsMarkerWriteQuorum(~group->unreachable_slots)) continue;
     return MakeError(
         ErrorCode::kUnavailable,
-        "cannot replace \"{0}\": group {1} has an earlier version, and fewer than {2} of its nodes answer; "
-        "start them, or run `stripecast groups abandon {1}` if their disks are lost",
-        title.name(), replica.info().group(), quorums.GetMarkerWriteQuorum());
+        "cannot replace \"{0}\": group {1} has an earlier version, and fewer than {2} of its nodes answer; {3}",
+        title.name(), replica.info().group(), quorums.GetMarkerWriteQuorum(),
+        context_.SuggestRemedy(replica.info().group()));
   }
   return {};
 }

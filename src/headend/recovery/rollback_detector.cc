@@ -107,8 +107,11 @@ Task<> RollbackDetector::RunRound() {
   std::set<GroupIndex> groups = witness_groups;
   const bool is_full_round = context_.loop.Now() >= next_full_round_time_;
   if (is_full_round) next_full_round_time_ = context_.loop.Now() + kFullRoundInterval;
+  // After a gap, only a group itself can vouch for its titles while the witnesses do not.
+  const uint64_t min_gap_count = has_quorum_ ? 0 : gap_count;
   for (const auto& [index, group] : context_.cluster.GetGroups()) {
-    if ((is_full_round && group.is_owned) || !context_.store.IsComparedWithGroup(group.config.group_id())) {
+    if ((is_full_round && group.is_owned) ||
+        !context_.store.IsComparedWithGroup(group.config.group_id(), min_gap_count)) {
       groups.insert(index);
     }
   }
@@ -137,6 +140,7 @@ Task<RollbackDetector::AcceptingSlots> RollbackDetector::ExchangeStamp(
   CatalogStore& store = context_.store;
   if (!store.IsLoaded()) co_return MakeError(ErrorCode::kUnavailable, "the head-end is reading the catalog");
   const uint64_t epoch = store.state().stamp().epoch();
+  const uint64_t gap_count = store.read_gap_count();
   auto accepting_slots =
       co_await CallAsync<AcceptingSlots>(&RollbackDetector::SendStamp, this, groups, includes_spares, is_sufficient);
   if (store.HasUnexplainedStamp()) {
@@ -144,8 +148,8 @@ Task<RollbackDetector::AcceptingSlots> RollbackDetector::ExchangeStamp(
     if (!refreshed) co_return ForwardError(refreshed);
   }
   if (const auto same = store.CheckEpoch(epoch); !same) co_return ForwardError(same);
-  if (IsQuorum(ListWitnessGroups(), *accepting_slots)) store.MarkComparedWithWitnesses();
-  if (std::is_gt(CompareVotes(ListWitnessGroups(), *accepting_slots))) store.MarkComparedWithMajority();
+  if (IsQuorum(ListWitnessGroups(), *accepting_slots)) store.MarkComparedWithWitnesses(gap_count);
+  if (std::is_gt(CompareVotes(ListWitnessGroups(), *accepting_slots))) store.MarkComparedWithMajority(gap_count);
   co_return accepting_slots;
 }
 
@@ -173,15 +177,16 @@ void RollbackDetector::SendStamp(const std::set<GroupIndex>& groups, bool includ
       std::make_shared<Exchange>(Exchange{{}, targets.size(), std::move(is_sufficient), std::move(done)});
   *exchange->request.mutable_stamp() = context_.store.state().stamp();
   // A report that arrives after the completion is still evidence.
-  const auto handle_report = [this, exchange](const std::string& address, const proto::SlotTarget& target,
-                                              const Result<proto::StampReport>& report) {
+  const auto handle_report = [this, exchange, gap_count = context_.store.read_gap_count()](
+                                 const std::string& address, const proto::SlotTarget& target,
+                                 const Result<proto::StampReport>& report) {
     const proto::CatalogStamp& stamp = exchange->request.stamp();
     if (report) context_.store.ObserveStamp(report->stamp());
     if (report && report->stamp().epoch() == stamp.epoch() && IncludesStamp(report->stamp(), stamp)) {
       if (target.node_id() == 0) accepting_spares_.insert(address);
       if (report->holds_slot()) {
         const SlotMask slots = exchange->accepting_slots[target.group()] |= GetSlotBit(target.slot());
-        RecordComparison(target.group(), slots);
+        RecordComparison(target.group(), slots, gap_count);
       }
     }
     const bool is_last = --exchange->pending_count == 0;
@@ -206,10 +211,10 @@ std::set<GroupIndex> RollbackDetector::ListWitnessGroups() const {
 }
 
 // Each acknowledged change of a group's titles has left its stamp on a write quorum of that group.
-void RollbackDetector::RecordComparison(GroupIndex index, SlotMask accepting_slots) {
+void RollbackDetector::RecordComparison(GroupIndex index, SlotMask accepting_slots, uint64_t gap_count) {
   const GroupView* group = context_.cluster.FindGroup(index);
   if (group != nullptr && GetQuorumPolicy(group->config).IsReadQuorum(accepting_slots)) {
-    context_.store.MarkComparedWithGroup(group->config.group_id());
+    context_.store.MarkComparedWithGroup(group->config.group_id(), gap_count);
   }
 }
 

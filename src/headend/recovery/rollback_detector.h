@@ -9,9 +9,6 @@
 
 namespace stripecast {
 
-// The nodes of all groups register within this time of each other.
-constexpr Duration kRegistrationWindow = 8s;
-
 // Compares the catalog's stamp with those of the nodes, which store the newest one that they have seen.
 //
 // A state of the catalog is *confirmed* once a quorum of the witnesses, the nodes of the lowest groups, has stored its
@@ -54,7 +51,7 @@ class RollbackDetector {
   void SendStamp(const std::set<GroupIndex>& groups, bool includes_spares,
                  std::function<bool(const AcceptingSlots&)> is_sufficient, Completion<AcceptingSlots> done);
   [[nodiscard]] std::set<GroupIndex> ListWitnessGroups() const;
-  void RecordComparison(GroupIndex index, SlotMask accepting_slots);
+  void RecordComparison(GroupIndex index, SlotMask accepting_slots, uint64_t gap_count);
   [[nodiscard]] bool HaveSparesAccepted() const;
   // Compares the number of witnesses that have accepted the stamp with the number of those that have not.
   [[nodiscard]] std::strong_ordering CompareVotes(const std::set<GroupIndex>& witness_groups,

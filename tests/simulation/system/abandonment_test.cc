@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulation/system/catalog_cluster.h"
 
 namespace stripecast {
@@ -162,7 +160,7 @@ TEST(PausedHeadendTest, DoesNotAnswerFromASnapshotThatLacksAChangeDuringItsPause
   }
 }
 
-TEST(PausedHeadendTest, ExpectedFailureDoesNotAnswerFromSuchASnapshotWhileTheNodesAreDown) {
+TEST(PausedHeadendTest, DoesNotAnswerFromSuchASnapshotWhileTheNodesAreDown) {
   CatalogCluster run(/*group_count=*/2, /*headend_count=*/2);
   ASSERT_TRUE(run.IngestFilm(run.first_content, 0));
   const auto headends = run.cluster.ListServers("headend");
@@ -174,8 +172,29 @@ TEST(PausedHeadendTest, ExpectedFailureDoesNotAnswerFromSuchASnapshotWhileTheNod
   for (const GroupIndex group : {0, 1}) run.KillGroup(group);
   run.cluster.database() = snapshot;
   headends[1]->SetPaused(false);
-  const bool is_title_found = run.LocateFilm().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_title_found), "is_title_found");
+  for (const char* target : {"/v1/titles/film", "/v1/titles", "/v1/titles/other"}) {
+    const ApiResult result = run.CallApi("GET", target);
+    ASSERT_FALSE(result) << target;
+    EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << target;
+  }
+  std::ranges::for_each(run.cluster.ListServers("node"), &SimulatedServer::Start);
+  EXPECT_EQ(run.LocateFilm().error().code, ErrorCode::kNotFound);
+}
+
+TEST(PausedHeadendTest, ExportsAndListsDamagedTitlesWithoutTheWitnesses) {
+  CatalogCluster run(/*group_count=*/6);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 5));
+  for (const GroupIndex group : {0, 1, 2}) run.KillGroup(group);
+  run.world.RunFor(10s);
+  EXPECT_TRUE(run.CallApi("GET", "/v1/titles"));
+  run.cluster.ListServers("headend")[0]->SetPaused(true);
+  run.world.RunFor(2s);
+  run.cluster.ListServers("headend")[0]->SetPaused(false);
+
+  const ExportRequest request{.name = "film", .sink = [](ByteSpan) { return Result<>(); }};
+  EXPECT_TRUE(run.world.Await<proto::TitleInfo>([&](auto done) { run.titles->ExportTitle(request, done); }));
+  EXPECT_EQ(run.CallApi("GET", "/v1/titles?damaged=true").value().at("may_be_incomplete"), true);
+  EXPECT_FALSE(run.CallApi("GET", "/v1/titles"));
 }
 
 // The parameter is the number of nodes that the head-end cannot reach.

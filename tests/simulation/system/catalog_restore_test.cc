@@ -36,6 +36,23 @@ TEST(CatalogRestoreTest, ErasesAReplicaWhoseOnlyMarkerWasOnAnUnreadNode) {
   for (const SimulatedServer* node : nodes) EXPECT_EQ(count_files(node), kept_file_count);
 }
 
+TEST(CatalogRestoreTest, AdvisesAbandonmentOnlyForAGroupThatStaysUnreachable) {
+  CatalogCluster run(/*group_count=*/3);
+  ASSERT_TRUE(run.IngestFilm(run.first_content, 1));
+  for (SimulatedServer* node : run.cluster.ListSlotHolders(1)) node->host().network_delay = 400ms;
+  run.KillGroup(2);
+  run.cluster.EraseMetadata();
+  run.RestartHeadends();
+  std::string messages;
+  for (const TimePoint end_time = run.process.loop().Now() + 20s; run.process.loop().Now() < end_time;) {
+    const ApiRequest request{.target = "/v1/titles", .timeout = 1s};
+    messages += run.world.Await<Json>([&](auto done) { run.headends->Call(request, done); }).error().message + "\n";
+  }
+  EXPECT_THAT(messages, testing::HasSubstr("is being restored from the nodes"));
+  EXPECT_THAT(messages, testing::Not(testing::ContainsRegex("groups abandon [01]")));
+  EXPECT_THAT(messages, testing::HasSubstr("groups abandon 2"));
+}
+
 // Version 0.1.0 left no stamps on the nodes. The parameter is whether etcd has a snapshot from before the removal.
 using UnstampedRemovalTest = testing::TestWithParam<bool>;
 INSTANTIATE_TEST_SUITE_P(Snapshot, UnstampedRemovalTest, testing::Bool());
