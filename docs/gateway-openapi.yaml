@@ -120,7 +120,7 @@ paths:
               additionalProperties: false
               required: [position_s]
               properties:
-                position_s: {type: number, minimum: 0}
+                position_s: {type: number, minimum: 0, description: More than 60 s after the title's end gets 400.}
                 state: {enum: [playing, seeking, stalled, paused, stopped], default: playing}
                 sequence:
                   type: integer

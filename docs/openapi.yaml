@@ -38,7 +38,7 @@ paths:
                 title: {type: string, description: Required unless all_titles is true.}
                 all_titles: {type: boolean, default: false, description: Permits the whole catalog. It excludes title.}
                 account: {type: string, description: Stored with the link's streams. A link resumes only its account's.}
-                max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
+                max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
                 expires_in_s: {type: number, default: 86400, exclusiveMinimum: 0, maximum: 2592000}
       responses:
         "200":
@@ -101,7 +101,7 @@ paths:
       parameters:
         - name: revocation_unix_ms
           in: query
-          description: From `revocation-time`. A delayed or repeated request then revokes nothing that was issued after the first.
+          description: From `revocation-time`, at most 32 days ago. A delayed or repeated request then revokes nothing that was issued after the first.
           schema: {type: integer, format: int64}
       description: >-
         It survives a loss of etcd. During a partition it takes effect in the available groups and fails with
@@ -178,6 +178,7 @@ paths:
                 link_id: {type: string, description: As for an admission.}
                 link_signed_unix_ms: {type: integer, format: int64, description: As for an admission.}
                 max_streams: {type: integer, description: "As for an admission. Without it, the stream keeps its limit."}
+                age_ms: {type: integer, description: As for an admission.}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         default: {$ref: "#/components/responses/Error"}
@@ -201,7 +202,7 @@ paths:
                 needs_new_replicas:
                   type: boolean
                   default: false
-                  description: Ends the reservation and admits the stream again, after a grant that lacked a rendition.
+                  description: Chooses the replicas again, after a grant that lacked a rendition. The stream keeps its reservation if it gets no other.
                 report_sequence:
                   type: integer
                   description: >-
@@ -755,10 +756,10 @@ components:
         title_version: {type: integer, description: Fails with 404 unless this is 0 or the current version.}
         start_s: {type: number, minimum: 0, default: 0}
         account: {type: string, description: An opaque reference of at most 128 bytes. The viewer can read it.}
-        max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked. 0 is no limit.}
+        max_streams: {type: integer, description: The account's oldest active streams beyond it are revoked once the new viewer has connected. 0 is no limit.}
         link_id: {type: string, description: The signed URL whose revocation ends the stream.}
-        link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. Fails with 403 if its account was revoked since.}
-        age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start."}
+        link_signed_unix_ms: {type: integer, format: int64, description: From that URL's claims. A time in another unit gets 400. Fails with 403 if its account was revoked since.}
+        age_ms: {type: integer, description: "The time since the first attempt, which `max_streams` takes as the stream's start.", maximum: 3600000}
         admission_id:
           type: string
           description: 16 random hexadecimal digits, the same in each attempt of one request. Their streams count as one.

@@ -22,5 +22,4 @@ field in position records, the viewer protocol and grants.
 **Tests.** `known/finished_episode_revokes_other_viewer.py` failed before and passes. `AccountTest.ALimitRevokesAFinishedDownloadBeforeAnOlderStream` and
 `AccountTest.ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished`.
 
-**Open.** `ExcessStreamsTest.ExpectedFailure*` shows the disagreement of two checks; it was not seen on real processes. The fix is kept, because that needs a state change within the
-duration of a check, and the old bug needed only a second episode. Serializing an account's checks across head-ends was not tried.
+**Later.** Two overlapping checks no longer disagree; see [streams-abandoned-requests.md](streams-abandoned-requests.md).

@@ -12,11 +12,9 @@
 other replicas. Only the requests that need a missing one fail, and they cause another takeover at most every 5 s. A gateway that had loaded the rendition keeps it, so its
 playlists still work, and its audio comes from any rendition that has the same.
 
-**Left.** A gateway that has not loaded it serves only the other renditions' segments. The playlists, the subtitles' numbers and the audio's segment boundaries derive from the failed
-group's manifest, which it cannot read, and guessing them could give a player wrong bytes. Audio is listed from the lowest rendition, so such a player stalls until it resumes by
-stream id. A fix needs a copy of that manifest outside its group.
+**Third fix.** For a gateway that has not loaded it, see [streams-release-before-reserve.md](streams-release-before-reserve.md).
 
 **Cost.** After such an outage, the next change to that rendition needs a head-end and can be refused. Each such attempt reconnects the playback's other sessions.
 
 **Test.** `histories/outage_of_unused_rendition_stops_playback.py`, `histories/request_for_unavailable_rendition_stops_playback.py` and `known/takeover_needs_every_rendition.py` failed
-before and pass. `known/takeover_lacks_audio_of_unavailable_group.py` shows the remainder.
+before and pass.

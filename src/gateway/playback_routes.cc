@@ -8,6 +8,8 @@ namespace stripecast {
 namespace {
 
 constexpr double kMaxPositionSeconds = 1e7;
+// A player's clock may run on beyond the last frame. A still later position is probably in milliseconds.
+constexpr double kMaxOverrunSeconds = 60;
 
 // Returns the number that precedes `suffix` in `text`, or an index that nothing has.
 uint32_t ParseIndex(std::string_view text, std::string_view suffix = "") {
@@ -52,7 +54,8 @@ Result<> CheckFileExists(const FileName& file, size_t segment_count, size_t subt
   return MakeError(ErrorCode::kNotFound, "the playback has no such track, or it has no file \"{}\"", file.name);
 }
 
-void SendOpenFile(const PlayerCall& call, const FileName& file, Playback& playback, PresentationFiles& files) {
+void SendOpenFile(const PlayerCall& call, FileName file, Playback& playback, PresentationFiles& files) {
+  if (file.kind != FileName::Kind::kManifest) file.location = playback.ResolveTrack(file.location);
   const SegmentList* track = files.FindTrack(file.location);
   const Result<> exists = CheckFileExists(file, track != nullptr ? track->segments.size() : 0, files.subtitle_count());
   if (!exists) return call.Fail(ForwardError(exists));
@@ -106,10 +109,10 @@ void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims&
     const Result<> checked = CheckSegmentIndexes(files->presentation(), claims);
     checked ? SendOpenFile(call, file, playback, *files) : call.Fail(ForwardError(checked));
   });
-  // The other files depend on every rendition.
-  const bool needs_one_rendition = file.kind == FileName::Kind::kInitSegment || file.kind == FileName::Kind::kSegment;
-  needs_one_rendition ? playback.OpenRendition(file.location.rendition, std::move(send_file))
-                      : playback.OpenFiles(std::move(send_file));
+  if (file.kind == FileName::Kind::kManifest || file.IsSubtitle())
+    return playback.OpenFiles(call.GetAbortFlag(), std::move(send_file));
+  playback.OpenTrack(file.location, file.kind == FileName::Kind::kTrackPlaylist, call.GetAbortFlag(),
+                     std::move(send_file));
 }
 
 void ReportPosition(const PlayerCall& call, Playback& playback) {
@@ -123,9 +126,11 @@ void ReportPosition(const PlayerCall& call, Playback& playback) {
   if (!body) return call.Fail(ForwardError(body));
   const auto position_s = GetJsonField<double>(*body, "position_s");
   const auto state = GetJsonField<std::string>(*body, "state", "playing");
-  if (!position_s || *position_s < 0 || *position_s > kMaxPositionSeconds) {
-    return call.Fail(MakeError(ErrorCode::kInvalidArgument, "the field \"position_s\" must be a number from 0 to {}",
-                               kMaxPositionSeconds));
+  const uint32_t duration_s = playback.claims().duration_s();
+  const double max_position_s = duration_s == 0 ? kMaxPositionSeconds : duration_s + kMaxOverrunSeconds;
+  if (!position_s || *position_s < 0 || *position_s > max_position_s) {
+    return call.Fail(MakeError(ErrorCode::kInvalidArgument,
+                               "the field \"position_s\" must be a number of seconds from 0 to {}", max_position_s));
   }
   if (!state || !kStates.contains(*state)) {
     return call.Fail(MakeError(ErrorCode::kInvalidArgument,

@@ -27,7 +27,8 @@ auto GetVersionedPosition(const proto::StreamRecord& record) {
 
 auto GetMonotonicFields(const proto::StreamRecord& record) {
   return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
-                    record.link_revocation_unix_ms(), record.forwarded_epoch());
+                    record.link_revocation_unix_ms(), record.forwarded_epoch(), record.used_epoch(),
+                    record.has_used_start_epoch(), record.used_start_epoch(), record.limit_ballot());
 }
 
 }  // namespace
@@ -90,6 +91,10 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   target.set_update_unix_ms(std::max(target.update_unix_ms(), source.update_unix_ms()));
   target.set_link_revocation_unix_ms(std::max(target.link_revocation_unix_ms(), source.link_revocation_unix_ms()));
   target.set_forwarded_epoch(std::max(target.forwarded_epoch(), source.forwarded_epoch()));
+  target.set_used_epoch(std::max(target.used_epoch(), source.used_epoch()));
+  if (source.has_used_start_epoch())
+    target.set_used_start_epoch(std::max(target.used_start_epoch(), source.used_start_epoch()));
+  target.set_limit_ballot(std::max(target.limit_ballot(), source.limit_ballot()));
   return is_newer || position != previous_position || target.is_pointer() != was_pointer ||
          GetMonotonicFields(target) != previous_fields;
 }

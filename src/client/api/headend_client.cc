@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kProbeInterval = 250ms;
 constexpr Duration kMinProbeTimeout = 750ms;
 constexpr Duration kMaxProbeTimeout = 3s;
+constexpr Duration kAbortCheckInterval = 100ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // Further concurrent calls are spread over the other head-ends.
@@ -44,6 +45,10 @@ class HeadendClientImpl final : public HeadendClient {
       return call.deadline_timer->StartAfter(0s);
     }
     call.deadline_timer->StartAfter(call.request.timeout);
+    if (call.request.is_aborted) {
+      call.abort_timer = loop_.CreateTimer([this, id] { CheckAbort(id); });
+      call.abort_timer->StartAfter(kAbortCheckInterval);
+    }
     SendAttempt(id);
   }
 
@@ -65,6 +70,8 @@ class HeadendClientImpl final : public HeadendClient {
     std::unique_ptr<Timer> deadline_timer;
     std::unique_ptr<Timer> retry_timer;
     std::unique_ptr<Timer> attempt_timer;
+    std::unique_ptr<Timer> abort_timer;
+    std::vector<Callback<>> attempt_cancelers;
     size_t failure_count = 0;
     Duration retry_delay = kMinRetryDelay;
     std::string last_failure = "no head-end answered";
@@ -104,6 +111,8 @@ class HeadendClientImpl final : public HeadendClient {
 
   void SendAttempt(uint64_t id) {
     PendingCall& call = calls_.at(id);
+    // CheckAbort then completes the call, unless its caller is waiting again.
+    if (call.abort_timer && call.request.is_aborted()) return call.retry_timer->StartAfter(kAbortCheckInterval);
     if (call.request.sends_age) call.request.body["age_ms"] = (loop_.Now() - call.start_time) / 1ms;
     const size_t index = call.failure_count == 0 ? SelectServer() : current_index_;
     Server& server = servers_[index];
@@ -117,10 +126,18 @@ class HeadendClientImpl final : public HeadendClient {
                         .target = call.request.target,
                         .headers = {{"authorization", "Bearer " + token_}, {"content-type", "application/json"}},
                         .body = call.request.body.is_null() ? "" : SerializeJson(call.request.body)};
-    http_->Send(server.url, std::move(request), call.request.timeout,
-                [this, id, index, attempt = call.failure_count](const Result<HttpResponse>& response) {
-                  HandleResponse(id, index, attempt, response);
-                });
+    call.attempt_cancelers.push_back(
+        http_->Send(server.url, std::move(request), call.request.timeout,
+                    [this, id, index, attempt = call.failure_count](const Result<HttpResponse>& response) {
+                      HandleResponse(id, index, attempt, response);
+                    }));
+  }
+
+  void CheckAbort(uint64_t id) {
+    PendingCall& call = calls_.at(id);
+    if (!call.request.is_aborted()) return call.abort_timer->StartAfter(kAbortCheckInterval);
+    const std::string message = fmt::format("{} {} was aborted", call.request.method, call.request.target);
+    CompleteCall(id, std::unexpected(ApiError{{ErrorCode::kUnavailable, message}}));
   }
 
   // An abandoned attempt still completes its call if it succeeds.
@@ -188,7 +205,10 @@ class HeadendClientImpl final : public HeadendClient {
 
   void CompleteCall(uint64_t id, ApiResult result) {
     for (Server& server : servers_) server.call_ids.erase(id);
-    calls_.extract(id).mapped().done(std::move(result));
+    PendingCall call = std::move(calls_.extract(id).mapped());
+    // A head-end that was paused drops a request whose connection has ended.
+    for (Callback<>& cancel_attempt : call.attempt_cancelers) cancel_attempt();
+    call.done(std::move(result));
   }
 
   EventLoop& loop_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,8 @@ struct ApiRequest {
   // An attempt without a response after this time, which then doubles, is joined by one on the next head-end. After
   // packet loss, one connection can be silent for many seconds while its head-end answers probes on another.
   std::optional<Duration> attempt_timeout;
+  // May be empty. Once it returns true, the call fails with kUnavailable and closes the connections of its attempts.
+  std::function<bool()> is_aborted;
 };
 
 // Calls the HTTP API on whichever head-end answers. Share one client among all callers on a loop. A burst of calls is

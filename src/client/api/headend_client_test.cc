@@ -85,11 +85,11 @@ TEST_F(HeadendClientTest, DoesNotRepeatASlowCallOrARefusal) {
 
 TEST_F(HeadendClientTest, RepeatsAnUnansweredResumeOnAnotherHeadendAndAcceptsEitherResponse) {
   for (FakeHeadend* headend : {&first_, &second_}) {
-    headend->api.AddRoute(
-        "POST",
-        {"/v1/streams/{id}/resume",
-         {"client_id", "sequence", "viewer_epoch", "is_adaptive", "has_separate_audio", "needs_any_two_renditions"}},
-        Role::kIngest, [headend](const ApiCall& call) { headend->calls.push_back(call); });
+    headend->api.AddRoute("POST",
+                          {"/v1/streams/{id}/resume",
+                           {"client_id", "sequence", "viewer_epoch", "is_adaptive", "has_separate_audio",
+                            "needs_any_two_renditions", "age_ms"}},
+                          Role::kIngest, [headend](const ApiCall& call) { headend->calls.push_back(call); });
   }
   std::optional<AdmissionResult> result;
   StreamApi(*client_).ResumeStreamAs(StreamId{1}, {}, [&](AdmissionResult resumed) { result = std::move(resumed); });

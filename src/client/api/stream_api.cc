@@ -42,14 +42,15 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    GetDownloadState(grant)};
 }
 
-void RequestGrant(HeadendClient& client, std::string target, Json body, Callback<AdmissionResult> done,
-                  std::optional<Duration> attempt_timeout = std::nullopt) {
+void RequestGrant(HeadendClient& client, std::string target, Json body, const std::function<bool()>& is_aborted,
+                  Callback<AdmissionResult> done, std::optional<Duration> attempt_timeout = std::nullopt) {
   const bool sends_age = body.contains("age_ms");
   client.Call({.method = "POST",
                .target = std::move(target),
                .body = std::move(body),
                .sends_age = sends_age,
-               .attempt_timeout = attempt_timeout},
+               .attempt_timeout = attempt_timeout,
+               .is_aborted = is_aborted},
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
@@ -73,23 +74,24 @@ void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint6
                    const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
   Json body = ConvertMessageToJson(client.GenerateRequestId());
   body["viewer_epoch"] = viewer_epoch;
+  body["age_ms"] = 0;
   body.update(fields);
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      if (is_aborted()) return done(std::unexpected(ApiError{{ErrorCode::kUnavailable, "the resume was aborted"}}));
       AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, is_aborted, std::move(done));
     });
   };
-  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), std::move(handle_result), kResumeAttemptTimeout);
+  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), is_aborted, std::move(handle_result),
+               kResumeAttemptTimeout);
 }
 
 // The request restarts a stream that has stopped only at `stopped_epoch`, which its success raises. A delayed attempt
 // thus cannot undo a later stop.
 void AttemptRenewal(HeadendClient& client, StreamId id, Json body, uint64_t stopped_epoch, int attempt_count,
-                    Callback<AdmissionResult> done) {
+                    const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
   body["stopped_epoch"] = stopped_epoch;
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     if (result || result.error().code != ErrorCode::kFailedPrecondition) return done(std::move(result));
@@ -98,10 +100,10 @@ void AttemptRenewal(HeadendClient& client, StreamId id, Json body, uint64_t stop
     }
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptRenewal(client, id, body, info->resume_epoch(), attempt_count + 1, std::move(done));
+      AttemptRenewal(client, id, body, info->resume_epoch(), attempt_count + 1, is_aborted, std::move(done));
     });
   };
-  RequestGrant(client, GetStreamPath(id) + "/renew", std::move(body), std::move(handle_result));
+  RequestGrant(client, GetStreamPath(id) + "/renew", std::move(body), is_aborted, std::move(handle_result));
 }
 
 }  // namespace
@@ -123,7 +125,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
-  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message),
+  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), request.is_aborted,
                [&client = client_, message, done = std::move(done)](AdmissionResult result) mutable {
                  if (result && IsNewStream(message, *result)) result->admission_time = client.GetMonotonicTime();
                  done(std::move(result));
@@ -131,9 +133,8 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {
-  AttemptResume(
-      client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1, [] { return false; },
-      std::move(done));
+  AttemptResume(client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1,
+                /*is_aborted=*/nullptr, std::move(done));
 }
 
 void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity,
@@ -148,7 +149,7 @@ void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptiv
 
 void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
   AttemptRenewal(client_, id, {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}}, /*stopped_epoch=*/0,
-                 /*attempt_count=*/1, std::move(done));
+                 /*attempt_count=*/1, /*is_aborted=*/nullptr, std::move(done));
 }
 
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
@@ -159,7 +160,8 @@ void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptio
                {"needs_new_replicas", options.needs_new_replicas},
                {"link_signed_unix_ms", options.link_signed_unix_ms}};
   if (options.report_sequence) body["report_sequence"] = *options.report_sequence;
-  AttemptRenewal(client_, id, std::move(body), /*stopped_epoch=*/0, /*attempt_count=*/1, std::move(done));
+  AttemptRenewal(client_, id, std::move(body), /*stopped_epoch=*/0, /*attempt_count=*/1, options.is_aborted,
+                 std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

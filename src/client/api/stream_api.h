@@ -35,6 +35,7 @@ struct AdmissionRequest {
   uint64_t link_id = 0;
   uint32_t max_streams = 0;
   int64_t link_signed_unix_ms = 0;
+  std::function<bool()> is_aborted;  // See ApiRequest.
 };
 
 // Returns AdmissionRequest::link_signed_unix_ms for `link`. The links of 0.1.0 have no time.
@@ -46,6 +47,7 @@ struct TakeoverOptions {
   bool needs_new_replicas = false;
   std::optional<uint64_t> report_sequence;
   int64_t link_signed_unix_ms = 0;
+  std::function<bool()> is_aborted;  // See ApiRequest.
 };
 
 struct Admission : StreamGrant {
@@ -71,8 +73,8 @@ class StreamApi {
   // reservation. Fails with kNotFound for an unknown stream or a deleted title, and kPermissionDenied after revocation.
   void ResumeStream(StreamId id, Callback<AdmissionResult> done) { ResumeStreamAs(id, {}, std::move(done)); }
   void ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done);
-  // Resumes for the holder of `link`, whose limit and revocation then apply to the stream. Once `is_aborted` returns
-  // true, it no longer evicts a viewer that has resumed the stream since `viewer_epoch`.
+  // Resumes for the holder of `link`, whose limit and revocation then apply to the stream. `viewer_epoch` is from a
+  // lookup. For `is_aborted`, see ApiRequest.
   void ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity, const proto::LinkClaims& link,
                             const std::function<bool()>& is_aborted, Callback<AdmissionResult> done);
   // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the

@@ -20,16 +20,33 @@ constexpr Duration kWaiterTimeout = 25s;
 constexpr Duration kMinInferredPause = 15s;
 // Longer than a node takes to sync a position that is not durable.
 constexpr Duration kSyncDelay = 600ms;
+// A group that returns keeps its reservation, and a replaced title's replica, for only 30 s without a connection.
+constexpr Duration kCoverageInterval = 10s;
 constexpr size_t kMaxWaiterCount = 64;
 
-template <typename T>
-void AddWaiter(std::vector<Callback<Retryable<T>>>& waiters, Callback<Retryable<T>> waiter) {
+template <typename Waiter>
+void AddWaiter(std::vector<Waiter>& waiters, Waiter waiter) {
   if (waiters.size() < kMaxWaiterCount) return waiters.push_back(std::move(waiter));
   waiter(MakeRetryable(MakeError(ErrorCode::kUnavailable, "{} requests are waiting for the nodes", waiters.size())));
 }
 
 uint64_t GetResumeEpoch(const Admission& admission) {
   return ReadUnverifiedTicket(admission.ticket).value_or(proto::Ticket()).resume_epoch();
+}
+
+// Returns 0 unless the playback lists `rendition`.
+RenditionMask GetListedBit(const proto::PlaybackClaims& claims, RenditionIndex rendition) {
+  const bool is_valid = std::cmp_less(rendition, std::numeric_limits<RenditionMask>::digits);
+  return is_valid ? claims.renditions() & GetRenditionBit(rendition) : 0;
+}
+
+void DescribeFiles(PresentationFiles& files, proto::PlaybackClaims& claims) {
+  claims.set_duration_s(std::chrono::ceil<std::chrono::seconds>(files.presentation().GetDuration()).count());
+  claims.set_has_common_audio(files.HasCommonAudio());
+  for (const RenditionIndex index : files.presentation().ListRenditions()) {
+    if (files.HasAllSubtitles(index))
+      claims.set_subtitle_renditions(claims.subtitle_renditions() | GetRenditionBit(index));
+  }
 }
 
 ApiError MakeUncoveredRenditionError() {
@@ -71,37 +88,54 @@ void Playback::AdoptAdmission(Admission admission, GatewayReservation reservatio
   OpenSessions(std::move(admission), /*is_takeover=*/false);
 }
 
-void Playback::OpenFiles(Callback<Retryable<PresentationFiles*>> done) {
-  OpenRenditions(claims_.renditions(), std::move(done));
+void Playback::OpenFiles(AbortFlag is_aborted, FilesCallback done) {
+  OpenRenditions(claims_.renditions(), claims_.has_common_audio() ? claims_.subtitle_renditions() : 0,
+                 {std::move(is_aborted), std::move(done)});
 }
 
-void Playback::OpenRendition(RenditionIndex rendition, Callback<Retryable<PresentationFiles*>> done) {
-  const bool is_valid = std::cmp_less(rendition, std::numeric_limits<RenditionMask>::digits);
-  OpenRenditions(is_valid ? claims_.renditions() & GetRenditionBit(rendition) : 0, std::move(done));
+void Playback::OpenTrack(TrackLocation location, bool is_for_playlist, AbortFlag is_aborted, FilesCallback done) {
+  const RenditionMask rendition = GetListedBit(claims_, location.rendition);
+  // A media playlist states the longest segment of all renditions, which those with common audio share.
+  OpenRenditions(is_for_playlist && !claims_.has_common_audio() ? claims_.renditions() : rendition,
+                 location.track != kVideoTrack && claims_.has_common_audio() ? claims_.renditions() : 0,
+                 {std::move(is_aborted), std::move(done)});
 }
 
-void Playback::OpenRenditions(RenditionMask renditions, Callback<Retryable<PresentationFiles*>> done) {
-  const auto lacks_rendition = [this, renditions] { return (renditions & ~connection_->loaded_renditions) != 0; };
+TrackLocation Playback::ResolveTrack(TrackLocation location) const {
+  if ((GetListedBit(claims_, location.rendition) & ~connection_->loaded_renditions) == 0) return location;
+  return {connection_->files->presentation().FindLowestRendition(), location.track};
+}
+
+void Playback::OpenRenditions(RenditionMask renditions, RenditionMask substitutes, OpenWaiter waiter) {
+  const auto lacks_rendition = [this, renditions, substitutes] {
+    return (renditions & ~connection_->loaded_renditions) != 0 && (substitutes & connection_->loaded_renditions) == 0;
+  };
   if (connection_ && connection_->files && lacks_rendition() && !is_stopping_ &&
       loop_.Now() >= connection_->restore_time) {
     Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}});
   }
-  OpenFilesFor({}, [lacks_rendition, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+  waiter.done = [lacks_rendition, done = std::move(waiter.done)](const Retryable<PresentationFiles*>& files) mutable {
     files&& lacks_rendition() ? done(std::unexpected(MakeUncoveredRenditionError())) : done(files);
-  });
+  };
+  OpenFilesFor({}, std::move(waiter));
 }
 
-void Playback::OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done) {
+bool Playback::IsTakeoverAborted() const {
+  return !is_stopping_ &&
+         std::ranges::all_of(open_waiters_, [](const OpenWaiter& waiter) { return waiter.is_aborted->load(); });
+}
+
+void Playback::OpenFilesFor(TakeoverOptions options, OpenWaiter waiter) {
   if (is_stopping_ && !options.is_stopping) {
     if (waiters_after_stop_.empty()) stop_wait_start_time_ = loop_.Now();
-    return AddWaiter(waiters_after_stop_, std::move(done));
+    return AddWaiter(waiters_after_stop_, std::move(waiter));
   }
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
   if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
-  if (connection_ && connection_->files) return done(connection_->files.get());
+  if (connection_ && connection_->files) return waiter(connection_->files.get());
   if (open_waiters_.empty() || waiting_report_sequence_) waiting_report_sequence_ = options.report_sequence;
   if (open_waiters_.empty()) open_wait_start_time_ = loop_.Now();
-  AddWaiter(open_waiters_, std::move(done));
+  AddWaiter(open_waiters_, std::move(waiter));
   if (!reservation_) TakeOverStream(options);
 }
 
@@ -116,6 +150,7 @@ void Playback::TakeOverStream(TakeoverOptions options) {
 
 void Playback::RequestTakeover(TakeoverOptions options) {
   options.link_signed_unix_ms = GetSigningTime(claims_.link());
+  options.is_aborted = [this, token = lifetime_.GetToken()] { return token.expired() || IsTakeoverAborted(); };
   auto handle_admission = lifetime_.Bind([this, options](AdmissionResult admission) {
     // The report that began this takeover is outdated, but another request has joined it.
     if (!admission && admission.error().code == ErrorCode::kAlreadyExists && options.report_sequence &&
@@ -123,6 +158,8 @@ void Playback::RequestTakeover(TakeoverOptions options) {
       return RequestTakeover({.is_stopping = options.is_stopping, .report_sequence = waiting_report_sequence_});
     }
     if (!admission) return Disconnect(admission.error());
+    // A connection to the nodes would count the stream toward max_streams.
+    if (IsTakeoverAborted()) return Disconnect(MakeAbortError().error());
     if (!CoversAllRenditions(*admission)) {
       // Another replica may have capacity, and otherwise each retry would keep the incomplete reservation.
       if (!options.needs_new_replicas) return RequestTakeover({options.is_stopping, /*needs_new_replicas=*/true});
@@ -153,10 +190,12 @@ void Playback::OnSessionOpened() {
     connection.loaded_renditions |= GetRenditionBit(index);
   if (!CoversAllRenditions(connection.pool.admission())) {
     connection.restore_time = loop_.Now() + kRefusalRetryDelay;
+    connection.coverage_time = loop_.Now() + kCoverageInterval;
   }
   auto& cached_files = context_.media.presentations[{GetTitleVersion(), connection.loaded_renditions}];
   connection.files = cached_files.lock();
   if (!connection.files) cached_files = connection.files = std::make_shared<PresentationFiles>(*presentation);
+  if (connection.loaded_renditions == claims_.renditions()) DescribeFiles(*connection.files, claims_);
   connection.fetcher = std::make_unique<SegmentFetcher>(
       context_, connection.pool, *connection.files, claims_.reserved_bits_per_second(), connection.pool.is_takeover());
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(connection.files.get());
@@ -164,9 +203,10 @@ void Playback::OnSessionOpened() {
 
 void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done) {
   segment_time_ = use_time_ = loop_.Now();
-  OpenRendition(request.location.rendition, [this, request, done = std::move(done)](
-                                                const Retryable<PresentationFiles*>& files) mutable {
+  auto fetch_segment = [this, request = request,
+                        done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
     if (!files) return done(std::unexpected(files.error()));
+    request.location = ResolveTrack(request.location);
     const bool is_video = request.location.track == kVideoTrack;
     const bool is_last = request.segment.last_unit == (*files)->FindTrack(request.location)->segments.back().last_unit;
     const bool stays_finished = !is_video && connection_->pool.download_state() == proto::DOWNLOAD_STATE_FINISHED;
@@ -183,7 +223,10 @@ void Playback::FetchSegment(const SegmentRequest& request, Callback<Retryable<Bu
     });
     RestoreNeededRenditions();
     RenewIfNeeded();
-  });
+    if (!CoversAllRenditions(connection_->pool.admission()) && loop_.Now() >= connection_->coverage_time)
+      RequestRenewal();
+  };
+  OpenTrack(request.location, /*is_for_playlist=*/false, request.is_aborted, std::move(fetch_segment));
 }
 
 void Playback::OnUnitReceived(SessionPool::Session& session, const ReceivedUnit& unit) {
@@ -206,23 +249,24 @@ void Playback::ReportPosition(const PlayerReport& report, Callback<Retryable<>> 
 }
 
 void Playback::StoreLatestReport(Callback<Retryable<>> done) {
-  OpenFilesFor({.is_stopping = HasState(PlayerState::kStopped), .report_sequence = latest_report_->sequence},
-               [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
-                 if (!files) return done(std::unexpected(files.error()));
-                 if (*latest_report_->is_aborted && !latest_report_->sequence) {
-                   if (is_stopping_) loop_.Post(lifetime_.Bind([this] { CloseStream(); }));
-                   return done(MakeAbortError());
-                 }
-                 StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
-                   if (NeedsTakeover(stored)) {
-                     return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
-                   }
-                   loop_.Post(lifetime_.Bind([this] {
-                     if (HasState(PlayerState::kStopped) || is_stopping_) CloseStream();
-                   }));
-                   done(stored);
-                 });
-               });
+  OpenFilesFor(
+      {.is_stopping = HasState(PlayerState::kStopped), .report_sequence = latest_report_->sequence},
+      {latest_report_->is_aborted, [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+         if (!files) return done(std::unexpected(files.error()));
+         if (*latest_report_->is_aborted && !latest_report_->sequence) {
+           if (is_stopping_) loop_.Post(lifetime_.Bind([this] { CloseStream(); }));
+           return done(MakeAbortError());
+         }
+         StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
+           if (NeedsTakeover(stored)) {
+             return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
+           }
+           loop_.Post(lifetime_.Bind([this] {
+             if (HasState(PlayerState::kStopped) || is_stopping_) CloseStream();
+           }));
+           done(stored);
+         });
+       }});
 }
 
 void Playback::StorePosition(Callback<Retryable<>> done) {
@@ -277,7 +321,12 @@ void Playback::RenewIfNeeded() {
     return loop_.Post(
         lifetime_.Bind([this, code] { Disconnect({{code, "the nodes have not accepted the stream's ticket"}}); }));
   }
-  if (!connection.needs_renewal || !is_player_waiting || std::exchange(connection.is_renewing, true)) return;
+  if (connection.needs_renewal && is_player_waiting) RequestRenewal();
+}
+
+void Playback::RequestRenewal() {
+  if (std::exchange(connection_->is_renewing, true)) return;
+  connection_->coverage_time = loop_.Now() + kCoverageInterval;
   StreamApi(context_.headend)
       .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/false,
                    lifetime_.Bind(std::bind_front(&Playback::HandleRenewal, this)));

@@ -22,6 +22,7 @@ RenditionMask GetCoveredRenditions(const Admission& admission);
 // That is the only step that needs a head-end. Completions may run inside the call. Not thread-safe.
 class Playback final : private SessionPool::Observer {
  public:
+  using FilesCallback = Callback<Retryable<PresentationFiles*>>;
   using Reserver = std::function<Retryable<GatewayReservation>(const proto::PlaybackClaims&)>;
 
   Playback(PlaybackContext context, proto::PlaybackClaims claims, Reserver reserve_gateway);
@@ -40,10 +41,15 @@ class Playback final : private SessionPool::Observer {
 
   // Opens a new playback with an admission that the caller has obtained.
   void AdoptAdmission(Admission admission, GatewayReservation reservation);
-  // The result is valid until the end of `done`.
-  void OpenFiles(Callback<Retryable<PresentationFiles*>> done);
-  // As OpenFiles, but the presentation may lack the playback's other renditions while their group is down or full.
-  void OpenRendition(RenditionIndex rendition, Callback<Retryable<PresentationFiles*>> done);
+  // Opens the files that the manifests and the subtitles need. The result is valid until the end of `done`.
+  //
+  // While a group is down or full, the presentation lacks its renditions unless they were loaded before. It then serves
+  // only if the claims show that the others have the same audio and subtitles.
+  void OpenFiles(AbortFlag is_aborted, FilesCallback done);
+  // As OpenFiles, for the files of the track that ResolveTrack(location) then returns.
+  void OpenTrack(TrackLocation location, bool is_for_playlist, AbortFlag is_aborted, FilesCallback done);
+  // Returns `location`, or the same audio track in a loaded rendition. Requires open files.
+  [[nodiscard]] TrackLocation ResolveTrack(TrackLocation location) const;
   void FetchSegment(const SegmentRequest& request, Callback<Retryable<BufferList>> done);
   // Unless the player has merely played on, `done` waits until a quorum has the position on disk. A report that
   // arrives after a later one stands for that one.
@@ -57,14 +63,25 @@ class Playback final : private SessionPool::Observer {
   void Disconnect(const ApiError& error);
 
  private:
-  void OpenRenditions(RenditionMask renditions, Callback<Retryable<PresentationFiles*>> done);
+  struct OpenWaiter {
+    void operator()(Retryable<PresentationFiles*> files) { done(std::move(files)); }
+
+    AbortFlag is_aborted;
+    FilesCallback done;
+  };
+
+  // Succeeds once all of `renditions` are loaded, or one of `substitutes`.
+  void OpenRenditions(RenditionMask renditions, RenditionMask substitutes, OpenWaiter waiter);
   // With `is_stopping`, a takeover serves only a `stopped` report.
-  void OpenFilesFor(TakeoverOptions options, Callback<Retryable<PresentationFiles*>> done);
+  void OpenFilesFor(TakeoverOptions options, OpenWaiter waiter);
+  // Returns whether no player waits for the takeover any more. That of a `stopped` report always continues.
+  [[nodiscard]] bool IsTakeoverAborted() const;
   void TakeOverStream(TakeoverOptions options);
   void RequestTakeover(TakeoverOptions options);
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
   void RenewIfNeeded();
+  void RequestRenewal();
   // While a renewal is needed and the player is idle: disconnects if the stream has a later ticket or no reservation.
   // Unlike a renewal, this reserves nothing.
   void DisconnectIfFenced();
@@ -105,7 +122,8 @@ class Playback final : private SessionPool::Observer {
     std::shared_ptr<PresentationFiles> files;  // Set with `fetcher` when the renditions are loaded.
     std::unique_ptr<SegmentFetcher> fetcher;
     RenditionMask loaded_renditions = 0;
-    TimePoint restore_time;  // The earliest time of a takeover for a rendition that the last one did not get.
+    TimePoint restore_time;   // The earliest time of a takeover for a rendition that the last one did not get.
+    TimePoint coverage_time;  // The earliest time of a renewal for such a rendition.
     ProgressDetector progress;
     UnitIndex reported_unit = 0;
     std::vector<Callback<Retryable<>>> position_waiters;
@@ -123,7 +141,7 @@ class Playback final : private SessionPool::Observer {
   std::unique_ptr<Connection> connection_;
   // Keeps the renditions cached that the next ticket may not cover either.
   std::shared_ptr<PresentationFiles> previous_files_;
-  std::vector<Callback<Retryable<PresentationFiles*>>> open_waiters_;
+  std::vector<OpenWaiter> open_waiters_;
   TimePoint open_wait_start_time_;
   std::optional<PlayerReport> latest_report_;
   // The latest report's sequence, if `open_waiters_` has only numbered reports.
@@ -133,7 +151,7 @@ class Playback final : private SessionPool::Observer {
   bool is_unused_ = false;
   // The ticket does not count toward max_streams, so other requests wait in `waiters_after_stop_` for the next one.
   bool is_stopping_ = false;
-  std::vector<Callback<Retryable<PresentationFiles*>>> waiters_after_stop_;
+  std::vector<OpenWaiter> waiters_after_stop_;
   TimePoint stop_wait_start_time_;
   std::optional<PlayerExperience> experience_;  // From the first admission on.
   TimePoint use_time_;

@@ -53,8 +53,8 @@ void PlaybackStarter::FinishLookup(const std::shared_ptr<Start>& start, const Re
   const bool may_reuse = start->options.is_for_manifest && start->claims.link().max_streams() != 0;
   Playback* unused = may_reuse ? table_.FindUnusedPlayback(start->claims.link()) : nullptr;
   if (unused != nullptr && unused->claims().title_version() == start->title.version()) {
-    return unused->OpenFiles([start, claims = unused->claims()](const Retryable<PresentationFiles*>& files) {
-      files ? start->done(StartedPlayback{claims, **files}) : start->done(std::unexpected(files.error()));
+    return unused->OpenFiles(start->options.is_aborted, [start, unused](const Retryable<PresentationFiles*>& files) {
+      files ? start->done(StartedPlayback{unused->claims(), **files}) : start->done(std::unexpected(files.error()));
     });
   }
   RequestAdmission(start, /*is_new_playback=*/true);
@@ -120,8 +120,8 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
   const proto::PlaybackClaims& claims = start->claims;
   const auto open_playback = std::bind_front(&PlaybackStarter::OpenPlayback, this, start);
   StreamApi api(table_.headend());
+  const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
   if (claims.stream_id() != 0) {
-    const auto is_aborted = [flag = start->options.is_aborted] { return flag->load(); };
     return api.ResumeStreamWithLink(StreamId{claims.stream_id()}, start->viewer_epoch, start->adaptivity, claims.link(),
                                     is_aborted, open_playback);
   }
@@ -134,7 +134,8 @@ void PlaybackStarter::RequestAdmission(const std::shared_ptr<Start>& start, bool
                    .adaptivity = start->adaptivity,
                    .link_id = claims.link().link_id(),
                    .max_streams = claims.link().max_streams(),
-                   .link_signed_unix_ms = GetSigningTime(claims.link())},
+                   .link_signed_unix_ms = GetSigningTime(claims.link()),
+                   .is_aborted = is_aborted},
                   open_playback);
 }
 
@@ -154,6 +155,7 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
     return RestartIfReplaced(start, admission.error());
   }
   if (!admission) return start->done(std::unexpected(admission.error()));
+  if (*start->options.is_aborted) return start->done(MakeAbortError());
   const Result<proto::Ticket> ticket = ReadUnverifiedTicket(admission->ticket);
   if (!ticket) return start->done(MakeRetryable(ForwardError(ticket)));
   // The grant may have fewer renditions than the title, or be for its previous version.
@@ -175,24 +177,25 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   playback.set_is_unused(start->options.is_for_manifest);
   playback.AdoptAdmission(*admission, std::move(start->reservation));
   const bool has_all_renditions = std::cmp_equal(std::popcount(claims.renditions()), admission->rendition_count);
-  playback.OpenFiles([this, start, has_all_renditions, index = *rendition,
-                      media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
-    if (!files) return start->done(std::unexpected(files.error()));
-    const TitleVersion version{start->claims.title_id(), start->claims.title_version()};
-    if (!adaptivities_.contains(version) && (has_all_renditions || (*files)->HasAudioAboveLowestRendition())) {
-      adaptivities_[version] = {.is_adaptive = true,
-                                .has_separate_audio = (*files)->HasSeparateAudio(),
-                                .needs_any_two_renditions = (*files)->HasAudioAboveLowestRendition()};
-    }
-    // With two renditions, the lowest is also the second highest.
-    if ((*files)->HasAudioAboveLowestRendition() && !start->adaptivity.needs_any_two_renditions &&
-        std::popcount(start->claims.renditions()) > 2) {
-      start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
-      return LookUpStream(start);  // The resume replaces the reservation.
-    }
-    const Duration start_time = (*files)->presentation().renditions[index]->ConvertToPresentationTime(media_time);
-    start->done(StartedPlayback{start->claims, **files, start_time});
-  });
+  playback.OpenFiles(
+      start->options.is_aborted, [this, start, &playback, has_all_renditions, index = *rendition,
+                                  media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
+        if (!files) return start->done(std::unexpected(files.error()));
+        const TitleVersion version{start->claims.title_id(), start->claims.title_version()};
+        if (!adaptivities_.contains(version) && (has_all_renditions || (*files)->HasAudioAboveLowestRendition())) {
+          adaptivities_[version] = {.is_adaptive = true,
+                                    .has_separate_audio = (*files)->HasSeparateAudio(),
+                                    .needs_any_two_renditions = (*files)->HasAudioAboveLowestRendition()};
+        }
+        // With two renditions, the lowest is also the second highest.
+        if ((*files)->HasAudioAboveLowestRendition() && !start->adaptivity.needs_any_two_renditions &&
+            std::popcount(start->claims.renditions()) > 2) {
+          start->adaptivity = {.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
+          return LookUpStream(start);  // The resume replaces the reservation.
+        }
+        const Duration start_time = (*files)->presentation().renditions[index]->ConvertToPresentationTime(media_time);
+        start->done(StartedPlayback{playback.claims(), **files, start_time});
+      });
 }
 
 }  // namespace stripecast

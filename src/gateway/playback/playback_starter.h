@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 
 #include "gateway/playback/playback_table.h"
@@ -15,8 +14,8 @@ struct StartedPlayback {
 };
 
 struct StartOptions {
-  // Once it is set, the start evicts and outranks no later one.
-  std::shared_ptr<const std::atomic<bool>> is_aborted;
+  // Once it is set, the start is cancelled. A grant that still arrives stays unused, so it displaces nobody.
+  AbortFlag is_aborted;
   // Players such as mpv request a link's manifest twice, which must not count twice toward max_streams.
   bool is_for_manifest = false;
   // If the resumed stream is revoked, a new one is admitted at its position.

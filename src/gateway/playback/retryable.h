@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "protocol/api_error.h"
 
 namespace stripecast {
@@ -13,6 +16,9 @@ using Retryable = std::expected<T, ApiError>;
 inline std::unexpected<ApiError> MakeRetryable(std::unexpected<Error> error, Duration retry_after = {}) {
   return std::unexpected(ApiError{std::move(error.error()), retry_after});
 }
+
+// See HttpRequest::is_aborted.
+using AbortFlag = std::shared_ptr<const std::atomic<bool>>;
 
 // The answer to a request whose player has probably given up.
 inline std::unexpected<ApiError> MakeAbortError() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 
 #include "gateway/playback/session_pool.h"
@@ -10,7 +9,7 @@ namespace stripecast {
 struct SegmentRequest {
   TrackLocation location;
   Segment segment;
-  std::shared_ptr<const std::atomic<bool>> is_aborted;
+  AbortFlag is_aborted;
 };
 
 // Answers a player's segment requests, in any order and for any track, from the units that its sessions receive.

@@ -23,6 +23,10 @@ SessionPool::SessionPool(PlaybackContext context, TitleVersion title, RenditionM
       is_player_paused_(admission_.is_paused) {
   presentation_.renditions.resize(std::bit_width(renditions));
   LoadRenditions();
+  ConnectGroups();
+}
+
+void SessionPool::ConnectGroups() {
   for (const proto::RenditionGrant& grant : admission_.renditions) {
     if (std::ranges::count(sessions_, grant.group().group(), &Session::group) == 0) {
       OpenSession(grant.rendition(), nullptr);
@@ -188,6 +192,7 @@ void SessionPool::CompleteRenewal(const Result<Admission>& admission) {
   for (auto& [rendition, done] : std::exchange(renewals_, {})) {
     done(admission ? Result<StreamGrant>(MakeGrant(rendition)) : ForwardError(admission));
   }
+  ConnectGroups();
 }
 
 void SessionPool::CloseStream() {

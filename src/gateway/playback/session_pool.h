@@ -87,6 +87,8 @@ class SessionPool {
   [[nodiscard]] Session* FindLatestSession(GroupIndex group);
   // Makes room in the group if needed.
   Session* OpenSession(RenditionIndex rendition, const Session* excluded);
+  // Opens a session in each group of the ticket that has none.
+  void ConnectGroups();
   void LoadRenditions();
   void HandleOpened(Session& session);
   void WritePosition();

@@ -29,10 +29,10 @@ void KeepCoveredStreams(const proto::StreamRecord& revocation, RecordList& recor
 
 }  // namespace
 
-Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records) {
+Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records, uint64_t limit_ballot) {
   std::vector<Task<proto::StreamRecord>> lookups;
   for (const proto::StreamRecord& record : records) {
-    lookups.push_back(SendOperation(record.ticket().group(), Operation::LOOK_UP, record));
+    lookups.push_back(SendOperation(record.ticket().group(), Operation::LOOK_UP, record, limit_ballot));
   }
   SearchResult result;
   for (size_t index = 0; index < records.size(); ++index) {
@@ -92,15 +92,16 @@ Task<RevocationSet> AccountDirectory::ReadRevocationSet(std::vector<StreamId> id
 }
 
 Task<proto::StreamRecord> AccountDirectory::SendOperation(GroupIndex group, Operation::Kind kind,
-                                                          const proto::StreamRecord& record) {
+                                                          const proto::StreamRecord& record, uint64_t limit_ballot) {
   Operation operation;
+  operation.set_limit_ballot(limit_ballot);
   operation.set_kind(kind);
   *operation.mutable_record() = record;
   return CallAsync<proto::StreamRecord>(&StreamRouter::SendOperation, router_, group, std::move(operation));
 }
 
-Task<> AccountDirectory::RevokeStream(proto::StreamRecord record) {
-  const auto revoked = co_await SendOperation(record.ticket().group(), Operation::REVOKE, record);
+Task<> AccountDirectory::RevokeStream(proto::StreamRecord record, uint64_t limit_ballot) {
+  const auto revoked = co_await SendOperation(record.ticket().group(), Operation::REVOKE, record, limit_ballot);
   if (!revoked) co_return ForwardError(revoked);
   const auto synchronized =
       co_await CallAsync<proto::StreamRecord>(&StreamRouter::SynchronizeGroups, router_, *revoked);
@@ -108,9 +109,9 @@ Task<> AccountDirectory::RevokeStream(proto::StreamRecord record) {
   co_return {};
 }
 
-Task<> AccountDirectory::RevokeStreams(RecordList records) {
+Task<> AccountDirectory::RevokeStreams(RecordList records, uint64_t limit_ballot) {
   std::vector<Task<>> revocations;
-  for (proto::StreamRecord& record : records) revocations.push_back(RevokeStream(std::move(record)));
+  for (proto::StreamRecord& record : records) revocations.push_back(RevokeStream(std::move(record), limit_ballot));
   Result<> result;
   for (const Task<>& revocation : revocations) {
     const Result<> revoked = co_await revocation;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "auth/signed_url.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/accounts/revocation_set.h"
@@ -55,6 +53,9 @@ class AccountTest : public StreamServiceTest {
     return SendRequest({"DELETE", "/v1/urls/" + FormatId(LinkId{link.link_id()})});
   }
   std::string GetState(const Admission& admission) { return LookUpStream(admission).value().state(); }
+  std::string FindListedPosition() {
+    return SendRequest({.target = "/v1/accounts/customer/positions"}).value().at("streams").at(0).at("stream_id");
+  }
   void SetGroupPaused(GroupIndex group, bool is_paused) {
     for (auto& node : nodes[group]) node->process.SetPaused(is_paused);
   }
@@ -230,6 +231,84 @@ TEST_F(AccountTest, ADelayedAttemptOfAnAdmissionRevokesNoViewer) {
             FormatId(viewer.stream_id));
 }
 
+TEST_F(AccountTest, ADelayedAttemptRevokesNoViewerWhileTheGroupOfItsSiblingIsUnavailable) {
+  const ApiRequest request{
+      "POST",
+      "/v1/streams",
+      {{"title", "film"}, {"account", "customer"}, {"max_streams", 1}, {"admission_id", "0000000000000007"}}};
+  SetServingGroup(1);
+  ReportPosition({.ticket = SendRequest(request).value().at("ticket")}, {.is_closed = true});
+  world.RunFor(2min);
+  SetServingGroup(0);
+  const Admission viewer = StartViewer(1);
+  SetGroupPaused(1, true);
+  ASSERT_TRUE(SendRequest(request));
+  world.RunFor(20s);
+  EXPECT_EQ(GetState(viewer), "playing");
+}
+
+TEST_F(AccountTest, AnAdmissionOrResumeDisplacesAViewerAndItsPositionOnlyOnceItIsUsed) {
+  for (const bool is_resume : {false, true}) {
+    const Admission stopped = StartViewer(1);
+    ReportPosition(stopped, {.is_closed = true});
+    const Admission viewer = StartViewer(1);
+    const Admission grant = (is_resume ? ResumeStream(stopped) : AdmitWithLink(SignLink(1))).value();
+    world.RunFor(20s);
+    EXPECT_EQ(GetState(viewer), "playing");
+    EXPECT_EQ(FindListedPosition(), FormatId(viewer.stream_id));
+    ReportPosition(grant, {});
+    EXPECT_EQ(GetState(viewer), "revoked");
+    EXPECT_EQ(FindListedPosition(), FormatId(grant.stream_id));
+    ReportPosition(grant, {.is_closed = true});
+  }
+}
+
+TEST_F(AccountTest, ARestartDisplacesAViewerOnlyOnceItIsUsed) {
+  const Admission oldest = StartViewer(2);
+  const Admission stopped = StartViewer(2);
+  ReportPosition(stopped, {.is_closed = true});
+  StartViewer(2);
+  const Admission restarted = TakeOverStream(stopped).value();
+  world.RunFor(20s);
+  EXPECT_EQ(GetState(oldest), "playing");
+  ReportPosition(restarted, {});
+  EXPECT_EQ(GetState(oldest), "revoked");
+}
+
+TEST_F(AccountTest, AnUnusedResumeKeepsItsStreamAheadOfEarlierOnesInThePositions) {
+  ReportPosition(StartViewer(0), {.is_closed = true});
+  const Admission later = StartViewer(0);
+  ReportPosition(later, {.is_closed = true});
+  ASSERT_TRUE(ResumeStream(later));
+  EXPECT_EQ(FindListedPosition(), FormatId(later.stream_id));
+}
+
+TEST_F(AccountTest, TimesInAnotherUnitAreRefused) {
+  const proto::LinkClaims link = SignLink();
+  const Admission admission = StartViewer(0);
+  const std::string path = "/v1/streams/" + FormatId(admission.stream_id);
+  const int64_t now_ms = client_process.loop().GetWallTime().time_since_epoch() / 1ms;
+  for (const int64_t time : {now_ms / 1000, now_ms * 1000, -now_ms}) {
+    const std::vector<ApiRequest> requests{
+        {"DELETE", fmt::format("/v1/accounts/customer/streams?revocation_unix_ms={}", time)},
+        {"POST", "/v1/url-checks", {{"account", "customer"}, {"signed_unix_ms", time}}},
+        {"POST", "/v1/url-checks", {{"account", "customer"}, {"expiry_unix_s", time * 1000}}},
+        {"POST", "/v1/streams", {{"title", "film"}, {"account", "customer"}, {"link_signed_unix_ms", time}}},
+        {"POST", "/v1/streams", {{"title", "film"}, {"age_ms", 5'000'000}}},
+        {"POST", path + "/resume", {{"link_signed_unix_ms", time}}},
+        {"POST",
+         path + "/renew",
+         {{"resume_epoch", ReadTicket(admission).resume_epoch()}, {"link_signed_unix_ms", time}}}};
+    for (const ApiRequest& request : requests) {
+      const Result<Json> response = SendRequest(request);
+      EXPECT_TRUE(!response && response.error().code == ErrorCode::kInvalidArgument) << request.target << request.body;
+    }
+  }
+  // No record of such a revocation would outlast the streams that it covers.
+  EXPECT_FALSE(RevokeAccount(fmt::format("?revocation_unix_ms={}", now_ms - (std::chrono::days(40) / 1ms))));
+  EXPECT_EQ(CheckLink(link), ErrorCode{});
+}
+
 TEST_F(AccountTest, TheLimitSparesTheLatestViewerWhateverTheClocks) {
   headends[0]->process.loop().ShiftWallClock(10min);
   world.RunFor(1s);
@@ -308,20 +387,28 @@ TEST_F(AccountTest, ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished) 
   EXPECT_EQ(GetState(newest), "playing");
 }
 
-// A known issue: each check reads the records before the other's revocation.
-TEST(ExcessStreamsTest, ExpectedFailureConcurrentChecksAgreeIfADownloadFinishesBetweenThem) {
-  RecordList records(3);
-  for (uint64_t id = 0; proto::StreamRecord & record : records) {
-    record.mutable_ticket()->set_stream_id(++id);
-    record.mutable_ticket()->set_resume_epoch(id);
-    record.mutable_ticket()->set_max_streams(2);
+TEST_F(AccountTest, OverlappingChecksRevokeOneStreamIfADownloadFinishesBetweenThem) {
+  const auto other_client =
+      HeadendClient::Create(client_process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
+  for (Duration pause_delay{}; pause_delay < 60ms; pause_delay += 250us) {
+    SetServingGroup(0);
+    const Admission oldest = StartViewer(2);
+    const Admission finishing = StartViewer(2);
+    SetServingGroup(1);
+    const Admission newest = AdmitWithLink(SignLink(2)).value();
+    nodes[1][7]->positions->RecordUse(AttachViewer(newest).value(), ReadTicket(newest));
+    world.RunFor(pause_delay);
+    headends[1]->process.SetPaused(true);  // In its check, which selects the oldest stream.
+    ReportDownload(finishing, proto::DOWNLOAD_STATE_FINISHED);
+    StreamApi(*other_client).RenewStream(finishing.stream_id, ReadTicket(finishing).resume_epoch(), false, [](auto) {});
+    world.RunFor(100ms);
+    headends[1]->process.SetPaused(false);
+    world.RunFor(1s);
+    ASSERT_EQ(SendRequest({.target = "/v1/accounts/customer/streams"}).value().at("streams").size(), 2)
+        << "after a pause at " << pause_delay.count() << " us";
+    for (const Admission& admission : {oldest, finishing, newest})
+      ASSERT_TRUE(world.Await([&](auto done) { api.RevokeStream(admission.stream_id, done); }));
   }
-  const RecordList first_selection = SelectExcessStreams(records);
-  records[1].set_download_state(proto::DOWNLOAD_STATE_FINISHED);
-  const RecordList second_selection = SelectExcessStreams(records);
-  ASSERT_EQ(first_selection.size(), 1);
-  ASSERT_EQ(second_selection.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetStreamId(first_selection[0]), GetStreamId(second_selection[0])), "selection");
 }
 
 TEST_F(AccountTest, ADownloadStateOutlastsTakeoversButNoResumeOrRelease) {
@@ -347,7 +434,7 @@ TEST_F(AccountTest, ARenewalThatOnlyStopsCountsTowardNoLimit) {
       [&](auto done) { api.TakeOverStream(finished.stream_id, epoch, {.is_stopping = true}, done); }));
   world.RunFor(2s);
   EXPECT_EQ(GetState(oldest), "playing");
-  ASSERT_TRUE(RenewTicket(finished));
+  ReportPosition(RenewTicket(finished).value(), {});
   world.RunFor(2s);
   EXPECT_EQ(GetState(oldest), "revoked");
 }

@@ -8,6 +8,7 @@
 #include "auth/signed_url.h"
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/cluster/command_order.h"
 #include "headend/streams/stream_routes.h"
 #include "protocol/proto_json.h"
 #include "protocol/title_name.h"
@@ -90,6 +91,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
     if (!confirmed) co_return ForwardError(confirmed);
   }
+  SortByLatestUse(*records);
   RecordList latest_records;
   std::set<uint64_t> title_ids;
   for (proto::StreamRecord& record : *records) {
@@ -121,12 +123,15 @@ Task<Json> AccountRoutes::RevokeAccount(ApiCall call) {
     const auto chosen = co_await directory_.ChooseRevocationTime(request->account());
     if (!chosen) co_return ForwardError(chosen);
     // The client may have repeated the request elsewhere, and have issued new URLs since.
-    if (call.IsAborted()) co_return MakeError(ErrorCode::kUnavailable, "the client has closed its connection");
+    if (const auto awaited = CheckClientWaits(call); !awaited) co_return ForwardError(awaited);
     time_unix_ms = *chosen;
-  } else if (!absl::SimpleAtoi(text, &time_unix_ms) || time_unix_ms <= 0 ||
-             time_unix_ms > (context_.loop.GetWallTime() + kMaxRevocationLead).time_since_epoch() / 1ms) {
+  } else if (const int64_t now_unix_ms = context_.loop.GetWallTime().time_since_epoch() / 1ms;
+             !absl::SimpleAtoi(text, &time_unix_ms) || time_unix_ms < now_unix_ms - (kPositionRetention / 1ms) ||
+             time_unix_ms > now_unix_ms + (kMaxRevocationLead / 1ms)) {
     co_return MakeError(ErrorCode::kInvalidArgument,
-                        "the parameter \"revocation_unix_ms\" must be the result of GET .../revocation-time");
+                        "cannot revoke the account: \"revocation_unix_ms\" is {}, but the time is {} ms; pass a "
+                        "recent result of GET .../revocation-time, which is in milliseconds",
+                        text, now_unix_ms);
   }
   const auto records = co_await directory_.RevokeAccess(*request, time_unix_ms);
   co_return DescribeStreams(records);
@@ -158,6 +163,8 @@ Task<Json> AccountRoutes::SignLink(ApiCall call) {
 Task<Json> AccountRoutes::CheckLink(ApiCall call) {
   proto::LinkClaims link;
   Result<> result = ParseMessageFromJson(call.body(), link);
+  if (result) result = CheckSigningTime("signed_unix_ms", link.signed_unix_ms());
+  if (result && link.expiry_unix_s() != 0) result = CheckUnixTime("expiry_unix_s", link.expiry_unix_s(), 1s);
   if (result) result = co_await directory_.CheckLink(link);
   if (!result) co_return ForwardError(result);
   co_return MakeResponse(Json::object());

@@ -4,9 +4,29 @@
 #include <set>
 
 namespace stripecast {
+namespace {
+
+// Returns true if the stream may stem from an attempt of an admission whose response nobody received.
+bool MayBeDuplicate(const proto::StreamRecord& record) {
+  // A report raises the sequence, and a renewal sets the position's version.
+  return record.ticket().admission_id() != 0 && record.used_epoch() == 0 && record.sequence() == 0 &&
+         record.viewer_epoch() <= 1 && !record.has_position_version();
+}
+
+}  // namespace
 
 uint64_t GetStartEpoch(const proto::Ticket& ticket) {
   return ticket.start_epoch() != 0 ? ticket.start_epoch() : ticket.resume_epoch();
+}
+
+bool IsStreamInUse(const proto::StreamRecord& record) {
+  return !record.has_used_start_epoch() ||
+         (record.used_epoch() >= record.viewer_epoch() && record.used_epoch() > record.released_epoch());
+}
+
+uint64_t GetUsedStartEpoch(const proto::StreamRecord& record) {
+  const bool has_connected = !record.has_used_start_epoch() || record.used_epoch() >= record.viewer_epoch();
+  return std::max(record.used_start_epoch(), has_connected ? GetStartEpoch(record.ticket()) : 0);
 }
 
 void SortByLatestStart(RecordList& records) {
@@ -15,11 +35,7 @@ void SortByLatestStart(RecordList& records) {
   });
 }
 
-bool MayBeDuplicate(const proto::StreamRecord& record) {
-  const proto::Ticket& ticket = record.ticket();
-  return ticket.admission_id() != 0 && record.sequence() == 0 && record.viewer_epoch() <= 1 &&
-         !record.has_position_version();  // A renewal sets that.
-}
+void SortByLatestUse(RecordList& records) { std::ranges::stable_sort(records, std::greater(), GetUsedStartEpoch); }
 
 void RemoveDuplicateAdmissions(RecordList& records) {
   std::set<uint64_t> viewed_ids;
@@ -40,12 +56,9 @@ void RemoveDuplicateAdmissions(RecordList& records) {
 }
 
 RecordList SelectExcessStreams(RecordList records) {
-  std::set<StreamId> unviewed_ids;
-  for (const proto::StreamRecord& record : records) {
-    if (MayBeDuplicate(record)) unviewed_ids.insert(GetStreamId(record));
-  }
-  RemoveDuplicateAdmissions(records);
   std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.ticket().is_stopping(); });
+  SortByLatestStart(records);
+  records.erase(records.begin(), std::ranges::find_if(records, IsStreamInUse));
   if (records.empty()) return {};
   const size_t max_streams = records.front().ticket().max_streams();
   // Such a player has left or needs no further segment, unless it seeks.
@@ -53,12 +66,9 @@ RecordList SelectExcessStreams(RecordList records) {
     return record.download_state() != proto::DOWNLOAD_STATE_FINISHED;
   });
   RecordList excess_streams;
-  std::set<uint64_t> counted_admission_ids;
-  size_t viewer_count = 0;
-  for (const proto::StreamRecord& record : records) {
-    const bool is_unviewed = unviewed_ids.contains(GetStreamId(record));
-    if (!is_unviewed || counted_admission_ids.insert(record.ticket().admission_id()).second) ++viewer_count;
-    if (max_streams != 0 && viewer_count > max_streams) excess_streams.push_back(record);
+  for (size_t viewer_count = 0; const proto::StreamRecord& record : records) {
+    if (max_streams != 0 && viewer_count >= max_streams) excess_streams.push_back(record);
+    if (IsStreamInUse(record)) ++viewer_count;
   }
   return excess_streams;
 }

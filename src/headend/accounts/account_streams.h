@@ -16,17 +16,22 @@ inline bool IsStreamActive(const proto::StreamRecord& record) {
 // Returns Ticket.start_epoch, which 0.2.0 did not set.
 uint64_t GetStartEpoch(const proto::Ticket& ticket);
 
-void SortByLatestStart(RecordList& records);
+// Returns whether a viewer has connected since the stream last got a new viewer or continued after a stop. Until then,
+// the request may be one that its client has abandoned.
+bool IsStreamInUse(const proto::StreamRecord& record);
+// Returns the start epoch of the stream's latest viewer that has connected, or 0 if none has.
+uint64_t GetUsedStartEpoch(const proto::StreamRecord& record);
 
-// Returns true if the stream may stem from an attempt of an admission whose response nobody received.
-bool MayBeDuplicate(const proto::StreamRecord& record);
+void SortByLatestStart(RecordList& records);
+// Sorts by GetUsedStartEpoch, from the latest, and keeps the order of the streams that no viewer has used.
+void SortByLatestUse(RecordList& records);
 
 // Of the streams of one admission_id, removes those without a viewer if another has had one. Otherwise the first
 // attempt gives all their start. Sorts the result by SortByLatestStart.
 void RemoveDuplicateAdmissions(RecordList& records);
 
-// Returns the active streams beyond the max_streams of the one that started last. Of the others, it selects finished
-// downloads first, and then the oldest.
+// Returns the active streams beyond the max_streams of the one in use that started last. Of the others, it selects
+// finished downloads first, and then the oldest. A stream that is not in use displaces no other.
 RecordList SelectExcessStreams(RecordList records);
 
 }  // namespace stripecast

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "io/loop_tasks.h"
+
 namespace stripecast {
 namespace {
 
 // Spreads a round's requests, so that they delay no admission. A round of 125 groups takes 2.5 s.
 constexpr Duration kGroupInterval = 20ms;
 constexpr Duration kRetryDelay = 5s;
+// A stream that nobody uses loses its reservation after reconnect_grace_s, which ends these repetitions.
+constexpr Duration kRecheckDelay = 200ms;
 
 bool MayExceedLimit(const RecordList& streams) {
   return std::ranges::any_of(streams, [&](const proto::StreamRecord& record) {
@@ -17,17 +21,19 @@ bool MayExceedLimit(const RecordList& streams) {
 
 }  // namespace
 
-StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory, const GroupClaims& claims)
-    : context_(context), directory_(directory), full_check_timer_(context.loop.CreateTimer([this, &claims] {
+StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory, PeerMonitor& peers,
+                             const GroupClaims& claims)
+    : context_(context),
+      directory_(directory),
+      peers_(peers),
+      full_check_timer_(context.loop.CreateTimer([this, &claims] {
         for (const auto& [index, group] : context_.cluster.GetGroups()) {
           if (claims.IsHeld(index)) followups_.AddTask(QueueAccountsOfGroup(group.config));
         }
       })) {}
 
 void StreamLimiter::EnforceLimit(const proto::Ticket& ticket) {
-  if (ticket.max_streams() == 0) return;
-  queued_accounts_.insert(ticket.account());
-  StartRounds();
+  if (ticket.max_streams() != 0) QueueAccount(ticket.account());
 }
 
 void StreamLimiter::ScheduleFullCheck() {
@@ -40,12 +46,12 @@ Task<> StreamLimiter::QueueAccountsOfGroup(proto::GroupConfig config) {
   const auto read = co_await SearchGroup(context_, config, request);
   if (!read || !read->is_current) ScheduleFullCheck();
   if (!read) co_return {};
-  for (const auto& [id, record] : read->records) queued_accounts_.insert(record.ticket().account());
-  StartRounds();
+  for (const auto& [id, record] : read->records) QueueAccount(record.ticket().account());
   co_return {};
 }
 
-void StreamLimiter::StartRounds() {
+void StreamLimiter::QueueAccount(const std::string& account) {
+  queued_accounts_.insert(account);
   if (rounds_.running_count() == 0) rounds_.AddTask(RunRounds());
 }
 
@@ -74,21 +80,17 @@ Task<> StreamLimiter::RunRound(std::set<std::string> accounts) {
 
 // A revocation is final, so it needs every stream that it counts to be confirmed.
 Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList streams) {
-  RecordList ended_streams;
-  if (std::ranges::any_of(streams, MayBeDuplicate)) {
-    // The viewer of a delayed admission may have come and gone in another stream.
-    proto::FindStreams request;
-    request.set_account(account);
-    request.set_includes_archive(true);
-    request.set_omits_buckets(true);
-    auto found = co_await SearchGroups(context_, request);
-    std::ranges::copy_if(found->streams, std::back_inserter(ended_streams), std::not_fn(IsStreamActive));
-  }
-  auto confirmed = co_await directory_.ConfirmActiveStreams(std::move(streams));
+  const uint64_t ballot = peers_.ReadStartClock();
+  const auto confirmed = co_await directory_.ConfirmActiveStreams(std::move(streams), ballot);
+  for (const proto::StreamRecord& record : confirmed->streams) peers_.ObserveStartEpoch(record.limit_ballot());
   Result<> result = confirmed->completeness;
-  std::ranges::move(ended_streams, std::back_inserter(confirmed->streams));
-  if (result) result = co_await directory_.RevokeStreams(SelectExcessStreams(std::move(confirmed->streams)));
-  if (!result) ScheduleFullCheck();
+  if (result) result = co_await directory_.RevokeStreams(SelectExcessStreams(confirmed->streams), ballot);
+  if (!result && result.error().code != ErrorCode::kFailedPrecondition) {
+    ScheduleFullCheck();
+  } else if (!result || !std::ranges::all_of(confirmed->streams, IsStreamInUse)) {
+    co_await SleepFor(context_.loop, kRecheckDelay);
+    QueueAccount(account);
+  }
   co_return {};
 }
 

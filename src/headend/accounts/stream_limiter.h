@@ -8,14 +8,18 @@
 namespace stripecast {
 
 // Revokes an account's active streams beyond the max_streams of the one that started last (see SelectExcessStreams).
-// The stored records decide, so a late or repeated check is harmless.
+// The stored records decide, so a late or repeated check is harmless. A check is repeated while a stream that is not
+// yet in use would exceed the limit.
+//
+// Checks of one account may overlap on several head-ends. Each takes a ballot, and stores it in every stream that it
+// reads. A stream refuses the revocation of a lower ballot, so the later check has seen all that the earlier one does.
 //
 // A search asks every node, so one round searches for all accounts that were admitted during the previous one. The
 // number of requests is therefore independent of the rate of admissions. Not thread-safe.
 class StreamLimiter {
  public:
   // The referents must outlive this object.
-  StreamLimiter(StreamContext context, AccountDirectory& directory, const GroupClaims& claims);
+  StreamLimiter(StreamContext context, AccountDirectory& directory, PeerMonitor& peers, const GroupClaims& claims);
 
   // Call it once `ticket` is stored, so that the last search after several concurrent admissions finds them all.
   void EnforceLimit(const proto::Ticket& ticket);
@@ -24,7 +28,7 @@ class StreamLimiter {
   void ScheduleFullCheck();
 
  private:
-  void StartRounds();
+  void QueueAccount(const std::string& account);
   Task<> RunRounds();
   Task<> RunRound(std::set<std::string> accounts);
   Task<> RevokeExcessStreams(std::string account, RecordList streams);
@@ -32,6 +36,7 @@ class StreamLimiter {
 
   StreamContext context_;
   AccountDirectory& directory_;
+  PeerMonitor& peers_;
   std::set<std::string> queued_accounts_;
   std::unique_ptr<Timer> full_check_timer_;
   TaskGroup followups_;

@@ -57,4 +57,17 @@ Json SignLinkPaths(const KeyRing& keys, const proto::LinkClaims& link) {
   return paths;
 }
 
+Result<> CheckUnixTime(std::string_view field, int64_t value, Duration unit) {
+  const auto get_start = [unit](int year) {
+    return std::chrono::sys_days(std::chrono::year(year) / 1 / 1).time_since_epoch() / unit;
+  };
+  if (value >= get_start(2000) && value < get_start(3000)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the field \"{}\" is {}, which is no Unix time in {}", field, value,
+                   unit == 1s ? "seconds" : "milliseconds");
+}
+
+Result<> CheckSigningTime(std::string_view field, int64_t unix_ms) {
+  return unix_ms == 0 || unix_ms == 1 ? Result<>() : CheckUnixTime(field, unix_ms, 1ms);
+}
+
 }  // namespace stripecast

@@ -123,8 +123,11 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
                     title->name(), rendition->max_unit_length(), resources.link_mbit, resources.disk_mib_s, group_)));
   }
   const Reservation reservation = MakeReservation(record, ticket, *rendition, resources.scheme);
+  const Reservation* const held = FindReservation(GetStreamId(record));
+  const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
-  if (const auto resource = ticket.is_stopping() ? std::nullopt : TryAddStream(reservation, resources)) {
+  if (const auto resource =
+          ticket.is_stopping() ? std::nullopt : TryReplaceStream(GetStreamId(record), reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
     }
@@ -139,11 +142,35 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   if (ticket.stream_id() == 0) record.mutable_ticket()->set_stream_id(std::to_underlying(GenerateStreamId()));
   const StreamId id = GetStreamId(record);
   table_.PutReservation(id, reservation);
-  StoreRecord(std::move(record), [this, id, epoch = reservation.resume_epoch,
+  StoreRecord(std::move(record), [this, id, previous, epoch = reservation.resume_epoch,
                                   done = std::move(done)](Result<proto::StreamRecord> stored) mutable {
-    if (!stored) tracker_.ReleaseStream(id, epoch);
+    const Reservation* const current = FindReservation(id);
+    if (!stored && previous && current != nullptr && current->resume_epoch == epoch) {
+      Reservation restored = *previous;
+      restored.resume_epoch = epoch;  // Some nodes may have it.
+      table_.PutReservation(id, restored);
+    } else if (!stored) {
+      tracker_.ReleaseStream(id, epoch);
+    }
     done(std::move(stored));
   });
+}
+
+std::optional<Resource> GroupAdmission::TryReplaceStream(StreamId id, const Reservation& reservation,
+                                                         const GroupResources& resources) {
+  if (FindReservation(id) == nullptr) return TryAddStream(reservation, resources);
+  const Reservation previous = *FindReservation(id);
+  if (previous.replica.id == reservation.replica.id &&
+      previous.profile.bits_per_second >= reservation.profile.bits_per_second &&
+      previous.profile.mirror_level <= reservation.profile.mirror_level) {
+    return std::nullopt;
+  }
+  const bool is_paused = table_.IsPaused(id);
+  table_.EraseReservation(id);
+  const std::optional<Resource> resource = TryAddStream(reservation, resources);
+  table_.PutReservation(id, previous);
+  table_.RecordConnection(id, is_paused);
+  return resource;
 }
 
 std::optional<Resource> GroupAdmission::TryAddStream(const Reservation& reservation, const GroupResources& resources) {

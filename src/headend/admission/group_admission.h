@@ -23,7 +23,7 @@ class GroupAdmission {
   // Without it, another head-end may have admitted streams that this one does not know.
   [[nodiscard]] bool HasLease() const { return tracker_.HasLease(); }
 
-  // Performs StreamOperation::RESERVE.
+  // Performs StreamOperation::RESERVE. It replaces the reservation that the stream has here, which a failure keeps.
   void ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done);
 
   // Returns null if the stream has no reservation here.
@@ -48,6 +48,9 @@ class GroupAdmission {
   [[nodiscard]] GroupResources GetResources() const;
   // Returns the resource that `reservation` lacks. Otherwise the caller must put it in the table.
   std::optional<Resource> TryAddStream(const Reservation& reservation, const GroupResources& resources);
+  // As TryAddStream, with the capacity that stream `id` already has.
+  std::optional<Resource> TryReplaceStream(StreamId id, const Reservation& reservation,
+                                           const GroupResources& resources);
   Refusal MakeRefusal(Resource resource, ReplicaId replica, const GroupResources& resources);
   Task<Manifest> FetchManifest(ReplicaId replica_id);
   // Returns how many streams fit if those of the table have `load`, and the load of one.

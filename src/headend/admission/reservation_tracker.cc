@@ -54,6 +54,17 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
           .pauses_without_connection = PausesWithoutConnection(ticket)};
 }
 
+bool CoversTicket(const Reservation& reservation, const proto::Ticket& ticket) {
+  const auto is_covered = [&](const proto::CoveredRendition& covered) {
+    return covered.group() != ticket.group() || covered.replica_id() == ticket.replica_id() ||
+           std::ranges::count(reservation.covered_replicas, ReplicaId{covered.replica_id()}) > 0;
+  };
+  // The ticket's rate is rounded to a float.
+  return reservation.replica.id == ReplicaId{ticket.replica_id()} &&
+         static_cast<float>(reservation.profile.bits_per_second) >= ticket.reserved_bits_per_second() &&
+         std::ranges::all_of(ticket.lower_renditions(), is_covered);
+}
+
 ReservationTracker::ReservationTracker(StreamContext context, PositionQuorum& quorum, ReservationTable& table)
     : context_(context),
       quorum_(quorum),

@@ -20,6 +20,9 @@ inline bool PausesWithoutConnection(const proto::Ticket& ticket) {
 Reservation MakeReservation(const proto::StreamRecord& record, const proto::Ticket& ticket,
                             const proto::RenditionInfo& rendition, ErasureScheme scheme);
 
+// Returns whether `reservation` has the rate and the replicas that `ticket`, a result of SelectGroup, needs.
+bool CoversTicket(const Reservation& reservation, const proto::Ticket& ticket);
+
 // Keeps the reservation table of an owned group in agreement with its nodes: it recovers the table from them, polls
 // them in turn for connections, closes and mirror levels, and releases expired reservations. Not thread-safe.
 class ReservationTracker {

@@ -67,6 +67,16 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   }
 }
 
+// Leaves the ticket with the epoch that the next one must exceed.
+void PrepareEpochs(bool is_new_viewer, proto::StreamRecord& record) {
+  // The same viewer's position keeps its version, so that this copy cannot replace one that was stored after the read.
+  GetPositionVersion(record).ToProto(*record.mutable_position_version());
+  proto::Ticket& ticket = *record.mutable_ticket();
+  ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
+  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
+  ticket.clear_connect_delay_ms();
+}
+
 // The head-end that chose the replicas may have an older catalog than the owner, which deletes those without pins.
 std::unexpected<Error> MakeWithdrawnReplicaError(GroupIndex group) {
   return MakeError(ErrorCode::kFailedPrecondition, "a replica in group {} takes no new streams", group);
@@ -265,7 +275,15 @@ void StreamCoordinator::ApplyOperation(const Operation& operation, proto::Stream
     }
     return done(MakeUnknownStreamError(id));
   }
-  if (operation.kind() == Operation::LOOK_UP) return done(std::move(record));
+  if (operation.kind() == Operation::LOOK_UP) {
+    if (operation.limit_ballot() <= record.limit_ballot() || !IsStreamActive(record)) return done(std::move(record));
+    record.set_limit_ballot(operation.limit_ballot());
+    return quorum_.WriteRecord(record, std::move(done));
+  }
+  if (operation.limit_ballot() != 0 && operation.limit_ballot() < record.limit_ballot()) {
+    return done(
+        MakeError(ErrorCode::kFailedPrecondition, "a later check of max_streams has read stream {}", FormatId(id)));
+  }
   if (operation.kind() == Operation::REVOKE) return RevokeStream(std::move(record), std::move(done));
 
   // The id covers the rendition too, which a resume may have changed since.
@@ -288,6 +306,7 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_start_epoch(GetStartEpoch(ticket));
   if (!ticket.account().empty()) ticket.set_issue_unix_ms(GetTicketIssueTime(ticket));
+  if (!ticket.account().empty()) record.set_used_start_epoch(GetUsedStartEpoch(record));
   proto::Ticket credential = ticket;
   AdoptViewer(request, /*has_max_streams=*/false, credential);
   if (revocations_.set().CoversTicket(credential)) {
@@ -329,11 +348,11 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   if (const Reservation* later = admission_.FindReservation(id); later != nullptr && ticket.replica_id() == 0)
     record.set_released_epoch(std::max(record.released_epoch(), later->resume_epoch));
   // The polls may not have reported a close yet.
-  if (!HasReservation(record, group_) || operation.needs_new_replicas() || needs_higher_rate || needs_other_rendition ||
-      needs_capacity) {
+  if (!HasReservation(record, group_) || needs_capacity)
     admission_.ReleaseStream(id, std::max(ticket.resume_epoch(), record.released_epoch()));
-  }
-  const Reservation* reservation = admission_.FindReservation(id);
+  const bool is_stopped = admission_.FindReservation(id) == nullptr;
+  const bool needs_replacement = operation.needs_new_replicas() || needs_higher_rate || needs_other_rendition;
+  const Reservation* reservation = needs_replacement ? nullptr : admission_.FindReservation(id);
   const bool is_current = reservation != nullptr && reservation->resume_epoch == ticket.resume_epoch();
   const bool is_new_admission = is_other_admission && (!is_current || !HasSameViewer(request, ticket));
   // Each process numbers its reports from 0, so two must not share an epoch that has any. The earlier one renews.
@@ -360,9 +379,10 @@ void StreamCoordinator::GrantStream(const Operation& operation, proto::StreamRec
   if (has_higher_rate) ticket.set_needs_any_two_renditions(true);
   ticket.set_is_stopping(request.is_stopping());
   // A pause outlasts a takeover, which any request for a playlist can cause.
-  if (is_new_resume || is_new_admission || reservation == nullptr || !PausesWithoutConnection(ticket))
-    record.clear_is_paused();
-  if (is_new_resume || is_new_admission || reservation == nullptr) record.clear_download_state();
+  if (is_new_resume || is_new_admission || is_stopped || !PausesWithoutConnection(ticket)) record.clear_is_paused();
+  if (is_new_resume || is_new_admission || is_stopped) record.clear_download_state();
+  if (needs_replacement && !is_stopped)
+    return ReplaceReservation(std::move(record), is_new_resume || is_new_admission, std::move(done));
   ContinueStream(std::move(record), /*is_new_viewer=*/is_new_resume || is_new_admission, std::move(done));
 }
 
@@ -380,8 +400,7 @@ void StreamCoordinator::SynchronizeStream(const proto::StreamRecord& source, pro
   if (!HasReservation(record, group_) || (reservation != nullptr && reservation->resume_epoch > epoch)) {
     return quorum_.WriteRecord(record, std::move(done));
   }
-  if (reservation != nullptr &&
-      reservation->replica.id == ReplicaId{SelectGroup(record.ticket(), group_).replica_id()}) {
+  if (reservation != nullptr && CoversTicket(*reservation, SelectGroup(record.ticket(), group_))) {
     return admission_.AdoptTicket(std::move(record), RejectIfRevoked(std::move(done)));
   }
   if (!AreReplicasServing(context_.catalog, record.ticket(), group_)) return done(MakeWithdrawnReplicaError(group_));
@@ -409,12 +428,8 @@ void StreamCoordinator::ContinueStream(proto::StreamRecord record, bool is_new_v
 }
 
 void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
-  // The same viewer's position keeps its version, so that this copy cannot replace one that was stored after the read.
-  GetPositionVersion(record).ToProto(*record.mutable_position_version());
+  PrepareEpochs(is_new_viewer, record);
   proto::Ticket& ticket = *record.mutable_ticket();
-  ticket.set_resume_epoch(std::max({ticket.resume_epoch(), record.released_epoch(), record.forwarded_epoch()}));
-  if (is_new_viewer) record.set_viewer_epoch(ticket.resume_epoch() + 1);
-  ticket.clear_connect_delay_ms();
   if (admission_.FindReservation(GetStreamId(record)) != nullptr &&
       FindRendition(context_.catalog, ticket) != nullptr) {
     // The evicted viewer may still report. Without a reservation it cannot, and it must be able to continue if the new
@@ -424,13 +439,42 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
     return admission_.ReissueTicket(std::move(record), std::move(done));
   }
   // The new reservation may use other secondary groups, and a revocation would then miss these.
+  ReleaseGroups(ListSecondaryGroups(ticket), ticket);
+  ReserveVersion(std::move(record), is_new_viewer, std::move(done));
+}
+
+void StreamCoordinator::ReplaceReservation(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  PrepareEpochs(is_new_viewer, record);
+  ReserveVersion(record, is_new_viewer,
+                 [this, is_new_viewer, ticket = record.ticket(), done = std::move(done)](auto reserved) mutable {
+                   const StreamId id{ticket.stream_id()};
+                   if (!reserved && !is_new_viewer) {
+                     // Another group may have stored a ticket of the failed attempt, which a takeover outranks.
+                     queues_.at(id).front().operation.clear_needs_new_replicas();
+                     queues_.at(id).front().operation.set_is_takeover(true);
+                     return StartOperation(id);
+                   }
+                   if (reserved) {
+                     std::set<GroupIndex> groups = ListSecondaryGroups(ticket);
+                     std::erase_if(groups, std::bind_front(CoversGroup, reserved->ticket()));
+                     ReleaseGroups(groups, ticket);
+                     if (!CoversGroup(reserved->ticket(), group_)) admission_.ReleaseStream(id, ticket.resume_epoch());
+                   }
+                   done(std::move(reserved));
+                 });
+}
+
+void StreamCoordinator::ReleaseGroups(const std::set<GroupIndex>& groups, const proto::Ticket& ticket) {
   Operation operation;
   operation.set_kind(Operation::SYNCHRONIZE);
   operation.mutable_record()->mutable_ticket()->set_stream_id(ticket.stream_id());
   operation.mutable_record()->set_released_epoch(ticket.resume_epoch());
-  for (const GroupIndex group : ListSecondaryGroups(ticket)) {
+  for (const GroupIndex group : groups)
     router_.SendOperation(group, operation, [](const Result<proto::StreamRecord>&) {});
-  }
+}
+
+void StreamCoordinator::ReserveVersion(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done) {
+  proto::Ticket& ticket = *record.mutable_ticket();
   // The old viewer has the old version's timeline.
   const proto::TitleRecord* title = context_.catalog.FindById(TitleId{ticket.title_id()});
   if (title != nullptr && IsOfDeletedFilm(*title, ticket)) {
@@ -443,7 +487,7 @@ void StreamCoordinator::IssueTicket(proto::StreamRecord record, bool is_new_view
                 [this, record, done = std::move(done)](Result<proto::StreamRecord> reserved) mutable {
                   if (reserved || !IsReplacedSince(context_.catalog, record.ticket(), reserved.error()))
                     return done(std::move(reserved));
-                  IssueTicket(std::move(record), /*is_new_viewer=*/true, std::move(done));
+                  ReserveVersion(std::move(record), /*is_new_viewer=*/true, std::move(done));
                 });
 }
 

@@ -54,6 +54,11 @@ class StreamCoordinator {
   void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   // Uses the existing reservation, or else a new one.
   void IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
+  // Ends the stream's reservations only once it has new ones. If it gets none, the same viewer keeps them.
+  void ReplaceReservation(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
+  void ReleaseGroups(const std::set<GroupIndex>& groups, const proto::Ticket& ticket);
+  // Calls ReserveStream, for a new viewer with the title's current version.
+  void ReserveVersion(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   // Only a new viewer may get fewer renditions than `record` has.
   void ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
   // Lets `ticket` go to its group only if every later owner of this group will issue higher resume epochs.

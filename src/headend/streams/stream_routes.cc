@@ -7,6 +7,7 @@
 #include "headend/accounts/url_signing.h"
 #include "headend/admission/group_admission.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/cluster/command_order.h"
 #include "headend/streams/stream_id.h"
 #include "protocol/experience.h"
 #include "protocol/proto_json.h"
@@ -16,7 +17,16 @@ namespace {
 
 using Operation = proto::StreamOperation;
 
-// A viewer needs its ticket to reconnect to a node while every head-end is down.
+constexpr Duration kMaxRequestAge = 1h;
+
+// Checks the fields that an AdmitRequest and a ResumeRequest share.
+Result<> CheckRequestTimes(const auto& request) {
+  if (request.age_ms() * 1ms <= kMaxRequestAge)
+    return CheckSigningTime("link_signed_unix_ms", request.link_signed_unix_ms());
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the field \"age_ms\" is {}; expected the milliseconds since the first attempt, at most {}",
+                   request.age_ms(), kMaxRequestAge / 1ms);
+}
 
 // Returns the record of a new stream, without an id or a replica.
 Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const proto::AdmitRequest& request) {
@@ -27,6 +37,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
   if (request.max_streams() != 0 && request.account().empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "max_streams requires an account");
   }
+  if (const auto checked = CheckRequestTimes(request); !checked) return ForwardError(checked);
   if (request.title().empty()) return MakeError(ErrorCode::kInvalidArgument, "the field \"title\" is required");
   const auto title = catalog.LookUpTitle(request.title());
   if (!title) return ForwardError(title);
@@ -38,6 +49,7 @@ Result<proto::StreamRecord> MakeInitialRecord(const CatalogView& catalog, const 
 
   proto::StreamRecord record;
   record.set_viewer_epoch(1);
+  if (!request.account().empty()) record.set_used_start_epoch(0);
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_account(request.account());
   ticket.set_link_id(request.link_id());
@@ -168,6 +180,7 @@ void StreamRoutes::HandleAdmission(const ApiCall& call) {
 }
 
 void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record) {
+  if (const auto awaited = CheckClientWaits(call); !awaited) return call.Fail(ForwardError(awaited));
   RecordCompletion done = [this, call, ticket = record.ticket()](Result<proto::StreamRecord> admitted) {
     if (admitted || admitted.error().code != ErrorCode::kNotFound)
       return ReplyWithGrant(call, admission_count_)(std::move(admitted));
@@ -198,6 +211,8 @@ void StreamRoutes::AdmitStream(const ApiCall& call, const proto::AdmitRequest& r
 void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, RecordCompletion done) {
   const auto id = ParseId<StreamId>(call.GetParameter("stream_id"));
   if (!id) return call.Fail(ForwardError(id));
+  if (const auto awaited = CheckClientWaits(call); !awaited && kind != Operation::REVOKE)
+    return call.Fail(ForwardError(awaited));
   Operation operation;
   operation.set_kind(kind);
   proto::StreamRecord& record = *operation.mutable_record();
@@ -215,9 +230,11 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     const auto needs_new_replicas = call.GetField<bool>("needs_new_replicas", false);
     if (!needs_new_replicas) return call.Fail(ForwardError(needs_new_replicas));
     operation.set_needs_new_replicas(*needs_new_replicas);
-    const auto link_signed_unix_ms = call.GetField<uint64_t>("link_signed_unix_ms", 0);
+    const auto link_signed_unix_ms = call.GetField<int64_t>("link_signed_unix_ms", 0);
     if (!link_signed_unix_ms) return call.Fail(ForwardError(link_signed_unix_ms));
-    record.mutable_ticket()->set_issue_unix_ms(static_cast<int64_t>(*link_signed_unix_ms));
+    if (const auto checked = CheckSigningTime("link_signed_unix_ms", *link_signed_unix_ms); !checked)
+      return call.Fail(ForwardError(checked));
+    record.mutable_ticket()->set_issue_unix_ms(*link_signed_unix_ms);
     if (call.body().contains("stopped_epoch")) {
       const auto stopped_epoch = call.GetField<uint64_t>("stopped_epoch");
       if (!stopped_epoch) return call.Fail(ForwardError(stopped_epoch));
@@ -231,6 +248,7 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
   } else if (kind == Operation::RESUME) {
     proto::ResumeRequest request;
     if (const auto parsed = ParseMessageFromJson(call.body(), request); !parsed) return call.Fail(ForwardError(parsed));
+    if (const auto checked = CheckRequestTimes(request); !checked) return call.Fail(ForwardError(checked));
     record.mutable_ticket()->mutable_resume_request()->set_client_id(request.client_id());
     record.mutable_ticket()->mutable_resume_request()->set_sequence(request.sequence());
     record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
@@ -240,7 +258,7 @@ void StreamRoutes::SendForPath(const ApiCall& call, Operation::Kind kind, Record
     record.mutable_ticket()->set_issue_unix_ms(request.link_signed_unix_ms());
     record.mutable_ticket()->set_max_streams(request.max_streams());
     operation.set_has_max_streams(call.body().contains("max_streams"));
-    record.mutable_ticket()->set_start_epoch(peers_.ReadStartClock());
+    record.mutable_ticket()->set_start_epoch(peers_.ReadStartClock() - (request.age_ms() * 1ms / 1us));
     record.set_viewer_epoch(request.viewer_epoch());
   }
   router_.SendOperation(GetHomeGroup(*id), std::move(operation), std::move(done));

@@ -149,7 +149,7 @@ class StreamServiceImpl final : public StreamService {
   StreamRouter router_;
   StreamRoutes routes_;
   AccountDirectory accounts_;
-  StreamLimiter limiter_{context_, accounts_, claims_};
+  StreamLimiter limiter_{context_, accounts_, peers_, claims_};
   AccountRoutes account_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
   Task<> hint_deletion_ = DeleteHintsOfRemovedGroups(context_, store_);

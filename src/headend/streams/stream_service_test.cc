@@ -48,8 +48,7 @@ TEST_F(StreamServiceTest, OnlyABusyGroupWaitsForItsStalledViewersAfterADoubleFau
   EXPECT_TRUE(AdmitStream());
 }
 
-// A known issue: the takeover releases its reservation first, and then counts as a new stream.
-TEST_F(StreamServiceTest, ExpectedFailureATakeoverForOtherReplicasKeepsItsReservationWhileNewStreamsAreRefused) {
+TEST_F(StreamServiceTest, ATakeoverForOtherReplicasKeepsItsReservationWhileNewStreamsAreRefused) {
   const Admission admission = AdmitStream().value();
   FillGroup();
   headends[0]->groups[0].suspected_slots = 0b11;
@@ -61,8 +60,64 @@ TEST_F(StreamServiceTest, ExpectedFailureATakeoverForOtherReplicasKeepsItsReserv
     });
   };
   ASSERT_TRUE(take_over_stream({}));
-  const Result<Admission> takeover = take_over_stream({.needs_new_replicas = true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(takeover), "takeover");
+  EXPECT_TRUE(take_over_stream({.needs_new_replicas = true}));
+}
+
+// The higher rendition is in group 0, and the lower one in group 1.
+class SplitTitleTest : public StreamServiceTest {
+ protected:
+  void SetUp() override {
+    StreamServiceTest::SetUp();
+    proto::TitleInfo& version = *catalog.title.mutable_versions(0);
+    (*version.add_renditions() = version.renditions(0)).set_data_bytes(1000'000'000);
+    catalog.title.mutable_replicas(1)->mutable_info()->set_rendition(1);
+    catalog.title.mutable_replicas(1)->set_state(proto::REPLICA_STATE_SERVING);
+  }
+
+  Admission AdmitAdaptiveStream() {
+    const AdmissionRequest request{.title = "film", .adaptivity = {.is_adaptive = true}, .link_id = 1};
+    return world.Await<Admission>([&](auto done) { api.AdmitStream(request, done); }).value();
+  }
+  Result<Admission> RequestNewReplicas(const Admission& admission) {
+    return world.Await<Admission>([&](auto done) {
+      api.TakeOverStream(admission.stream_id, ReadTicket(admission).resume_epoch(), {.needs_new_replicas = true}, done);
+    });
+  }
+};
+
+TEST_F(SplitTitleTest, ATakeoverForOtherReplicasKeepsTheReservationsAndThePauseOfAReplacedTitle) {
+  const Admission admission = AdmitAdaptiveStream();
+  ReportPosition(admission, {.generation = 1, .media_time = 8s, .is_paused = true});
+  (*catalog.title.add_versions() = catalog.title.versions(0)).set_version(2);
+  catalog.title.set_current_version(2);
+  for (auto& replica : *catalog.title.mutable_replicas()) replica.set_state(proto::REPLICA_STATE_RETIRING);
+  const Result<Admission> takeover = RequestNewReplicas(admission);
+  ASSERT_TRUE(takeover) << takeover.error().message;
+  EXPECT_EQ(takeover->renditions.size(), 2);
+  EXPECT_TRUE(takeover->is_paused);
+  EXPECT_TRUE(AttachViewer(*takeover));
+}
+
+TEST_F(SplitTitleTest, ATakeoverForOtherReplicasEndsTheReservationsThatItReplaces) {
+  const Admission admission = AdmitAdaptiveStream();
+  for (const GroupIndex group : {1, 0}) {  // Both renditions move there.
+    for (auto& replica : *catalog.title.mutable_replicas()) {
+      replica.mutable_info()->set_group(group);
+    }
+    EXPECT_EQ(RequestNewReplicas(admission).value().renditions.size(), 2);
+    world.RunFor(100ms);
+    EXPECT_EQ(CountReservations(group, group), 1);
+    EXPECT_EQ(CountReservations(1 - group, 1 - group), 0);
+  }
+}
+
+TEST_F(SplitTitleTest, ARefusedResumeThatNeedsAHigherRateLeavesTheViewerItsReservation) {
+  const Admission admission = AdmitAdaptiveStream();
+  for (auto& replica : *catalog.title.mutable_replicas()) replica.set_state(proto::REPLICA_STATE_RETIRING);
+  const Adaptivity adaptivity{.is_adaptive = true, .has_separate_audio = true, .needs_any_two_renditions = true};
+  EXPECT_FALSE(world.Await<Admission>([&](auto done) { api.ResumeStreamAs(admission.stream_id, adaptivity, done); }));
+  EXPECT_TRUE(AttachViewer(admission));
+  EXPECT_EQ(CountReservations(1, 1), 1);
 }
 
 TEST_F(StreamServiceTest, ResumesBeforeAnyReportAfterPowerLoss) {
@@ -129,6 +184,23 @@ TEST_F(StreamServiceTest, ResumeOfACrashedClientDoesNotEvictALaterViewer) {
     ASSERT_TRUE(RenewTicket(later_admission)) << "after a crash at " << crash_delay.count() << " us";
     ReportPosition(later_admission, {.is_closed = true});
   }
+}
+
+TEST_F(StreamServiceTest, APausedHeadendDropsTheResumeOfAnAbortedCall) {
+  const Admission admission = AdmitStream().value();
+  headends[1]->process.SetPaused(true);
+  bool is_aborted = false;
+  std::optional<AdmissionResult> result;
+  api.ResumeStreamWithLink(
+      admission.stream_id, 1, {}, {}, [&] { return is_aborted; },
+      [&](AdmissionResult resumed) { result = std::move(resumed); });
+  world.RunFor(200ms);
+  is_aborted = true;
+  world.RunFor(200ms);
+  EXPECT_TRUE(result && !*result);
+  headends[1]->process.SetPaused(false);
+  world.RunFor(20s);
+  EXPECT_TRUE(AttachViewer(admission));
 }
 
 TEST_F(StreamServiceTest, ThreeStaleDisksAlsoCopyFromTheLastPeer) {
@@ -666,11 +738,11 @@ TEST_F(StreamServiceTest, AStreamLimitIgnoresAnEndedStreamThatANodeStillReports)
   EXPECT_EQ(count_listed_streams(), 1);
   catalog.is_restored = true;
 
-  ASSERT_TRUE(AttachViewer(admit_stream(2)));
+  AttachAndReport(admit_stream(2), {});
   world.RunFor(5s);
   EXPECT_FALSE(nodes[0][7]->evictions.contains(playing.stream_id));
   EXPECT_EQ(count_listed_streams(), 2);
-  admit_stream(2);
+  ReportPosition(admit_stream(2), {});
   world.RunFor(1s);
   EXPECT_EQ(nodes[0][7]->evictions[playing.stream_id], ErrorCode::kPermissionDenied);
 }

@@ -79,8 +79,10 @@ class HttpClient {
   static std::unique_ptr<HttpClient> Create(Runtime runtime);
   virtual ~HttpClient() = default;
   // `server` is "host:port", with or without a scheme; the Transport decides on TLS unless it is "https".
-  virtual void Send(const std::string& server, HttpRequest request, Duration timeout,
-                    Completion<HttpResponse> done) = 0;
+  // Returns a function that closes the request's connection and drops `done`, unless that has run. The client must
+  // outlive a call of it.
+  virtual Callback<> Send(const std::string& server, HttpRequest request, Duration timeout,
+                          Completion<HttpResponse> done) = 0;
 };
 
 // Percent-encodes `text` for use as one path segment or query value.

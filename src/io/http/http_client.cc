@@ -41,14 +41,18 @@ class ServerPool {
         is_https_(is_https),
         idle_timer_(runtime.loop.CreateTimer([this] { CloseExpiredConnections(); })) {}
 
-  void Send(HttpRequest request, Duration timeout, Completion<HttpResponse> done) {
+  Callback<> Send(HttpRequest request, Duration timeout, Completion<HttpResponse> done) {
     request.headers["host"] = address_;
     auto head = FormatHttpHead(fmt::format("{} {} HTTP/1.1", request.method, request.target), request.headers,
                                request.body.size());
     done = lifetime_.Bind(std::move(done));
-    if (!head) return PostResult(runtime_.loop, std::move(done), ForwardError(head));
-
     const uint64_t id = ++last_id_;
+    const auto cancel_request = [this, id] { RemoveExchange(id); };
+    if (!head) {
+      PostResult(runtime_.loop, std::move(done), ForwardError(head));
+      return cancel_request;
+    }
+
     auto timer = runtime_.loop.CreateTimer([this, id, timeout] {
       idle_connections_.clear();
       FinishExchange(exchanges_.at(id),
@@ -58,6 +62,7 @@ class ServerPool {
     exchanges_[id] = {id, std::move(*head), Buffer::CopyFrom(AsBytes(request.body)), std::move(done), std::move(timer)};
     queued_ids_.insert(id);
     StartQueuedExchange();
+    return cancel_request;
   }
 
  private:
@@ -137,11 +142,15 @@ class ServerPool {
     FinishExchange(exchange, MakeError(ErrorCode::kUnavailable, "request to {} failed: {}", address_, error.message));
   }
 
-  void FinishExchange(const Exchange& exchange, Result<HttpResponse> result) {
-    queued_ids_.erase(exchange.id);
-    auto done = std::move(exchanges_.extract(exchange.id).mapped().done);
-    StartQueuedExchange();
+  void FinishExchange(Exchange& exchange, Result<HttpResponse> result) {
+    auto done = std::move(exchange.done);
+    RemoveExchange(exchange.id);
     done(std::move(result));
+  }
+
+  void RemoveExchange(uint64_t id) {
+    queued_ids_.erase(id);
+    if (exchanges_.erase(id) > 0) StartQueuedExchange();
   }
 
   Runtime runtime_;
@@ -159,9 +168,10 @@ class HttpClientImpl final : public HttpClient {
  public:
   explicit HttpClientImpl(Runtime runtime) : runtime_(runtime) {}
 
-  void Send(const std::string& server, HttpRequest request, Duration timeout, Completion<HttpResponse> done) override {
+  Callback<> Send(const std::string& server, HttpRequest request, Duration timeout,
+                  Completion<HttpResponse> done) override {
     ServerPool& pool = pools_.try_emplace(server, runtime_, GetServerAddress(server), IsHttps(server)).first->second;
-    pool.Send(std::move(request), timeout, std::move(done));
+    return pool.Send(std::move(request), timeout, std::move(done));
   }
 
  private:

@@ -133,6 +133,7 @@ void ToggleRelativeTimes(proto::StreamRecord& record) {
   ticket.set_issue_unix_ms(ToggleRelativeTime(ticket.issue_unix_ms(), epoch / 1000));
   record.set_released_epoch(ToggleRelativeTime(record.released_epoch(), epoch));
   record.set_forwarded_epoch(ToggleRelativeTime(record.forwarded_epoch(), epoch));
+  record.set_used_epoch(ToggleRelativeTime(record.used_epoch(), epoch));
   if (!record.has_position_version()) return;
   record.mutable_position_version()->set_epoch(ToggleRelativeTime(record.position_version().epoch(), epoch));
 }

@@ -108,19 +108,21 @@ class PositionServiceImpl final : public PositionService {
                : 0;
   }
 
+  void RecordUse(AttachmentId id, const proto::Ticket& ticket) override {
+    if (ticket.account().empty()) return;
+    const PositionLog::EntryHandle& entry = OpenEntry(GetAttachment(id), ticket);
+    if (entry->record.used_epoch() >= ticket.resume_epoch()) return;
+    entry->record.set_used_epoch(ticket.resume_epoch());
+    SetUpdateTime(std::max(GetUpdateTime(entry->record), loop_.GetWallTime()), entry->record);
+    log_.MarkChanged(entry);
+    replica_.hints().AddRecord(StreamId{ticket.stream_id()}, /*is_urgent=*/false);
+  }
+
   void RecordPosition(AttachmentId id, const proto::Ticket& ticket, const PositionReport& report,
                       Completion<> on_durable) override {
     Attachment& attachment = GetAttachment(id);
-    PositionLog::EntryHandle& entry = attachment.entry;
-    if (!entry || entry->record.ticket().resume_epoch() < ticket.resume_epoch()) {
-      proto::StreamRecord initial_record;
-      *initial_record.mutable_ticket() = ticket;
-      initial_record.mutable_ticket()->clear_expiry_unix_s();
-      initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
-      SetPositionVersion({}, initial_record);
-      entry = log_.MergeRecord(initial_record);
-      EvictFencedViewers(attachment.stream_id);
-    }
+    RecordUse(id, ticket);
+    const PositionLog::EntryHandle& entry = OpenEntry(attachment, ticket);
     proto::StreamRecord& record = entry->record;
     const Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
     SetUpdateTime(std::max(GetUpdateTime(record), loop_.GetWallTime()), record);
@@ -162,6 +164,20 @@ class PositionServiceImpl final : public PositionService {
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
+
+  // Returns the stream's entry in the log, which then has `ticket` or a later one.
+  const PositionLog::EntryHandle& OpenEntry(Attachment& attachment, const proto::Ticket& ticket) {
+    if (attachment.entry && attachment.entry->record.ticket().resume_epoch() >= ticket.resume_epoch())
+      return attachment.entry;
+    proto::StreamRecord initial_record;
+    *initial_record.mutable_ticket() = ticket;
+    initial_record.mutable_ticket()->clear_expiry_unix_s();
+    initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
+    SetPositionVersion({}, initial_record);
+    attachment.entry = log_.MergeRecord(initial_record);
+    EvictFencedViewers(attachment.stream_id);
+    return attachment.entry;
+  }
 
   // A ticket can outlive the residency of the record that fences it.
   void LoadArchivedRecord(StreamId id) {

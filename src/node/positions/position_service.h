@@ -50,6 +50,8 @@ class PositionService {
   // Fails as AttachViewer does if only the archive has the record that fences `ticket`. Send no media before it has
   // succeeded. `done` runs inside the call unless that needs a disk read.
   virtual void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) = 0;
+  // Logs StreamRecord.used_epoch within 500 ms, as RecordPosition also does. Call it before any media is sent.
+  virtual void RecordUse(AttachmentId id, const proto::Ticket& ticket) = 0;
   // Called once for each successful AttachViewer.
   virtual void DetachViewer(AttachmentId id) = 0;
 

@@ -162,6 +162,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
     return activation_timer_->StartAfter(kLoadingNoticeInterval);
   }
   activation_timer_.reset();
+  context_.positions.RecordUse(*attachment_id_, signed_ticket_);
   proto::NodeMessage message;
   proto::Subscribed& subscribed = *message.mutable_subscribed();
   if (request_.needs_timeline()) replica->manifest.timeline.ToProto(*subscribed.mutable_timeline());

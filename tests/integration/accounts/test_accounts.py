@@ -7,6 +7,7 @@ from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
+from tests.support.subscription import use_grant
 
 ACCOUNT = "customer 17/é"
 
@@ -22,13 +23,13 @@ def test_streams_positions_and_limit_span_groups(start_cluster: StartCluster, ma
     backend = Backend(cluster)
     other_id = backend.admit(title="first", account="other").json["stream_id"]
     starts = [("first", 8), ("second", 6), ("first", 4)]
-    ids = [backend.admit(title=title, start_s=start_s, account=ACCOUNT).json["stream_id"] for title, start_s in starts]
+    ids = [use_grant(backend.admit(title=title, start_s=start_s, account=ACCOUNT).json) for title, start_s in starts]
     assert list_stream_ids(cluster) == ids[::-1]
     positions = cluster.run_json("accounts", "positions", ACCOUNT)
     assert [(stream["title"], stream["position_s"]) for stream in positions] == [("first", 4), ("second", 6)]
 
     assert backend.admit(title="first", max_streams=2).status == 400
-    latest_id = backend.admit(title="second", account=ACCOUNT, max_streams=2).json["stream_id"]
+    latest_id = use_grant(backend.admit(title="second", account=ACCOUNT, max_streams=2).json)
     wait_until(lambda: list_stream_ids(cluster) == [latest_id, ids[2]], "the two oldest streams are revoked")
     player = HlsClient(cluster, issue_url(cluster, "first", "--account", ACCOUNT, "--max-streams", 1))
     player_id = player.report_position(0)

@@ -160,3 +160,11 @@ def test_player_without_reports_keeps_its_reservation_for_a_pause_of_30_minutes(
     assert (sum_metric(cluster, "gateways", "gateway_playbacks"), count_reservations(cluster)) == (1, [1])
     os.truncate(offset_path, 31 * 60)
     wait_until(lambda: sum_metric(cluster, "gateways", "gateway_playbacks") == 0, "the playback has ended")
+
+
+def test_position_in_milliseconds_is_refused(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    client = HlsClient(cluster, ingest_film(cluster, make_film()))
+    stream_id = client.report_position(5, "paused")
+    response = client.send_request("position", {"position_s": 7000, "state": "paused"})
+    assert response.status == 400 and "seconds" in response.json["error"]["message"]
+    assert look_up_stream(cluster, stream_id)["position_s"] == pytest.approx(4, abs=0.03)

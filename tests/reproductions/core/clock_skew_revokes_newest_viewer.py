@@ -18,6 +18,8 @@ from local_cluster import (
 )
 from streams_support import list_account, look_up_stream
 
+from tests.support.subscription import use_grant
+
 OFFSET_S = 0 if IS_CONTROL else -5
 
 
@@ -25,7 +27,7 @@ def admit_stream(cluster, headend_index, **request):
     address = cluster.headend_addresses[headend_index]
     status, content = send_request(address, "POST", "/v1/streams", {"title": "film", **request}, cluster.token)
     check_setup(status == 200, f"admission of request={request}: {format_response(status, content)}")
-    return content["stream_id"]
+    return use_grant(content)
 
 
 with LocalCluster("--headends", 2, "--group-size", 3, "--spares", 0, "--gateways", 0) as cluster:

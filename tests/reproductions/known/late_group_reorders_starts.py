@@ -10,10 +10,17 @@ import time
 from local_cluster import IS_CONTROL, LocalCluster, check_setup, exit_with_result, wait_until
 from record_support import start_with_clock_offset
 
+from tests.support.subscription import use_grant
+
 
 def admit_stream(cluster, title):
     request = {"title": title, "account": "customer", "max_streams": 1}
-    return wait_until(lambda: cluster.call_api("POST", "/v1/streams", request)[1].get("stream_id"), 30, "admission", 1)
+
+    def request_grant():
+        status, grant = cluster.call_api("POST", "/v1/streams", request)
+        return status == 200 and grant
+
+    return use_grant(wait_until(request_grant, 30, "admission", 1))
 
 
 def list_states(cluster, stream_ids):

@@ -10,9 +10,11 @@ from local_cluster import IS_CONTROL, LocalCluster, exit_with_result, wait_until
 from record_support import call_headend, call_required_headend, start_with_clock_offset
 from streams_support import list_account, look_up_stream
 
+from tests.support.subscription import use_grant
+
 
 def admit_stream(cluster, **request):
-    return call_required_headend(cluster, 0, "POST", "/v1/streams", {"title": "film", **request})["stream_id"]
+    return use_grant(call_required_headend(cluster, 0, "POST", "/v1/streams", {"title": "film", **request}))
 
 
 def wait_for_admission(cluster, index):

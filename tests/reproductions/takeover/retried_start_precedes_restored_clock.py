@@ -13,6 +13,8 @@ from local_cluster import IS_CONTROL, LocalCluster, exit_with_result, wait_until
 from record_support import call_headend, call_required_headend, start_with_clock_offset
 from streams_support import look_up_stream
 
+from tests.support.subscription import use_grant
+
 REQUEST = {"title": "film", "account": "alice", "max_streams": 1}
 
 with LocalCluster("--headends", 2, "--group-size", 3, "--spares", 0, "--gateways", 0) as cluster:
@@ -21,7 +23,7 @@ with LocalCluster("--headends", 2, "--group-size", 3, "--spares", 0, "--gateways
     start_with_clock_offset(cluster, 0 if IS_CONTROL else 60, "headend-1")
     wait_until(lambda: call_headend(cluster, 1, "POST", "/v1/streams", {"title": "film"})[0] == 200, 30, "admission")
     time.sleep(2)
-    older_id = call_required_headend(cluster, 0, "POST", "/v1/streams", REQUEST)["stream_id"]
+    older_id = use_grant(call_required_headend(cluster, 0, "POST", "/v1/streams", REQUEST))
     time.sleep(5)
     cluster.kill_processes("headend-0", "headend-1")
     first_attempt_time = time.monotonic()
@@ -29,7 +31,8 @@ with LocalCluster("--headends", 2, "--group-size", 3, "--spares", 0, "--gateways
     def attempt_admission():
         age_ms = int(1000 * (time.monotonic() - first_attempt_time))
         request = {**REQUEST, "admission_id": "00000000000004d2", "age_ms": age_ms}
-        return call_headend(cluster, 0, "POST", "/v1/streams", request)[1].get("stream_id")
+        status, grant = call_headend(cluster, 0, "POST", "/v1/streams", request)
+        return status == 200 and use_grant(grant)
 
     attempt_admission()
     time.sleep(2)
