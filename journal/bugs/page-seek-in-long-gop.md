@@ -11,3 +11,27 @@
 **Cost.** None. If the library itself skips to the next keyframe within the delay, the seek still lands there.
 
 **Tests.** `players/slow/page_seek_in_long_gop_fails.py` fails before the fix, also with `--dash`.
+
+## W1: with B-frames, the seek still landed up to 19 s late
+
+**How it showed.** FFmpeg's defaults at 15 frames/s with GOPs of 30 s: a seek to 78 s presented 90 s first, in HLS and DASH. The earlier test
+read `currentTime`, which follows the audio while the picture is frozen.
+
+**Cause.** A browser decodes a segment that continues a GOP only if it is appended directly after its predecessor. A trace of requests and
+buffered ranges showed four ways to break that order. The first guess, that the gateway listed wrong times, was refuted by that trace.
+
+| Break | Fix |
+|---|---|
+| hls.js ignores the edit list, so it took the keyframe at 60 s for 60.13 s, and appended the previous segment after the keyframe's | The page gives hls.js the playlist's times for each appended segment. That replaces its limit on the end of a still picture |
+| dash.js skipped to the next keyframe after 45 ms, before the page's delay of 0.4 s had ended | `watchSeeks` undoes a seek to the start of the next buffered range |
+| Both changed the quality inside a GOP, and lost 18 s of pictures without any seek | `QualityLock` suspends the automatic choice until a GOP ends. A viewer's choice restarts the engine |
+| After a seek back to an earlier buffered range, hls.js would continue it from the middle of a GOP (found by reading) | A seek out of the buffer empties it |
+
+The pre-roll also slows down at the end of the buffer, where its clock could pass a segment that has not arrived.
+
+**Rejected.** Negative composition offsets instead of an edit list would suit hls.js on every page, but FFmpeg adds the most negative offset
+to all times of a fragmented track. Segments of whole GOPs remain too large.
+
+**Cost.** In a title with long GOPs, the quality adapts only at keyframes. Other pages must do the same themselves.
+
+**Tests.** `tests/browser/test_long_gops.py` checks the frames that `requestVideoFrameCallback` reports.

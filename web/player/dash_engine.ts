@@ -11,6 +11,7 @@ import {
   type MenuItem,
   OFF_ITEM,
 } from "./menus.js";
+import { QualityLock } from "./quality_lock.js";
 
 declare const dashjs: typeof DashModule; // index.html loads the library as a classic script.
 
@@ -22,11 +23,19 @@ function describeMediaInfo(track: DashModule.MediaInfo): MenuItem {
   return describeTrack(track.labels.at(0)?.text ?? String(track.id), track.lang ?? "");
 }
 
-function getMenus(player: DashModule.MediaPlayerClass, video: HTMLVideoElement): Record<string, Menu> {
+function setAutomaticQuality(player: DashModule.MediaPlayerClass, isAutomatic: boolean): void {
+  player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: isAutomatic } } } });
+}
+
+function getMenus(
+  player: DashModule.MediaPlayerClass,
+  video: HTMLVideoElement,
+  qualityLock: QualityLock,
+): Record<string, Menu> {
   const audioTracks = player.getTracksFor("audio");
   const representations = player.getRepresentationsByType("video");
   const levels = representations.map(({ height, bandwidth }) => ({ height, bitrate: bandwidth }));
-  const isAuto = player.getSettings().streaming?.abr?.autoSwitchBitrate?.video;
+  const isAuto = qualityLock.isAutomatic();
   const representationId = player.getCurrentRepresentationForType("video")?.id;
   return {
     audio: {
@@ -43,7 +52,7 @@ function getMenus(player: DashModule.MediaPlayerClass, video: HTMLVideoElement):
       items: describeQualities(levels, isAuto ? video.videoHeight : 0),
       selectedIndex: isAuto ? 0 : representations.findIndex(({ id }) => id === representationId) + 1,
       selectItem: (index) => {
-        player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: index === 0 } } } });
+        setAutomaticQuality(player, index === 0);
         if (index > 0) player.setRepresentationForTypeByIndex("video", index - 1);
       },
     },
@@ -105,6 +114,14 @@ export const attachDash: Engine = (options) => {
   player.on("manifestLoaded", ({ data }: DashModule.ManifestLoadedEvent) => {
     setInitialChoices(player, data as ParsedManifest, choices);
   });
+  const qualityLock = new QualityLock(options.longGops, {
+    isAutomatic: () => player.getSettings().streaming?.abr?.autoSwitchBitrate?.video === true,
+    setAutomatic: (isAutomatic) => setAutomaticQuality(player, isAutomatic),
+  });
+  player.on("fragmentLoadingCompleted", ({ request }: DashModule.FragmentLoadingCompletedEvent) => {
+    if (request.mediaType === "video" && request.type === "MediaSegment")
+      qualityLock.handleSegment(request.startTime + request.duration);
+  });
   extendBufferAtGaps(
     options,
     () => [measureVideoBuffer(player)],
@@ -122,7 +139,7 @@ export const attachDash: Engine = (options) => {
     player.setTextTrack(player.getTracksFor("text").findIndex((track) => String(track.id) === label));
   };
   const initializeSubtitles = (): void => {
-    applyChoice(getMenus(player, video).subtitles, choices.subtitles);
+    applyChoice(getMenus(player, video, qualityLock).subtitles, choices.subtitles);
     video.textTracks.addEventListener("change", selectShowingTrack, { signal });
   };
   video.addEventListener("loadeddata", initializeSubtitles, { signal });
@@ -136,5 +153,5 @@ export const attachDash: Engine = (options) => {
     player.destroy();
     for (const track of video.textTracks) track.mode = "disabled";
   });
-  return () => getMenus(player, video);
+  return () => getMenus(player, video, qualityLock);
 };

@@ -1,3 +1,4 @@
+import type { LongGop } from "./api.js";
 import type { Choices, Menu, MenuId } from "./menus.js";
 
 /** A library requests the next segment when it holds less than this, so segments of up to 2.25 s fit in 6 s. */
@@ -9,6 +10,7 @@ export interface EngineOptions {
   startSeconds: number;
   /** How much played media to keep. Removing the keyframe of the current GOP would remove all of it. */
   backBufferSeconds: number;
+  longGops: LongGop[];
   choices: Choices;
   /** Detaches the engine. */
   signal: AbortSignal;

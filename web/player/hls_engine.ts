@@ -3,10 +3,9 @@ import { extendBufferAtGaps, measureForwardBuffer } from "./buffer_target.js";
 import { BUFFER_TARGET_SECONDS, type Engine, type EngineOptions } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import { applyChoice, describeQualities, describeTrack, type Menu, OFF_ITEM } from "./menus.js";
+import { QualityLock } from "./quality_lock.js";
 
 declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
-
-const MAX_DURATION_ERROR_SECONDS = 1;
 
 /** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
 function getSubtitleMenu(video: HTMLVideoElement): Menu {
@@ -34,7 +33,7 @@ const attachNativeHls: Engine = ({ video, playbackUrl, startSeconds, signal }) =
   return () => ({ subtitles: getSubtitleMenu(video) });
 };
 
-function getMenus(hls: HlsClass, { video }: EngineOptions): Record<string, Menu> {
+function getMenus(hls: HlsClass, { video }: EngineOptions, qualityLock: QualityLock): Record<string, Menu> {
   return {
     audio: {
       items: hls.audioTracks.map((track) => describeTrack(track.name, track.lang ?? "")),
@@ -43,11 +42,24 @@ function getMenus(hls: HlsClass, { video }: EngineOptions): Record<string, Menu>
     },
     subtitles: getSubtitleMenu(video),
     quality: {
-      items: describeQualities(hls.levels, hls.autoLevelEnabled ? video.videoHeight : 0),
-      selectedIndex: hls.manualLevel + 1,
+      items: describeQualities(hls.levels, qualityLock.isAutomatic() ? video.videoHeight : 0),
+      selectedIndex: qualityLock.isAutomatic() ? 0 : hls.manualLevel + 1,
       selectItem: (index) => (hls.loadLevel = index - 1),
     },
   };
+}
+
+/**
+ * A segment that continues a GOP is decoded only if it is appended directly after its predecessor. So a buffered range
+ * that ends inside a GOP cannot be extended once another has been, and a seek out of the current range removes it.
+ */
+function flushBufferAtJumps(hls: HlsClass, { video, signal }: EngineOptions): void {
+  const flushBuffer = (): void => {
+    const { buffered, currentTime } = video;
+    if (buffered.length === 0 || measureForwardBuffer(buffered, currentTime) > 0) return;
+    hls.trigger(Hls.Events.BUFFER_FLUSHING, { startOffset: 0, endOffset: Infinity, type: null });
+  };
+  video.addEventListener("seeking", flushBuffer, { signal });
 }
 
 export const attachHls: Engine = (options) => {
@@ -61,17 +73,24 @@ export const attachHls: Engine = (options) => {
     maxMaxBufferLength: BUFFER_TARGET_SECONDS,
     backBufferLength: options.backBufferSeconds,
   });
+  const qualityLock = new QualityLock(options.longGops, {
+    isAutomatic: () => hls.autoLevelEnabled,
+    setAutomatic: (isAutomatic) => (hls.loadLevel = isAutomatic ? -1 : hls.loadLevel),
+  });
   hls.once(Hls.Events.MANIFEST_PARSED, () => {
-    applyChoice(getMenus(hls, options).quality, choices.quality);
+    applyChoice(getMenus(hls, options, qualityLock).quality, choices.quality);
     if (!hls.autoLevelEnabled) hls.startLevel = hls.manualLevel;
     hls.startLoad(options.startSeconds);
   });
-  // With B-frames, a frame after a still picture has that picture's duration, by which hls.js would shift its clock.
+  // hls.js corrects the playlist with composition times, but ignores the edit list that removes the delay of B-frames. It
+  // would then request the segment before a keyframe after that keyframe's own. The playlist has decode times.
   hls.on(Hls.Events.BUFFER_APPENDING, (_event, { frag }) => {
     const times = frag.elementaryStreams.video;
-    if (times === null || times.endPTS - times.startPTS < frag.duration + MAX_DURATION_ERROR_SECONDS) return;
-    times.endPTS = times.startPTS + frag.duration;
+    if (times === null) return;
+    Object.assign(times, { startPTS: times.startDTS, endPTS: times.startDTS + frag.duration });
+    qualityLock.handleSegment(frag.end);
   });
+  if (options.longGops.length > 0) flushBufferAtJumps(hls, options);
   let trackRanges: TimeRanges[] = [];
   hls.on(Hls.Events.BUFFER_APPENDED, (_event, data) => (trackRanges = Object.values(data.timeRanges)));
   extendBufferAtGaps(
@@ -95,5 +114,5 @@ export const attachHls: Engine = (options) => {
   hls.loadSource(new URL("master.m3u8", options.playbackUrl).href);
   hls.attachMedia(video);
   signal.addEventListener("abort", () => hls.destroy());
-  return () => getMenus(hls, options);
+  return () => getMenus(hls, options, qualityLock);
 };

@@ -1,5 +1,4 @@
 import { checkPlayback, hasStatus, type Playback, type PlayerState, reportPosition, startPlayback } from "./api.js";
-import { measureForwardBuffer } from "./buffer_target.js";
 import { attachDash } from "./dash_engine.js";
 import { getElement } from "./dom.js";
 import type { MenuSource } from "./engine.js";
@@ -8,7 +7,7 @@ import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
 import { MessageBox } from "./message_box.js";
-import { findDecodeStart, runPreRoll } from "./pre_roll.js";
+import { findDecodeStart, runPreRoll, watchSeeks } from "./pre_roll.js";
 
 const REPORT_INTERVAL_SECONDS = 1;
 /** A browser opens six connections to a gateway, and reports that wait for the nodes must leave some for the media. */
@@ -18,7 +17,6 @@ const MIN_BACK_BUFFER_SECONDS = 30;
 /** At one position. A single failure can be the loss of a hardware decoder. */
 const MAX_DECODE_FAILURE_COUNT = 3;
 const END_MARGIN_SECONDS = 0.5;
-const PRE_ROLL_DELAY_SECONDS = 0.4;
 const SEEK_SECONDS_BY_KEY: Partial<Record<string, number>> = { ArrowLeft: -5, ArrowRight: 5 };
 /** After this long without media, the engine is restarted. The timeout doubles, so that a slow download can finish. */
 const MIN_UNDERRUN_TIMEOUT_SECONDS = 8;
@@ -45,7 +43,6 @@ export class PlaybackSession {
   private isPaused = false;
   /** The element plays from a keyframe to the viewer's position. */
   private isPreRolling = false;
-  private preRollTimer: number | undefined;
   private reportedState: PlayerState = "seeking";
   private reportCount = 0;
   private pendingReportCount = 0;
@@ -75,7 +72,6 @@ export class PlaybackSession {
     };
     addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
     addListener(this.video, ["seeking"], () => this.adoptEarlySeek());
-    addListener(this.video, ["seeking"], () => this.schedulePreRoll());
     addListener(this.video, ["waiting"], () => {
       if (this.getState() !== this.reportedState) this.reportState();
     });
@@ -139,7 +135,7 @@ export class PlaybackSession {
       this.positionSeconds,
       Math.max(0, this.playback.durationSeconds - END_MARGIN_SECONDS),
     );
-    const startSeconds = findDecodeStart(this.playback, targetSeconds);
+    const startSeconds = findDecodeStart(this.playback.longGops, targetSeconds);
     this.isPreRolling = startSeconds < targetSeconds;
     if (this.isPreRolling) runPreRoll(this.video, targetSeconds, signal, () => handleFirstFrame());
     const getMenus = (this.format.value === "dash" ? attachDash : attachHls)({
@@ -150,6 +146,7 @@ export class PlaybackSession {
         MIN_BACK_BUFFER_SECONDS,
         ...this.playback.longGops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
       ),
+      longGops: this.playback.longGops,
       choices: this.choices,
       signal,
       onProgress: () => (this.underrunSeconds = 0),
@@ -160,6 +157,9 @@ export class PlaybackSession {
       if (this.isPreRolling && this.isPaused) this.video.pause();
       this.isPreRolling = false;
       this.getMenus = getMenus;
+      watchSeeks(this.video, this.playback.longGops, signal, () => {
+        if (!this.isRecovering) this.restartEngine();
+      });
       if (this.pendingSeekSeconds !== 0) this.video.currentTime += this.pendingSeekSeconds;
       this.pendingSeekSeconds = 0;
     };
@@ -186,18 +186,6 @@ export class PlaybackSession {
     this.pendingSeekSeconds = 0;
     this.reportState();
     this.restartEngine(); // It would return to its start position.
-  }
-
-  /** The engine cannot decode a long GOP from its middle. The delay lets the viewer drag the seek bar across one. */
-  private schedulePreRoll(): void {
-    clearTimeout(this.preRollTimer);
-    const { buffered, currentTime } = this.video;
-    if (this.getMenus === null || findDecodeStart(this.playback, currentTime) === currentTime) return;
-    if (measureForwardBuffer(buffered, currentTime) > 0) return;
-    const { signal } = this.engineLifetime;
-    this.preRollTimer = setTimeout(() => {
-      if (!signal.aborted && !this.isRecovering && this.video.seeking) this.restartEngine();
-    }, 1000 * PRE_ROLL_DELAY_SECONDS);
   }
 
   private handleTick(): void {
@@ -270,6 +258,8 @@ export class PlaybackSession {
     this.choices[id] = menu.items[index].key;
     this.saveEntry();
     if (this.getMenus === null) return this.restartEngine(); // A starting engine may have read the choices already.
+    // Inside a long GOP, the next segment of another rendition cannot be decoded.
+    if (id === "quality" && this.playback.longGops.length > 0) return this.restartEngine();
     menu.selectItem(index);
     const { buffered } = this.video;
     if (id !== "subtitles" && buffered.length > 0) {

@@ -1,13 +1,63 @@
-import type { Playback } from "./api.js";
+import type { LongGop } from "./api.js";
+import { measureForwardBuffer } from "./buffer_target.js";
 
 const MAX_PLAYBACK_RATE = 16;
 /** The interval of the `timeupdate` event. */
 const UPDATE_INTERVAL_SECONDS = 0.25;
+/** Lets the viewer drag the seek bar across a long GOP. */
+const RESTART_DELAY_SECONDS = 0.4;
+/** How far from the start of a buffered range a library lands when it skips a gap. */
+const MAX_SKIP_ERROR_SECONDS = 0.25;
 
 /** Returns where an engine must start so that it can decode `seconds`. From a later time, it skips to the next keyframe. */
-export function findDecodeStart(playback: Playback, seconds: number): number {
-  const gops = playback.longGops.filter((gop) => gop.start_s <= seconds && seconds < gop.end_s);
+export function findDecodeStart(longGops: LongGop[], seconds: number): number {
+  const gops = longGops.filter((gop) => gop.start_s <= seconds && seconds < gop.end_s);
   return Math.min(seconds, ...gops.map((gop) => gop.start_s));
+}
+
+/** Returns whether `seconds` is the start of the first of `ranges` that follows `targetSeconds`. */
+function isSkipToNextRange(ranges: TimeRanges, targetSeconds: number, seconds: number): boolean {
+  const starts = Array.from({ length: ranges.length }, (_, index) => ranges.start(index));
+  const nextStart = starts.find((start) => start > targetSeconds + MAX_SKIP_ERROR_SECONDS) ?? Infinity;
+  return Math.abs(seconds - nextStart) < MAX_SKIP_ERROR_SECONDS;
+}
+
+/**
+ * Calls `restartEngine` when a seek into a long GOP finds no decodable media. The browser drops the segments before the
+ * next keyframe, and a library takes that for a gap and skips it, so such a skip is undone.
+ */
+export function watchSeeks(
+  video: HTMLVideoElement,
+  longGops: LongGop[],
+  signal: AbortSignal,
+  restartEngine: () => void,
+): void {
+  let pendingSeek: { targetSeconds: number; timer: number } | undefined;
+  const cancelRestart = (): void => {
+    clearTimeout(pendingSeek?.timer);
+    pendingSeek = undefined;
+  };
+  const handleSeek = (): void => {
+    const { buffered, currentTime } = video;
+    if (currentTime === pendingSeek?.targetSeconds) return;
+    if (pendingSeek !== undefined && isSkipToNextRange(buffered, pendingSeek.targetSeconds, currentTime)) {
+      video.currentTime = pendingSeek.targetSeconds;
+      return;
+    }
+    cancelRestart();
+    if (findDecodeStart(longGops, currentTime) === currentTime) return;
+    const timer = setTimeout(() => {
+      pendingSeek = undefined;
+      if (video.seeking && measureForwardBuffer(video.buffered, currentTime) === 0) restartEngine();
+    }, 1000 * RESTART_DELAY_SECONDS);
+    pendingSeek = { targetSeconds: currentTime, timer };
+  };
+  const handleSeekEnd = (): void => {
+    if (!video.seeking) cancelRestart();
+  };
+  video.addEventListener("seeking", handleSeek, { signal });
+  video.addEventListener("seeked", handleSeekEnd, { signal });
+  signal.addEventListener("abort", cancelRestart);
 }
 
 /** Plays `video` fast, hidden and muted until `targetSeconds`, so that the browser never has to hold a whole GOP. */
@@ -31,7 +81,9 @@ export function runPreRoll(
     if (video.readyState < HTMLMediaElement.HAVE_CURRENT_DATA || video.seeking) return;
     const remainingSeconds = targetSeconds - video.currentTime;
     if (remainingSeconds > UPDATE_INTERVAL_SECONDS && !video.ended) {
-      video.playbackRate = Math.min(Math.max(remainingSeconds / (2 * UPDATE_INTERVAL_SECONDS), 1), MAX_PLAYBACK_RATE);
+      // The clock follows the audio past the end of the video's buffer, and the library would then omit a segment.
+      const playableSeconds = Math.min(remainingSeconds, measureForwardBuffer(video.buffered, video.currentTime));
+      video.playbackRate = Math.min(Math.max(playableSeconds / (2 * UPDATE_INTERVAL_SECONDS), 1), MAX_PLAYBACK_RATE);
       if (video.paused) video.play().catch(() => undefined);
       return;
     }

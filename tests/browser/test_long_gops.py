@@ -1,0 +1,86 @@
+"""The player page seeks and resumes inside a GOP that has several segments, judged by the frames that it presents."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+from selenium.webdriver.remote.webdriver import WebDriver
+
+from tests.browser.player_page import TITLE, PlayerPage
+from tests.support.fixture_types import StartCluster
+from tests.support.media_samples import AAC, H264, encode_media
+
+ENCODING = f"{H264} {AAC} -r 15 -bf 3"
+# Records the media time of each frame that the viewer sees.
+FRAME_SCRIPT = """
+window.frameTimes = [];
+const recordFrame = (now, {mediaTime}) => {
+  const precedesSeek = frameTimes.length === 0 && Math.abs(mediaTime - window.timeBeforeSeek) < 1;
+  if (!precedesSeek && video.checkVisibility({visibilityProperty: true})) frameTimes.push(mediaTime);
+  video.requestVideoFrameCallback(recordFrame);
+};
+video.requestVideoFrameCallback(recordFrame);
+"""
+MAX_START_ERROR_S = 1
+# A dropped segment lasts at least 6 s. The margin is for frames that a busy host does not present.
+MAX_FRAME_STEP_S = 4
+
+
+def assert_presents_frames(page: PlayerPage, start_s: float, end_s: float) -> None:
+    """Plays until `end_s`, at four times the speed after the first frames."""
+    page.wait_for("frameTimes.length > 2")
+    page.evaluate_script("video.playbackRate = 4")
+    page.wait_for(f"frameTimes.at(-1) >= {end_s}")
+    times = page.evaluate_script("video.playbackRate = 1, frameTimes")
+    assert times[0] == pytest.approx(start_s, abs=MAX_START_ERROR_S)
+    assert max(abs(later - earlier) for earlier, later in itertools.pairwise(times)) < MAX_FRAME_STEP_S, times
+
+
+def seek_page(page: PlayerPage, target_s: float) -> None:
+    page.evaluate_script(f"window.timeBeforeSeek = video.currentTime, frameTimes = [], video.currentTime = {target_s}")
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_seek_and_resume_land_on_their_target(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", encode_media(tmp_path / "film.mp4", f"{ENCODING} -g 450 -s 160x90", 180), "--title", TITLE)
+    page = PlayerPage(browser, cluster, engine)
+    browser.execute_script(FRAME_SCRIPT)
+    # Segments start 0, 12 and 24 s after each keyframe. The targets are: in a second segment; just before a keyframe;
+    # on a keyframe; in the buffer; in a first segment; in a range that was buffered earlier; in the last GOP.
+    for target_s, end_s in (78, 86), (119, 122), (30, 44), (35, 56), (122, 123), (50, 62), (166, 167):
+        seek_page(page, target_s)
+        assert_presents_frames(page, target_s, end_s)
+
+    # A position is stored as its unit, which lasts 2 s.
+    position_s = page.evaluate_script("video.pause(), video.currentTime") // 2 * 2
+    browser.get("about:blank")
+    page = PlayerPage(browser, cluster, engine)
+    browser.execute_script(FRAME_SCRIPT)
+    assert_presents_frames(page, position_s, 176)
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_quality_changes_lose_no_frames(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    encodes = [
+        encode_media(tmp_path / f"{size}.mp4", f"{ENCODING} -g 450 -s {size} {rate}", 120)
+        for size, rate in (
+            ("160x90", ""),
+            ("320x180", "-b:v 2M -minrate 2M -bufsize 2M -maxrate 2M -crf -1 -nal-hrd cbr"),
+        )
+    ]
+    cluster.run("ingest", *encodes, "--title", TITLE)
+    page = PlayerPage(browser, cluster, engine)
+    browser.execute_script(FRAME_SCRIPT)
+    assert_presents_frames(page, page.evaluate_script("video.currentTime"), 34)
+    assert page.evaluate_script("video.videoHeight") == 180
+    seek_page(page, 78)
+    assert_presents_frames(page, 78, 79)
+    page.select_option("quality", "90p")
+    assert_presents_frames(page, 78, 92)
+    assert page.evaluate_script("video.videoHeight") == 90
