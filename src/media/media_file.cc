@@ -173,12 +173,13 @@ class MediaSource : public UnitSource {
                                                      std::vector<std::string>& warnings) const {
     const Duration video_time = description_builder_->GetFirstVideoTime();
     for (const TrackInput& input : placement_->placed.input.subtitles) {
-      if (Result<CueList> list = ReadSubtitleInput(input, placement_->placed, FindOrigin() - video_time)) {
-        list->ShiftCues(video_time);
-        lists.push_back(std::move(*list));
-      } else {
-        warnings.push_back(fmt::format("the subtitle file {} is left out: {}", input.name, list.error().message));
+      auto input_lists = ReadSubtitleInput(input, placement_->placed, FindOrigin() - video_time);
+      if (!input_lists) {
+        warnings.push_back(
+            fmt::format("the subtitle file {} is left out: {}", input.name, input_lists.error().message));
+        continue;
       }
+      for (CueList& list : *input_lists) lists.emplace_back(std::move(list)).ShiftCues(video_time);
     }
     size_t total_size = 0;
     std::erase_if(lists, [&](const CueList& list) {

@@ -4,8 +4,11 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <libxml/HTMLparser.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
+#include <charconv>
 #include <optional>
 
 namespace stripecast {
@@ -32,7 +35,8 @@ bool IsOverrideBlock(std::string_view text, CueMarkup markup) {
 // `content` is the text between angle brackets. Returns nullopt if it is not a tag.
 std::optional<std::string> ConvertHtmlTag(std::string_view content) {
   constexpr std::string_view kIgnoredNames =
-      " a big c center del div em font ins lang p rp rt ruby s small span strike strong sub sup tt v ";
+      " a big body c center del div font img ins lang nobr p rb rp rt ruby s sami small span strike sub sup sync table "
+      "td tr tt v ";
   std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(content)));
   const bool is_end_tag = name.starts_with('/');
   const bool has_attributes = name.contains('=');
@@ -41,18 +45,49 @@ std::optional<std::string> ConvertHtmlTag(std::string_view content) {
   const bool has_annotation = std::string_view(" c font lang v ").contains(" " + name.substr(0, name_size) + " ");
   if (name_size != std::string::npos && (has_attributes || has_annotation)) name.resize(name_size);
   absl::StripAsciiWhitespace(&name);
+  if (name == "em") name = "i";
+  if (name == "strong") name = "b";
   if (name == "i" || name == "b" || name == "u") return fmt::format("<{}{}>", is_end_tag ? "/" : "", name);
   if (name == "br") return "\n";
   return !name.contains(' ') && kIgnoredNames.contains(" " + name + " ") ? std::optional<std::string>("")
                                                                          : std::nullopt;
 }
 
-std::string EscapeText(std::string_view text) {
-  return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
+// `content` is the text between angle brackets.
+bool IsWebVttTag(std::string_view content) {
+  if (content.contains(':') && content.find_first_not_of("0123456789:.") == std::string_view::npos) return true;
+  if (content.starts_with('/')) content.remove_prefix(1);
+  const std::string name = fmt::format(" {} ", content.substr(0, content.find_first_of(" \t.")));
+  return std::string_view(content.contains(' ') ? " lang v " : " b c i lang rt ruby u v ").contains(name);
+}
+
+// `name` is the text between an ampersand and a semicolon. Returns nullopt if it names no character.
+std::optional<std::string> ConvertCharacterReference(std::string_view name) {
+  uint32_t code_point = 0;
+  if (name.starts_with('#')) {
+    const bool is_hexadecimal = name.starts_with("#x") || name.starts_with("#X");
+    name.remove_prefix(is_hexadecimal ? 2 : 1);
+    if (std::from_chars(name.begin(), name.end(), code_point, is_hexadecimal ? 16 : 10).ptr != name.end())
+      return std::nullopt;
+  } else {
+    for (const std::string& spelling : {std::string(name), absl::AsciiStrToLower(std::string(name))}) {
+      const htmlEntityDesc* entity = htmlEntityLookup(reinterpret_cast<const xmlChar*>(spelling.c_str()));
+      if (entity != nullptr && code_point == 0) code_point = entity->value;
+    }
+  }
+  if (code_point == 0 || !U_IS_UNICODE_CHAR(code_point)) return std::nullopt;
+  // HTML reads the numbers of the C1 controls as Windows-1252.
+  const char byte = static_cast<char>(code_point);
+  const icu::UnicodeString character = code_point >= 0x80 && code_point < 0xa0
+                                           ? icu::UnicodeString(&byte, 1, "windows-1252")
+                                           : icu::UnicodeString(static_cast<UChar32>(code_point));
+  std::string text;
+  return EscapeCueText(character.toUTF8String(text));
 }
 
 // `character` follows a backslash. Returns nullopt if that backslash is text.
 std::optional<std::string> ConvertEscape(char character, CueMarkup markup) {
+  if (markup == CueMarkup::kHtml || markup == CueMarkup::kWebVtt) return std::nullopt;
   if (character == 'N' || (character == 'n' && markup == CueMarkup::kAss)) return "\n";
   if (character == 'h') return " ";
   if (markup != CueMarkup::kSubRip && (character == '{' || character == '}')) return std::string(1, character);
@@ -61,9 +96,13 @@ std::optional<std::string> ConvertEscape(char character, CueMarkup markup) {
 
 }  // namespace
 
+std::string EscapeCueText(std::string_view text) {
+  return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
+}
+
 std::string ConvertToCueText(std::string_view text, CueMarkup markup, bool& has_drawing) {
   constexpr size_t kMaxTagSize = 256;
-  if (markup == CueMarkup::kWebVtt) return std::string(text);
+  constexpr size_t kMaxReferenceSize = 10;
   std::string output;
   bool is_drawing = false;
   const size_t last_brace = text.rfind('}');
@@ -76,14 +115,23 @@ std::string ConvertToCueText(std::string_view text, CueMarkup markup, bool& has_
       output += ConvertOverrides(rest.substr(0, size), is_drawing);
       has_drawing |= is_drawing;
       converted = "";
-    } else if (text[offset] == '<' && markup == CueMarkup::kSubRip) {
+    } else if (text[offset] == '<' && markup != CueMarkup::kAss) {
       size = rest.substr(0, kMaxTagSize).find_first_of("<>");
-      if (size != std::string_view::npos && rest[size] == '>') converted = ConvertHtmlTag(rest.substr(0, size));
+      if (size != std::string_view::npos && rest[size] == '>') {
+        const bool is_kept = markup == CueMarkup::kWebVtt && IsWebVttTag(rest.substr(0, size));
+        converted = is_kept ? std::string(text.substr(offset, size + 2)) : ConvertHtmlTag(rest.substr(0, size));
+      }
+    } else if (markup == CueMarkup::kWebVtt && (text[offset] == '&' || text[offset] == '>')) {
+      output += text[offset++];
+      continue;
+    } else if (text[offset] == '&' && markup != CueMarkup::kAss) {
+      size = rest.substr(0, kMaxReferenceSize).find(';');
+      if (size != std::string_view::npos) converted = ConvertCharacterReference(rest.substr(0, size));
     } else if (text[offset] == '\\' && !rest.empty()) {
       size = 0;
       converted = ConvertEscape(rest.front(), markup);
     }
-    if (!is_drawing) output += converted ? *converted : EscapeText(text.substr(offset, 1));
+    if (!is_drawing) output += converted ? *converted : EscapeCueText(text.substr(offset, 1));
     offset += converted ? size + 2 : 1;
   }
   return output;

@@ -1,66 +1,24 @@
 #include "media/subtitles/subtitle_file.h"
 
-#include <absl/strings/str_join.h>
+#include <deque>
 
 #include "media/demux/part_demuxer.h"
 #include "media/demux/track_selection.h"
 #include "media/mp4/movie.h"
-#include "media/subtitles/subtitle_parsers.h"
-#include "media/subtitles/subtitle_reader.h"
-#include "media/subtitles/text_encoding.h"
-#include "media/subtitles/webvtt_parser.h"
+#include "media/subtitles/subtitle_document.h"
 
 namespace stripecast {
 namespace {
 
 constexpr uint64_t kMaxSubtitleInputSize = 64 << 20;
 
-// MicroDVD counts frames, and need not state their rate.
-std::string FormatFrameRateOption(const TrackInput& video) {
+AVRational MeasureFrameRate(const TrackInput& video) {
   const Result<std::unique_ptr<Demuxer>> demuxer = OpenDemuxer(video.parts.front());
   for (AVStream* stream : demuxer ? (*demuxer)->streams() : std::span<AVStream*>()) {
     const AVRational rate = av_guess_frame_rate(&(*demuxer)->context(), stream, nullptr);
-    if (IsVideoStream(*stream) && rate.num > 0) return fmt::format("subfps={}/{}", rate.num, rate.den);
+    if (IsVideoStream(*stream) && rate.num > 0) return rate;
   }
-  return "";
-}
-
-// Returns the result of ParseWebVtt for that format, and otherwise nullopt.
-Result<std::optional<Duration>> ParseDocument(const InputFile& file, const TrackInput& input, const TrackInput& video,
-                                              CueList& list) {
-  constexpr size_t kTextProbeSize = 64;
-  const Result<Buffer> bytes = file.ReadRange(0, file.size());
-  if (!bytes) return ForwardError(bytes);
-  if (const Result<Movie> movie = Movie::Parse(bytes->span());
-      movie && movie->tracks.size() == 1 && movie->tracks[0].sample_entry.type == "wvtt") {
-    if (const Result<> parsed = ParseWebVttInMp4(bytes->span(), list); !parsed) return ForwardError(parsed);
-    return std::nullopt;
-  }
-  std::string text = DecodeByteOrderMark(AsText(bytes->span()));
-  const bool is_text = !text.substr(0, kTextProbeSize).contains('\0');
-  if (is_text) {
-    std::erase(text, '\0');
-    std::vector<std::string> lines = SplitTextLines(text);
-    list.conversion = ConvertLegacyTexts(lines, input.label.language());
-    text = absl::StrJoin(lines, "\n");
-    if (text.find("WEBVTT") == text.find_first_not_of(" \t\n")) return ParseWebVtt(text, list);
-    if (ParseAss(text, list)) return std::nullopt;
-    if (CueList subrip = list; text.contains("->") && ParseSubRip(text, subrip) && !subrip.track.cues().empty()) {
-      list = std::move(subrip);
-      return std::nullopt;
-    }
-  }
-  Result<std::vector<CueList>> lists =
-      is_text ? ReadSubtitleStreams(InputFile::FromBytes(text), FormatFrameRateOption(video))
-              : ReadSubtitleStreams(file);
-  if (lists && lists->size() == 1) {
-    if (is_text) lists->front().conversion = list.conversion;
-    list = std::move(lists->front());
-    return std::nullopt;
-  }
-  if (is_text && ParseSubRip(text, list)) return std::nullopt;  // Each of its arrows is misspelled.
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "it is not in a supported text subtitle format; convert it to SubRip or WebVTT");
+  return {};
 }
 
 // Returns the groups of ranges that are parsed together: MP4 segments with their header, and any other by itself.
@@ -72,29 +30,28 @@ std::vector<SharedRanges> SplitDocuments(const InputPart& part) {
   return documents;
 }
 
-struct Document {
-  CueList list;
-  std::optional<Duration> origin;  // See ParseWebVtt.
-};
-
 // Returns the video timestamp of cue time 0 for HLS segments without an X-TIMESTAMP-MAP. By RFC 8216 3.5 that is 0.
 // But FFmpeg delays only the video, by 1.4 s, and cues that were added to a finished package count from its start.
-Duration GuessCueOrigin(std::span<const Document> documents, const InputPart& part, const InputPart& video_part,
+Duration GuessCueOrigin(std::span<const SubtitleDocument> documents, const InputPart& part, const InputPart& video_part,
                         const PartClock& clock) {
   constexpr Duration kFfmpegDelay = 1400ms;
   const Duration start_time = clock.source_time - (clock.audio_lead > 100ms ? clock.audio_lead : 0s);
   if (start_time > kFfmpegDelay - 50ms && start_time < kFfmpegDelay + 200ms) return kFfmpegDelay;
-  const bool has_earlier_cue = std::ranges::any_of(documents, [&](const Document& document) {
-    return std::ranges::any_of(document.list.track.cues(),
-                               [&](const proto::SubtitleCue& cue) { return Duration(cue.end_us()) < start_time; });
-  });
+  bool has_earlier_cue = false;
+  for (const SubtitleDocument& document : documents) {
+    for (const CueList& list : document.lists) {
+      for (const proto::SubtitleCue& cue : list.track.cues()) has_earlier_cue |= Duration(cue.end_us()) < start_time;
+    }
+  }
   const bool has_earlier_segments = part.duration > video_part.duration + start_time / 2;
   return has_earlier_cue && !has_earlier_segments ? start_time : Duration::zero();
 }
 
 class CueJoiner {
  public:
-  explicit CueJoiner(CueList& list) : list_(list) {}
+  explicit CueJoiner(const proto::TrackLabel& label) { *list_.track.mutable_label() = label; }
+
+  CueList TakeList() { return std::move(list_); }
 
   // `window` is after the offset.
   void AddCues(const CueList& document, Duration offset, TimeWindow window) {
@@ -119,9 +76,24 @@ class CueJoiner {
   }
 
  private:
-  CueList& list_;
+  CueList list_;
   std::map<std::pair<std::string, std::string>, proto::SubtitleCue*> last_cues_;  // By text and settings.
 };
+
+// `lists` have the labels that their file states. The label of `input` overrides that of a single list.
+void LabelLists(const TrackInput& input, std::span<CueList> lists) {
+  bool is_default = input.label.is_default();
+  for (CueList& list : lists) {
+    const proto::TrackLabel own_label = std::exchange(*list.track.mutable_label(), input.label);
+    proto::TrackLabel& label = *list.track.mutable_label();
+    label.set_is_default(std::exchange(is_default, false));
+    if (lists.size() > 1 || label.language().empty()) label.set_language(own_label.language());
+    list.name = "the subtitle file " + input.name;
+    if (lists.size() == 1) continue;
+    if (!own_label.name().empty()) label.set_name(own_label.name());
+    list.name += fmt::format(" ({})", own_label.name().empty() ? own_label.language() : own_label.name());
+  }
+}
 
 }  // namespace
 
@@ -142,26 +114,25 @@ Result<std::string> HashSubtitleInput(const TrackInput& input) {
   return file->ComputeSha256();
 }
 
-Result<CueList> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed, Duration file_origin) {
+Result<std::vector<CueList>> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed,
+                                               Duration file_origin) {
   const TrackInput& video = placed.input.streams.front();
   const Result<std::string> digest = HashSubtitleInput(input);
   if (!digest) return ForwardError(digest);
-  CueList list{.name = "the subtitle file " + input.name};
-  list.track.set_source_sha256(*digest);
-  *list.track.mutable_label() = input.label;
-  CueJoiner joiner(list);
+  std::deque<CueJoiner> joiners;  // The lists of a package's segments continue those at the same indexes.
+  size_t empty_segment_count = 0;
   for (size_t part_index = 0; const InputPart& part : input.parts) {
     if (input.is_packaged) {
-      list.empty_segment_count +=
+      empty_segment_count +=
           std::ranges::count(*part.ranges, 0U, [](const FileRange& range) { return MeasureRange(range).value_or(0); });
     }
-    std::vector<Document> documents;
+    std::vector<SubtitleDocument> documents;
     for (const SharedRanges& ranges : SplitDocuments(part)) {
-      Document& document = documents.emplace_back();
       const Result<InputFile> file = InputFile::Concatenate({&ranges, 1});
-      const auto origin = file ? ParseDocument(*file, input, video, document.list) : ForwardError(file);
-      if (!origin) return ForwardError(origin);
-      document.origin = *origin;
+      if (!file) return ForwardError(file);
+      auto document = ParseSubtitleDocument(*file, input.label.language(), [&] { return MeasureFrameRate(video); });
+      if (!document) return ForwardError(document);
+      documents.push_back(std::move(*document));
     }
     const size_t video_index = part.window ? 0 : FindAccompaniedPart(input, part_index, video);
     const PartClock& clock = placed.video_clocks[video_index];
@@ -169,16 +140,25 @@ Result<CueList> ReadSubtitleInput(const TrackInput& input, const PlacedInput& pl
     TimeWindow window{Duration::min(), Duration::max()};
     if (part.window)
       window = {part.window->start - placed.video_start_time, part.window->end - placed.video_start_time};
-    for (const Document& document : documents) {
+    for (const SubtitleDocument& document : documents) {
       const Duration difference = document.origin.value_or(default_origin) - clock.source_time;
       const Duration wraps = document.origin ? RoundToTsWraps(difference) : 0s;
       const Duration offset =
           (part.window ? part.time_offset : clock.title_time + difference - wraps) - placed.video_start_time;
-      joiner.AddCues(document.list, input.is_packaged || document.origin ? offset : file_origin, window);
+      for (size_t index = 0; const CueList& list : document.lists) {
+        if (index == joiners.size()) joiners.emplace_back(list.track.label());
+        joiners[index++].AddCues(list, input.is_packaged || document.origin ? offset : file_origin, window);
+      }
     }
     ++part_index;
   }
-  return list;
+  std::vector<CueList> lists;
+  std::ranges::transform(joiners, std::back_inserter(lists), &CueJoiner::TakeList);
+  if (lists.empty()) lists.emplace_back();
+  lists.front().empty_segment_count = empty_segment_count;
+  for (CueList& list : lists) list.track.set_source_sha256(*digest);
+  LabelLists(input, lists);
+  return lists;
 }
 
 }  // namespace stripecast

@@ -7,10 +7,11 @@ namespace stripecast {
 
 // Reads a subtitle file, or the subtitle segments of a package, that belongs to `placed`. The cues' times count from
 // the first video frame, and a cue that several segments repeat or divide is one cue. Time 0 of a file beside the film
-// is `file_origin`.
-Result<CueList> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed, Duration file_origin);
+// is `file_origin`. Returns one list for each language of the file.
+Result<std::vector<CueList>> ReadSubtitleInput(const TrackInput& input, const PlacedInput& placed,
+                                               Duration file_origin);
 
-// Returns the source_sha256 of the track that ReadSubtitleInput returns.
+// Returns the source_sha256 of the tracks that ReadSubtitleInput returns.
 Result<std::string> HashSubtitleInput(const TrackInput& input);
 
 // Returns the concatenation of all parts of `inputs`.

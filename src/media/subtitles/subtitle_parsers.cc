@@ -45,7 +45,50 @@ std::optional<Duration> ParseSubRipTime(const std::string& text) {
   return ParseCueTimestamp(fields.first);
 }
 
+// Returns the start and the end if `line` is such as "0:00:01.000,0:00:02.500".
+std::optional<std::pair<Duration, Duration>> ParseSbvTiming(const std::string& line) {
+  const std::vector<std::string> fields = absl::StrSplit(line, ',');
+  if (fields.size() != 2 || !line.contains('.')) return std::nullopt;
+  const std::optional<Duration> start_time = ParseCueTimestamp(fields[0]);
+  const std::optional<Duration> end_time = ParseCueTimestamp(fields[1]);
+  return start_time && end_time ? std::optional(std::pair(*start_time, *end_time)) : std::nullopt;
+}
+
 }  // namespace
+
+bool ParseSbv(const std::string& text, CueList& list) {
+  std::optional<std::pair<Duration, Duration>> timing;
+  std::string cue_text;
+  const auto finish_cue = [&] {
+    if (timing) {
+      list.AddCue(timing->first, timing->second, absl::StrReplaceAll(cue_text, {{"[br]", "\n"}, {"[BR]", "\n"}}),
+                  CueMarkup::kHtml);
+    }
+    cue_text.clear();
+  };
+  bool has_timing = false;
+  bool starts_block = true;
+  size_t malformed_count = 0;
+  for (std::string line : SplitTextLines(absl::StrReplaceAll(text, {{"\xef\xbb\xbf", ""}}))) {
+    absl::StripAsciiWhitespace(&line);
+    if (!has_timing && line.contains("->")) return false;
+    const auto next_timing = ParseSbvTiming(line);
+    const bool is_malformed_timing = !next_timing && starts_block && line.contains(',') &&
+                                     absl::ascii_isdigit(line.front()) && std::ranges::count(line, ':') > 1;
+    if (next_timing || is_malformed_timing) {
+      finish_cue();
+      timing = next_timing;
+      has_timing |= timing.has_value();
+      malformed_count += is_malformed_timing ? 1 : 0;
+    } else if (!line.starts_with("[COLF]")) {  // SubViewer's style line may recur between cues.
+      cue_text += line + "\n";
+    }
+    starts_block = line.empty();
+  }
+  finish_cue();
+  if (has_timing) list.malformed_count += malformed_count;
+  return has_timing;
+}
 
 bool ParseSubRip(const std::string& text, CueList& list) {
   std::optional<StringPair> timing;

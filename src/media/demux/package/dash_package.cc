@@ -23,8 +23,8 @@ struct Representation {
 // By content type: "video", "audio" or "text".
 using PeriodInputs = std::map<std::string, std::vector<Representation>>;
 
-std::string ResolveBaseUri(const std::string& parent_uri, const MpdElement& element) {
-  const std::vector<MpdElement> urls = element.ListChildren("BaseURL");
+std::string ResolveBaseUri(const std::string& parent_uri, const XmlElement& element) {
+  const std::vector<XmlElement> urls = element.ListChildren("BaseURL");
   return urls.empty() ? parent_uri : ResolveUri(parent_uri, urls.front().GetText());
 }
 
@@ -41,19 +41,19 @@ Duration ParseDuration(const std::string& text, PackageBuilder& builder) {
   return duration;
 }
 
-std::string GetContentType(const MpdElement& representation) {
+std::string GetContentType(const XmlElement& representation) {
   const std::string mime_type = representation.GetAttribute("mimeType");
   const std::string type = representation.GetAttribute("contentType", mime_type.substr(0, mime_type.find('/')));
   if (representation.MergeChildren("EssentialProperty").GetAttribute("schemeIdUri").ends_with("trickmode")) return "";
   return type == "application" ? "text" : type;
 }
 
-proto::TrackLabel ParseLabel(TrackKind kind, const MpdElement& set) {
+proto::TrackLabel ParseLabel(TrackKind kind, const XmlElement& set) {
   proto::TrackLabel label;
   SetLanguage(set.GetAttribute("lang"), label);
-  if (const MpdElement name = set.MergeChildren("Label"); name.is_present()) label.set_name(name.GetText());
+  if (const XmlElement name = set.MergeChildren("Label"); name.is_present()) label.set_name(name.GetText());
   for (const char* element : {"Role", "Accessibility"}) {
-    for (const MpdElement& descriptor : set.ListChildren(element)) {
+    for (const XmlElement& descriptor : set.ListChildren(element)) {
       AddNamedRole(kind, descriptor.GetAttribute("schemeIdUri"), descriptor.GetAttribute("value"), label);
       if (descriptor.GetAttribute("value") == "main") label.set_is_default(true);
     }
@@ -61,25 +61,25 @@ proto::TrackLabel ParseLabel(TrackKind kind, const MpdElement& set) {
   return label;
 }
 
-std::set<std::string> ListDescriptorValues(const MpdElement& set, const char* name) {
+std::set<std::string> ListDescriptorValues(const XmlElement& set, const char* name) {
   std::set<std::string> values;
-  for (const MpdElement& descriptor : set.ListChildren(name)) values.insert(descriptor.GetAttribute("value"));
+  for (const XmlElement& descriptor : set.ListChildren(name)) values.insert(descriptor.GetAttribute("value"));
   return values;
 }
 
-MpdElement GetFirstRepresentation(const MpdElement& set) {
+XmlElement GetFirstRepresentation(const XmlElement& set) {
   return set.MergeChildren("Representation").InheritFrom(set);
 }
 
-bool HasMainRole(const MpdElement& set) {
+bool HasMainRole(const XmlElement& set) {
   const std::set<std::string> roles = ListDescriptorValues(set, "Role");
   return roles.empty() || roles.contains("main");
 }
 
 // Returns whether the video of `set` has other pictures than that of `main_set`, such as a sign language or another
 // camera. The role "alternate" also marks the same pictures in another codec.
-bool HasOtherPictures(const MpdElement& set, const MpdElement& main_set) {
-  const auto get_codec = [](const MpdElement& element) {
+bool HasOtherPictures(const XmlElement& set, const XmlElement& main_set) {
+  const auto get_codec = [](const XmlElement& element) {
     return GetFirstRepresentation(element).GetAttribute("codecs").substr(0, 2);
   };
   const std::set<std::string> roles = ListDescriptorValues(set, "Role");
@@ -90,19 +90,19 @@ bool HasOtherPictures(const MpdElement& set, const MpdElement& main_set) {
 }
 
 // Returns an absent element if `sets` have no video.
-MpdElement FindMainVideo(std::vector<MpdElement> sets) {
-  std::erase_if(sets, [](const MpdElement& set) { return GetContentType(GetFirstRepresentation(set)) != "video"; });
-  const auto main_set = std::ranges::max_element(sets, {}, [](const MpdElement& set) {
+XmlElement FindMainVideo(std::vector<XmlElement> sets) {
+  std::erase_if(sets, [](const XmlElement& set) { return GetContentType(GetFirstRepresentation(set)) != "video"; });
+  const auto main_set = std::ranges::max_element(sets, {}, [](const XmlElement& set) {
     return std::pair(!ListDescriptorValues(set, "Role").contains("sign"), HasMainRole(set));
   });
-  return main_set == sets.end() ? MpdElement({}) : *main_set;
+  return main_set == sets.end() ? XmlElement({}) : *main_set;
 }
 
-void ReadAdaptationSet(const MpdElement& set, const MpdElement& main_video, const std::string& base_uri,
+void ReadAdaptationSet(const XmlElement& set, const XmlElement& main_video, const std::string& base_uri,
                        PeriodTimes times, PackageBuilder& builder, PeriodInputs& inputs) {
   std::map<std::string, std::vector<Representation>> representations_by_type;
-  for (const MpdElement& child : set.ListChildren("Representation")) {
-    const MpdElement element = child.InheritFrom(set);
+  for (const XmlElement& child : set.ListChildren("Representation")) {
+    const XmlElement element = child.InheritFrom(set);
     std::string type = GetContentType(element);
     if (type == "video" && builder.has_current_rules() && HasOtherPictures(set, main_video)) type.clear();
     representations_by_type[type].push_back(
@@ -200,18 +200,14 @@ void AppendPeriod(PeriodInputs period, Duration start_time, PackageBuilder& buil
 }  // namespace
 
 void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
-  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
-      xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
-                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
-      xmlFreeDoc);
-  if (!document || document->intSubset != nullptr)
-    return builder.Fail("the MPD is not well-formed XML without a document type");
-  const MpdElement mpd({xmlDocGetRootElement(document.get())});
+  const XmlDocument document = ParseXml(text);
+  if (!document) return builder.Fail("the MPD is not well-formed XML without a document type");
+  const XmlElement mpd({xmlDocGetRootElement(document.get())});
   if (mpd.GetAttribute("type") == "dynamic") builder.Fail("the MPD is dynamic, so the title is live or incomplete");
-  const std::vector<MpdElement> periods = mpd.ListChildren("Period");
+  const std::vector<XmlElement> periods = mpd.ListChildren("Period");
   PeriodInputs inputs;
   PeriodTimes times;
-  const auto get_time = [&](const MpdElement& element, const char* name, Duration default_value) {
+  const auto get_time = [&](const XmlElement& element, const char* name, Duration default_value) {
     return element.GetAttribute(name).empty() ? default_value : ParseDuration(element.GetAttribute(name), builder);
   };
   for (auto period = periods.begin(); period != periods.end(); ++period) {
@@ -226,8 +222,8 @@ void ReadDashPackage(const std::string& text, PackageBuilder& builder) {
     const Result<> validity = builder.package().validity;
     const std::string base_uri = ResolveBaseUri(ResolveBaseUri("", mpd), *period);
     PeriodInputs period_inputs;
-    const MpdElement main_video = FindMainVideo(period->ListChildren("AdaptationSet"));
-    for (const MpdElement& set : period->ListChildren("AdaptationSet")) {
+    const XmlElement main_video = FindMainVideo(period->ListChildren("AdaptationSet"));
+    for (const XmlElement& set : period->ListChildren("AdaptationSet")) {
       ReadAdaptationSet(set.InheritFrom(*period), main_video, ResolveBaseUri(base_uri, set), times, builder,
                         period_inputs);
     }

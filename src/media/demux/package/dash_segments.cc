@@ -11,18 +11,18 @@ namespace {
 
 class SegmentLister {
  public:
-  SegmentLister(const MpdElement& representation, const std::string& base_uri, PackageBuilder& builder)
+  SegmentLister(const XmlElement& representation, const std::string& base_uri, PackageBuilder& builder)
       : representation_(representation), base_uri_(base_uri), builder_(builder) {}
 
   InputPart ListSegments(PeriodTimes period) {
-    const MpdElement segment_template = representation_.MergeChildren("SegmentTemplate");
-    const MpdElement list = representation_.MergeChildren("SegmentList");
-    const MpdElement addressing =
+    const XmlElement segment_template = representation_.MergeChildren("SegmentTemplate");
+    const XmlElement list = representation_.MergeChildren("SegmentList");
+    const XmlElement addressing =
         segment_template.InheritFrom(list).InheritFrom(representation_.MergeChildren("SegmentBase"));
     const auto timescale =
         static_cast<uint32_t>(std::clamp<int64_t>(GetInteger(addressing, "timescale", 1), 1, UINT32_MAX));
     const int64_t first_ticks = GetInteger(addressing, "presentationTimeOffset", 0);
-    const MpdElement initialization = addressing.MergeChildren("Initialization");
+    const XmlElement initialization = addressing.MergeChildren("Initialization");
     if (const std::string pattern = segment_template.GetAttribute("initialization"); !pattern.empty()) {
       AddRange(ExpandTemplate(pattern, 0, 0));
     } else if (const std::string uri = initialization.GetAttribute("sourceURL");
@@ -34,7 +34,7 @@ class SegmentLister {
                           first_ticks + ConvertDurationToTicks(period.duration, timescale));
     } else if (list.is_present()) {
       const Duration duration = ConvertTicksToDuration(GetInteger(list, "duration", 0), timescale);
-      for (Duration rest = period.duration; const MpdElement& url : list.ListChildren("SegmentURL")) {
+      for (Duration rest = period.duration; const XmlElement& url : list.ListChildren("SegmentURL")) {
         AddRange(url.GetAttribute("media"), url.GetAttribute("mediaRange"));
         rest -= ranges_.back().duration = std::min(duration, std::max(rest, Duration::zero()));
       }
@@ -47,7 +47,7 @@ class SegmentLister {
   }
 
  private:
-  int64_t GetInteger(const MpdElement& element, const char* name, int64_t default_value) {
+  int64_t GetInteger(const XmlElement& element, const char* name, int64_t default_value) {
     return builder_.ParseInteger(element.GetAttribute(name, std::to_string(default_value)));
   }
 
@@ -80,13 +80,13 @@ class SegmentLister {
     return uri;
   }
 
-  void AddTemplateSegments(const MpdElement& segment_template, uint32_t timescale, int64_t first_ticks,
+  void AddTemplateSegments(const XmlElement& segment_template, uint32_t timescale, int64_t first_ticks,
                            int64_t end_ticks) {
     const std::string pattern = segment_template.GetAttribute("media");
     int64_t number = GetInteger(segment_template, "startNumber", 1);
     const int64_t end_number =
         builder_.has_current_rules() ? GetInteger(segment_template, "endNumber", kMaxTicks) : kMaxTicks;
-    const std::vector<MpdElement> runs = segment_template.MergeChildren("SegmentTimeline").ListChildren("S");
+    const std::vector<XmlElement> runs = segment_template.MergeChildren("SegmentTimeline").ListChildren("S");
     int64_t ticks = runs.empty() ? first_ticks : 0;
     const auto add_run = [&](int64_t duration, int64_t count, int64_t limit) {
       if (duration == 0)
@@ -109,7 +109,7 @@ class SegmentLister {
     }
   }
 
-  const MpdElement& representation_;
+  const XmlElement& representation_;
   const std::string& base_uri_;
   PackageBuilder& builder_;
   std::vector<FileRange> ranges_;
@@ -117,7 +117,7 @@ class SegmentLister {
 
 }  // namespace
 
-InputPart ListDashSegments(const MpdElement& representation, const std::string& base_uri, PeriodTimes period,
+InputPart ListDashSegments(const XmlElement& representation, const std::string& base_uri, PeriodTimes period,
                            PackageBuilder& builder) {
   return SegmentLister(representation, base_uri, builder).ListSegments(period);
 }

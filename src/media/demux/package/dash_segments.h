@@ -1,7 +1,7 @@
 #pragma once
 
-#include "media/demux/package/mpd_element.h"
 #include "media/demux/package/package_builder.h"
+#include "media/xml_element.h"
 
 namespace stripecast {
 
@@ -12,7 +12,7 @@ struct PeriodTimes {
 
 // Returns the init segment and the media segments of `representation`, which inherits from its adaptation set and
 // period.
-InputPart ListDashSegments(const MpdElement& representation, const std::string& base_uri, PeriodTimes period,
+InputPart ListDashSegments(const XmlElement& representation, const std::string& base_uri, PeriodTimes period,
                            PackageBuilder& builder);
 
 }  // namespace stripecast

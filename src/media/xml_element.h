@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/strings/ascii.h>
-#include <libxml/tree.h>
+#include <libxml/parser.h>
 
 #include <memory>
 #include <string>
@@ -9,17 +9,30 @@
 
 namespace stripecast {
 
-// An element of an MPD, with the elements from which it inherits attributes and children. Namespaces are ignored.
-class MpdElement {
+using XmlDocument = std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)>;
+
+// Returns null unless `text` is well-formed and has no document type, whose entities could expand without a bound. If
+// `encoding` is not null, it overrides the one that `text` declares.
+inline XmlDocument ParseXml(std::string_view text, const char* encoding = nullptr) {
+  XmlDocument document(xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, encoding,
+                                     XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING |
+                                         (encoding == nullptr ? 0 : XML_PARSE_IGNORE_ENC)),
+                       xmlFreeDoc);
+  if (document && document->intSubset != nullptr) document.reset();
+  return document;
+}
+
+// An XML element, with the elements from which it inherits attributes and children. Namespaces are ignored.
+class XmlElement {
  public:
   // `nodes` has the element itself first, and is empty for one that is absent.
-  explicit MpdElement(std::vector<const xmlNode*> nodes) : nodes_(std::move(nodes)) {}
+  explicit XmlElement(std::vector<const xmlNode*> nodes) : nodes_(std::move(nodes)) {}
 
   [[nodiscard]] bool is_present() const { return !nodes_.empty(); }
   [[nodiscard]] std::string GetText() const { return TakeString(xmlNodeGetContent(nodes_.front())); }
 
-  [[nodiscard]] MpdElement InheritFrom(const MpdElement& parent) const {
-    MpdElement element = *this;
+  [[nodiscard]] XmlElement InheritFrom(const XmlElement& parent) const {
+    XmlElement element = *this;
     element.nodes_.insert(element.nodes_.end(), parent.nodes_.begin(), parent.nodes_.end());
     return element;
   }
@@ -32,7 +45,7 @@ class MpdElement {
   }
 
   // Returns the children called `name` as one element, in which each inherits from those after it.
-  [[nodiscard]] MpdElement MergeChildren(std::string_view name) const {
+  [[nodiscard]] XmlElement MergeChildren(std::string_view name) const {
     std::vector<const xmlNode*> children;
     for (const xmlNode* node : nodes_) {
       for (const xmlNode* child = node->children; child != nullptr; child = child->next) {
@@ -40,14 +53,14 @@ class MpdElement {
           children.push_back(child);
       }
     }
-    return MpdElement(std::move(children));
+    return XmlElement(std::move(children));
   }
 
   // Leaves out inherited children.
-  [[nodiscard]] std::vector<MpdElement> ListChildren(std::string_view name) const {
-    std::vector<MpdElement> children;
+  [[nodiscard]] std::vector<XmlElement> ListChildren(std::string_view name) const {
+    std::vector<XmlElement> children;
     if (!is_present()) return children;
-    const MpdElement merged = MpdElement({nodes_.front()}).MergeChildren(name);
+    const XmlElement merged = XmlElement({nodes_.front()}).MergeChildren(name);
     children.reserve(merged.nodes_.size());
     for (const xmlNode* node : merged.nodes_) children.emplace_back(std::vector{node});
     return children;
