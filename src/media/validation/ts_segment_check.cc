@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "media/demux/demuxer.h"
 #include "media/mp4/movie.h"
 #include "media/mpegts/ts_tracks.h"
 #include "media/validation/last_frame_check.h"
@@ -12,6 +13,7 @@ namespace {
 
 // A larger segment without a timestamp continues a frame.
 constexpr uint64_t kMaxTableSize = 4096;
+constexpr size_t kMaxNamedSegmentCount = 10;
 
 class TsSegmentChecker {
  public:
@@ -48,6 +50,13 @@ class TsSegmentChecker {
       if (stream.missing_size > 0) return MakeSegmentError(*stream.piece, "its last frame is incomplete");
       if (stream.timestamp_piece == &pieces_.back()) ticks = std::max(ticks, stream.piece_ticks + stream.max_step);
     }
+    if (has_restarted_audio_) {
+      if (const Result<> checked = FindAudioGaps(); !checked) return ForwardError(checked);
+    }
+    // The caller names a last piece that is short by more than the rounding of its duration.
+    if (ConvertTicksToDuration(ticks, kTsTimescale) >= pieces_.back().declared_duration - kDeclaredDurationError)
+      CheckLastVideoDuration();
+    ReportSuspectPieces();
     return ConvertTicksToDuration(ticks, kTsTimescale);
   }
 
@@ -56,6 +65,7 @@ class TsSegmentChecker {
     bool is_video = false;
     bool is_private = false;
     const SegmentPiece* piece = nullptr;  // Of the last packet.
+    uint8_t first_counter = 0;
     uint8_t counter = 0;
     size_t missing_size = 0;  // Of the last PES packet.
     bool is_packet_full = false;
@@ -99,38 +109,101 @@ class TsSegmentChecker {
     }
     stream.missing_size -= std::min(stream.missing_size, packet.payload.size());
     stream.is_packet_full = packet.payload.size() >= kMinUnpaddedPayloadSize;
+    if (stream.piece == nullptr) stream.first_counter = packet.continuity_counter;
     stream.counter = packet.continuity_counter;
     stream.piece = piece_;
     return {};
   }
 
-  // Neither sign of a loss suffices by itself: a still picture also leaves a gap, and some packagers restart the
-  // continuity counters in each segment.
+  // Refuses a segment with two signs of a loss, and warns of one with either: a still picture also leaves a gap, and
+  // some packagers restart the continuity counters in each segment.
   Result<> CheckBoundary(const Boundary& boundary) {
     const auto& [stream, pid, piece, counter, step] = boundary;
     const int64_t max_step = stream.max_step > 0 ? stream.max_step : streams_.at(pid).max_step;
     const bool has_gap = max_step > 0 && step > max_step * 3 / 2 + ConvertDurationToTicks(kMinGap, kTsTimescale);
     const bool has_counter_jump = counter != (stream.counter + 1) % 16;
-    if (stream.is_video && stream.is_packet_full && (has_gap || has_counter_jump)) {
+    const bool may_restart = counter == 0 || counter == stream.first_counter;
+    if (stream.is_video && stream.is_packet_full && (has_gap || has_counter_jump || may_restart)) {
       // The frame may refer to those of earlier segments.
       const Result<> checked = CheckLastFrames(file_.Slice(0, stream.piece->end_offset));
       if (!checked) return MakeSegmentError(*stream.piece, "its last frame is incomplete");
     }
+    has_restarted_audio_ |= !stream.is_video && has_counter_jump && may_restart;
+    if (stream.is_video && stream.timestamp_piece == stream.piece)
+      has_exact_durations_ = std::chrono::abs(MeasureShortfall(stream)) < kMinGap;
+    if (has_counter_jump && !may_restart)
+      suspect_pieces_.emplace(stream.piece, fmt::format("the continuity counter of PID {} jumps after it", pid));
     if (stream.is_private && streams_.size() > 1) return {};  // It may be subtitles, which have gaps.
     // A gap that the declared duration does not cover is a jump of the clock.
     const Duration gap = ConvertTicksToDuration(step - max_step, kTsTimescale);
     const SegmentPiece& previous = *(piece - 1);
     const Duration duration = stream.piece == &previous ? ConvertTicksToDuration(stream.piece_ticks, kTsTimescale) : 0s;
     const bool is_declared = duration + gap <= previous.declared_duration + kDeclaredDurationError;
-    if (!has_gap || !has_counter_jump || !is_declared) return {};
     // A restarted counter shows nothing, but a gap in a second stream does.
-    const SegmentPiece* last_gap_piece = std::exchange(gap_piece_, &previous);
-    if (counter != 0 || last_gap_piece == &previous) return MakeGapError(previous, gap);
-    if (last_gap_piece == nullptr) {
-      warnings_.push_back(fmt::format("the segment {:?} may be truncated: a track has a gap of {:.2f} s after it",
-                                      previous.name, ToSeconds(gap)));
+    if (has_gap && has_counter_jump && is_declared &&
+        (std::exchange(gap_piece_, &previous) == &previous || counter != 0))
+      return MakeGapError(previous, gap);
+    const bool is_longest_step = step > streams_.at(pid).max_step * 3 / 2 && max_step > 0;
+    if (is_declared && (is_longest_step || (has_gap && has_counter_jump)))
+      suspect_pieces_.emplace(&previous, fmt::format("a track has a gap of {:.2f} s after it", ToSeconds(gap)));
+    return {};
+  }
+
+  // Returns by how much the frames of `stream` in its current piece are shorter than declared.
+  static Duration MeasureShortfall(const Stream& stream) {
+    return stream.timestamp_piece->declared_duration -
+           ConvertTicksToDuration(stream.piece_ticks + stream.max_step, kTsTimescale);
+  }
+
+  // No gap follows the last piece, but a manifest whose other durations are exact shows the loss of a single frame.
+  void CheckLastVideoDuration() {
+    const auto video = std::ranges::find_if(streams_, [](const auto& entry) { return entry.second.is_video; });
+    if (!has_exact_durations_ || pieces_.size() < 2 || video == streams_.end()) return;
+    const Stream& stream = video->second;
+    if (stream.timestamp_piece != &pieces_.back() || MeasureShortfall(stream) < kMinGap) return;
+    const bool has_audio_tail = std::ranges::any_of(streams_, [&](const auto& entry) {
+      return SubtractTimestamps(entry.second.timestamp, stream.timestamp) >
+             ConvertDurationToTicks(MeasureShortfall(stream), kTsTimescale);
+    });
+    if (has_audio_tail) return;
+    suspect_pieces_.emplace(&pieces_.back(), fmt::format("its video is {:.2f} s shorter than the manifest declares",
+                                                         ToSeconds(MeasureShortfall(stream))));
+  }
+
+  // PES packets hold varying numbers of audio frames, so only the frames' durations show that a short one is missing.
+  Result<> FindAudioGaps() {
+    const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file_);
+    if (!demuxer) return ForwardError(demuxer);
+    for (AVStream* stream : (*demuxer)->streams()) {
+      if (stream->codecpar->codec_type != AVMEDIA_TYPE_AUDIO) stream->discard = AVDISCARD_ALL;
+    }
+    std::map<int, std::pair<const SegmentPiece*, int64_t>> last_frames;  // By stream index: the piece and end time.
+    // Reading the part reports any error.
+    for (Result<Packet> packet = (*demuxer)->ReadPacket(); packet && *packet; packet = (*demuxer)->ReadPacket()) {
+      const AVPacket& frame = **packet;
+      if (frame.pts == AV_NOPTS_VALUE || (*demuxer)->streams()[frame.stream_index]->discard == AVDISCARD_ALL) continue;
+      auto& [piece, end_time] = last_frames[frame.stream_index];
+      const SegmentPiece* previous = piece;
+      if (frame.pos >= 0)
+        piece = std::to_address(
+            std::ranges::upper_bound(pieces_, static_cast<uint64_t>(frame.pos), {}, &SegmentPiece::end_offset));
+      const Duration gap =
+          ConvertTicksToDuration(frame.pts - std::exchange(end_time, frame.pts + frame.duration), kTsTimescale);
+      if (previous != nullptr && previous != piece && frame.duration > 0 && gap > kMinGap &&
+          gap < previous->declared_duration)
+        suspect_pieces_.emplace(previous, fmt::format("its audio has a gap of {:.2f} s after it", ToSeconds(gap)));
     }
     return {};
+  }
+
+  void ReportSuspectPieces() {
+    for (size_t count = 0; const auto& [piece, cause] : suspect_pieces_) {
+      if (++count > kMaxNamedSegmentCount) {
+        return warnings_.push_back(
+            fmt::format("{} further segments may be truncated", suspect_pieces_.size() - kMaxNamedSegmentCount));
+      }
+      warnings_.push_back(fmt::format("the segment {:?} may be truncated: {}", piece->name, cause));
+    }
   }
 
   const InputFile& file_;
@@ -138,6 +211,9 @@ class TsSegmentChecker {
   const SegmentPiece* piece_;
   const SegmentPiece* gap_piece_ = nullptr;  // The last after which one stream has a gap.
   std::vector<std::string>& warnings_;
+  std::map<const SegmentPiece*, std::string> suspect_pieces_;  // With the first sign of a loss.
+  bool has_restarted_audio_ = false;
+  bool has_exact_durations_ = false;  // The video before the last boundary has its declared duration.
   std::vector<Boundary> boundaries_;
   std::set<const SegmentPiece*> timed_pieces_;
   std::map<uint32_t, Stream> streams_;  // By PID.

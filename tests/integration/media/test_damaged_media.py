@@ -3,11 +3,13 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from tests.support.fixture_types import StartCluster
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import assert_refused, ingest_title, remove_codec_warnings
 from tests.support.media_samples import AAC, H264, VPX, encode_media
@@ -133,3 +135,38 @@ def test_gaps_of_the_source_are_no_truncation(cluster: LocalCluster, tmp_path: P
     assert ingest_title(cluster, tmp_path / "restarts/index.m3u8")[0].count_video_frames() == 200
     late_video = write_package(tmp_path / "late/index.mpd", f"{DASH} -vf trim=end=4,setpts=PTS+4/TB -fps_mode vfr")
     assert ingest_title(cluster, late_video)[0].count_video_frames() == 100
+
+
+SEGMENT_MUXER = "-f segment -segment_time 2 -segment_list index.m3u8"  # It restarts the continuity counters.
+
+
+@pytest.mark.parametrize(
+    "file_name, arguments",
+    [
+        ("index.m3u8", f"{HLS} -an"),
+        ("index.m3u8", f"{HLS} -c:a ac3"),
+        ("index.m3u8", f"{HLS} -r 60 -g 120 -bf 0"),
+        ("index%d.ts", f"{H264} -an -r 60 -g 120 {SEGMENT_MUXER}"),
+        ("index%d.ts", f"{H264} {AAC} {SEGMENT_MUXER}"),
+        ("index%d.ts", f"{H264} -c:a ac3 {SEGMENT_MUXER}"),
+    ],
+    ids=["video", "ac3", "60-hz", "restarts-60-hz", "restarts-aac", "restarts-ac3"],
+)
+def test_no_cut_between_frames_is_saved_silently(
+    start_cluster: StartCluster, tmp_path: Path, file_name: str, arguments: str
+) -> None:
+    original = write_package(tmp_path / "original" / file_name, f"{arguments} -s 64x36").parent
+    library = shutil.copytree(original, tmp_path / "library/complete").parent
+    for segment_name in ("index1.ts", "index3.ts"):
+        content = (original / segment_name).read_bytes()
+        pes_offsets = [offset for offset in range(0, len(content), 188) if content[offset + 1] == 0x41]
+        if segment_name == "index3.ts":  # Audio may end before the video does.
+            pes_offsets = [offset for offset in pes_offsets if content[offset + 2] == 0]
+        for offset in pes_offsets[-12:]:
+            copy = shutil.copytree(original, library / f"{segment_name}-{offset}-of-{len(content)}")
+            os.truncate(copy / segment_name, offset)
+    output = start_cluster(group_size=3, spares=0).run("ingest", library, "--json", check=False).stdout
+    silent_names = [
+        title["name"] for title in json.loads(output) if "truncated" not in str(title.get("error") or title["warnings"])
+    ]
+    assert silent_names == ["complete"]
