@@ -13,3 +13,12 @@
 **Cost.** A second ingest warns about an `.sbv` file that the saved title lacks.
 
 **Tests.** `ingest/subtitle_file_is_omitted_silently.py` fails before the fix.
+
+## M6: other files of the film, and tracks that a replacement removes
+
+`film.fr.itt` and `film.fr.m4a` were not named, because the finder looked only at known subtitle extensions. It now names every file with the film's stem
+except videos, manifests, posters and checksums, so an unknown extension errs toward a message. TTML and iTT are saved. Separate audio is not: it would turn a file that
+is stored unchanged into a remuxed one with another source hash.
+
+`--replace` reads the manifests of both versions, and names each audio or subtitle track without a successor of the same label, file, or language and roles.
+Carrying the old subtitles over was rejected, because the replacement may be another cut. `tests/integration/media/test_subtitles.py` has both cases.

@@ -5,6 +5,7 @@
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/former_sources.h"
 #include "ingest/planner/ingest_plan.h"
+#include "ingest/planner/title_replacement.h"
 #include "ingest/title_client.h"
 #include "media/description_comparison.h"
 #include "media/media_file.h"
@@ -149,36 +150,38 @@ class IngestCommand {
     request.keeps_subtitles = [](const Manifest& saved, const Manifest& uploaded) {
       return HasSubtitlesOf(uploaded.media_description, saved.media_description);
     };
-    client.IngestTitle(std::move(request), [this, &loop, &client, &title, store_result](Result<IngestResult> result) {
-      if (!result && !is_replacing_) return FindFormerTitle(loop, client, title, result.error(), store_result);
-      if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
-          (!title.has_unhashed_sources && !title.first_backup)) {
-        return store_result(std::move(result));
-      }
-      // A title's source hashes cover only its video and audio.
-      const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
-      const auto unhashed = std::make_shared<std::vector<UnhashedRendition>>();
-      const auto compare_manifest = [&title, saved, unhashed](const proto::TitleInfo&, uint32_t rendition,
-                                                              const Manifest& manifest) {
-        const Result<> compared =
-            *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings, *unhashed) : Result<>();
-        if (!compared) *saved = ForwardError(compared);
-        return std::string();
-      };
-      const auto finish_comparison = [&loop, saved, unhashed, store_result](const Result<proto::TitleInfo>& fetched) {
-        if (!fetched && *saved)
-          (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
-                                       fetched.error().message);
-        if (!*saved || unhashed->empty()) return store_result(*saved);
-        const auto compare_sources = [saved, unhashed] {
-          if (const auto warning = CompareUnhashedRenditions(std::exchange(*unhashed, {})))
-            (*saved)->warnings.push_back(*warning);
-        };
-        loop.RunOnWorker(compare_sources, [saved, store_result] { store_result(*saved); });
-      };
-      client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = compare_manifest},
-                         finish_comparison);
-    });
+    IngestAndCompareTracks(
+        client, std::move(request), [this, &loop, &client, &title, store_result](Result<IngestResult> result) {
+          if (!result && !is_replacing_) return FindFormerTitle(loop, client, title, result.error(), store_result);
+          if (!result || !(result->was_already_saved || result->has_saved_manifest) ||
+              (!title.has_unhashed_sources && !title.first_backup)) {
+            return store_result(std::move(result));
+          }
+          // A title's source hashes cover only its video and audio.
+          const auto saved = std::make_shared<Result<IngestResult>>(std::move(result));
+          const auto unhashed = std::make_shared<std::vector<UnhashedRendition>>();
+          const auto compare_manifest = [&title, saved, unhashed](const proto::TitleInfo&, uint32_t rendition,
+                                                                  const Manifest& manifest) {
+            const Result<> compared =
+                *saved ? CompareWithSaved(title, rendition, manifest, (*saved)->warnings, *unhashed) : Result<>();
+            if (!compared) *saved = ForwardError(compared);
+            return std::string();
+          };
+          const auto finish_comparison = [&loop, saved, unhashed,
+                                          store_result](const Result<proto::TitleInfo>& fetched) {
+            if (!fetched && *saved)
+              (*saved)->warnings.push_back("cannot check that the title has its subtitle files: " +
+                                           fetched.error().message);
+            if (!*saved || unhashed->empty()) return store_result(*saved);
+            const auto compare_sources = [saved, unhashed] {
+              if (const auto warning = CompareUnhashedRenditions(std::exchange(*unhashed, {})))
+                (*saved)->warnings.push_back(*warning);
+            };
+            loop.RunOnWorker(compare_sources, [saved, store_result] { store_result(*saved); });
+          };
+          client.ExportTitle({.name = title.name, .includes_all_renditions = true, .on_manifest = compare_manifest},
+                             finish_comparison);
+        });
   }
 
   void UpdateProgress(size_t index, double share) {

@@ -89,7 +89,7 @@ PlannedTitle PlanTitle(std::span<const IngestSource> sources, const std::optiona
   return title;
 }
 
-IngestSources FindSources(const std::vector<std::string>& paths, bool is_one_title) {
+IngestSources FindSources(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
   IngestSources found;
   std::vector<std::filesystem::path> files;
   for (const std::string& path : paths) {
@@ -100,7 +100,7 @@ IngestSources FindSources(const std::vector<std::string>& paths, bool is_one_tit
     const size_t source_count = found.sources.size();
     const size_t skipped_count = found.skipped_files.size();
     found.AddDirectory(path);
-    if (is_one_title && found.sources.size() != source_count + 1) {
+    if (title_name && found.sources.size() != source_count + 1) {
       ThrowError("--title needs files, but {} is a directory with {} titles", path,
                  found.sources.size() - source_count);
     }
@@ -110,14 +110,14 @@ IngestSources FindSources(const std::vector<std::string>& paths, bool is_one_tit
                found.skipped_files.size() - skipped_count, found.skipped_files[skipped_count].path.string(),
                found.skipped_files[skipped_count].reason);
   }
-  found.AddFiles(files, is_one_title);
+  found.AddFiles(files, title_name);
   return found;
 }
 
 }  // namespace
 
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
-  const IngestSources found = FindSources(paths, title_name.has_value());
+  const IngestSources found = FindSources(paths, title_name);
   IngestPlan plan{.skipped_files = found.skipped_files};
   if (title_name) {
     plan.titles.push_back(PlanTitle(found.sources, title_name));

@@ -37,6 +37,15 @@ Package ReadSourcePackage(const IngestSource& source) {
   return ReadPackage(source.path).value_or(Package{MakeError(ErrorCode::kInvalidArgument, "the manifest has changed")});
 }
 
+// `file` is named after a video, but is not one of its sidecars.
+std::string ExplainUnusedFile(const fs::path& file) {
+  if (HasSubtitleExtension(file))
+    return "subtitles need a dot after the video's stem; rename the file, or pass it too with --title NAME";
+  if (HasAudioExtension(file))
+    return "audio in a separate file is not saved; mux it into the video, as with mkvmerge or ffmpeg -c copy";
+  return "not a video or subtitle extension; if it holds subtitles, convert them to SubRip, WebVTT or TTML";
+}
+
 enum class FileRole : uint8_t { kPackage, kVideo, kBackup, kAccounted, kOther };
 
 // Adds an entry to `skipped_files` unless `file` is a source, a part of one, or kOther.
@@ -102,12 +111,11 @@ std::vector<fs::path> AddSources(std::span<const std::string> files, const fs::p
     result.sources.push_back(std::move(source));
   }
   // The caller names the other files of a directory, and adds those that are arguments.
-  std::set<fs::path> other_paths;
-  for (const fs::path& file : other_files) other_paths.insert(fs::absolute(file).lexically_normal());
-  for (const fs::path& file : root.empty() ? sidecar_finder.misnamed_files() : std::vector<fs::path>()) {
-    if (other_paths.contains(fs::absolute(file).lexically_normal()) || packages.IsMember(file)) continue;
-    result.skipped_files.push_back(
-        {file, "subtitles need a dot after the video's stem; rename the file, or pass it too with --title NAME"});
+  std::set<fs::path> given_paths;
+  for (const std::string& file : files) given_paths.insert(fs::absolute(file).lexically_normal());
+  for (const fs::path& file : root.empty() ? sidecar_finder.unused_files() : std::vector<fs::path>()) {
+    if (!given_paths.contains(fs::absolute(file).lexically_normal()) && !packages.IsMember(file))
+      result.skipped_files.push_back({file, ExplainUnusedFile(file)});
   }
   std::erase_if(other_files, [&](const fs::path& file) { return sidecar_paths.contains(file.lexically_normal()); });
   return other_files;
@@ -146,9 +154,9 @@ void ScanDirectory(const fs::path& directory, const fs::path& root, const Packag
   std::ranges::sort(files);
   const PackageSet packages(files, parent_packages);
   for (const fs::path& file : AddSources(files, root, packages, result)) {
-    result.skipped_files.push_back({file, HasSubtitleExtension(file)
-                                              ? "subtitles without a video of the same name beside them"
-                                              : "not a video extension"});
+    std::string reason = HasAudioExtension(file) ? ExplainUnusedFile(file) : "not a video extension";
+    if (HasSubtitleExtension(file)) reason = "subtitles without a video of the same name beside them";
+    result.skipped_files.push_back({file, std::move(reason)});
   }
   for (const fs::path& subdirectory : subdirectories) ScanDirectory(subdirectory, root, &packages, result);
 }
@@ -169,15 +177,23 @@ void IngestSources::AddDirectory(const fs::path& directory) {
   std::ranges::sort(sources.begin() + source_count, sources.end(), {}, &IngestSource::path);
 }
 
-void IngestSources::AddFiles(const std::vector<fs::path>& files, bool is_one_title) {
+void IngestSources::AddFiles(const std::vector<fs::path>& files, const std::optional<std::string>& title_name) {
   const std::vector<std::string> paths(files.begin(), files.end());
   for (const fs::path& file : AddSources(paths, {}, PackageSet(paths, nullptr), *this)) {
     if (!fs::is_regular_file(file)) ThrowError("{}: there is no such subtitle file", file.string());
-    if (!is_one_title || sources.empty() || sources.back().is_backup) {
+    if (!title_name || sources.empty() || sources.back().is_backup) {
       ThrowError("{}: no given video has the name of these subtitles; pass them and their video with --title NAME",
                  file.string());
     }
-    sources.back().sidecars.emplace_back(TrackInput::ForFile(file)).label = ParseTrailingLabel(file.stem());
+    std::vector<std::string> film_names{*title_name};
+    for (const IngestSource& source : sources) film_names.push_back(source.title_name);
+    const auto [label, is_ambiguous] = ParseTrailingLabel(file.stem(), film_names);
+    sources.back().sidecars.emplace_back(TrackInput::ForFile(file)).label = label;
+    if (!is_ambiguous) continue;
+    sources.back().warnings.push_back(fmt::format(
+        "the subtitle file {} gets the language {:?} from a word of its name; if that is wrong, rename it "
+        "to {}.LANGUAGE{}",
+        file.filename().string(), label.language(), sources.back().path.stem().string(), file.extension().string()));
   }
 }
 

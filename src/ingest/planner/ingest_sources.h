@@ -33,8 +33,8 @@ struct SkippedFile {
 struct IngestSources {
   // A source is named by its relative path.
   void AddDirectory(const std::filesystem::path& directory);
-  // A source is named by its stem. With `is_one_title`, a subtitle file need not be named after a video.
-  void AddFiles(const std::vector<std::filesystem::path>& files, bool is_one_title);
+  // A source is named by its stem. With `title_name`, a subtitle file need not be named after a video.
+  void AddFiles(const std::vector<std::filesystem::path>& files, const std::optional<std::string>& title_name);
 
   std::vector<IngestSource> sources;
   std::vector<SkippedFile> skipped_files;

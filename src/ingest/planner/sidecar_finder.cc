@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "ingest/backup/title_backup.h"
 #include "ingest/planner/source_files.h"
 #include "media/demux/package/sidecar_label.h"
 #include "protocol/title_name.h"
@@ -36,22 +37,27 @@ std::vector<TrackInput> SidecarFinder::ListSidecars(const fs::path& video) {
 
 void SidecarFinder::IndexDirectory(const fs::path& directory, SidecarsByStem& sidecars) {
   const SidecarsByStem given_videos = sidecars;
-  std::set<std::string> subtitle_names;
-  std::error_code error;  // Opening the video reports a missing directory.
+  std::set<std::string> names;  // Of the files that may hold tracks.
+  std::error_code error;        // Opening the video reports a missing directory.
   for (fs::directory_iterator entry(directory / ".", error); entry != fs::end(entry); entry.increment(error)) {
     const fs::path path = directory / entry->path().filename();
-    if (HasSubtitleExtension(path)) {
-      subtitle_names.insert(path.filename());
-    } else if ((HasVideoExtension(path) || HasManifestExtension(path)) && !packages_.IsMember(path) &&
-               !entry->is_directory(error)) {
-      sidecars.try_emplace(NormalizeStem(path));
+    if (std::error_code type_error; entry->is_directory(type_error)) continue;
+    if (HasVideoExtension(path) || HasManifestExtension(path)) {
+      if (!packages_.IsMember(path)) sidecars.try_emplace(NormalizeStem(path));
+    } else if (!HasMetadataExtension(path) && !HasExtension(path, kBackupExtension)) {
+      names.insert(path.filename());
     }
   }
-  for (const fs::path name : subtitle_names) {
+  for (const fs::path name : names) {
     fs::path stem = NormalizeStem(name);
     while (!sidecars.contains(stem) && stem.has_extension()) stem = stem.stem();
     if (!sidecars.contains(stem)) {
-      if (StartsWithStem(NormalizeStem(name), given_videos)) misnamed_files_.push_back(directory / name);
+      if ((HasSubtitleExtension(name) || HasAudioExtension(name)) && StartsWithStem(NormalizeStem(name), given_videos))
+        unused_files_.push_back(directory / name);
+      continue;
+    }
+    if (!HasSubtitleExtension(name)) {
+      if (given_videos.contains(stem)) unused_files_.push_back(directory / name);
       continue;
     }
     TrackInput& input = sidecars[stem].emplace_back(TrackInput::ForFile(directory / name));

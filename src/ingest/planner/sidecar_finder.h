@@ -16,9 +16,9 @@ class SidecarFinder {
 
   std::vector<TrackInput> ListSidecars(const std::filesystem::path& video);
 
-  // The subtitle files in the directories of those calls that belong to no video, although their names start with the
-  // stem of one of `videos` and a separator other than a dot.
-  [[nodiscard]] const std::vector<std::filesystem::path>& misnamed_files() const { return misnamed_files_; }
+  // The files in the directories of those calls that may hold a track of one of `videos`, but are no sidecars:
+  // subtitles with a separator other than a dot after its stem, and files with another extension, such as audio.
+  [[nodiscard]] const std::vector<std::filesystem::path>& unused_files() const { return unused_files_; }
 
  private:
   using SidecarsByStem = std::map<std::string, std::vector<TrackInput>>;
@@ -28,7 +28,7 @@ class SidecarFinder {
   const PackageSet& packages_;
   std::map<std::filesystem::path, SidecarsByStem> sidecars_;  // By directory.
   std::set<std::filesystem::path> indexed_directories_;
-  std::vector<std::filesystem::path> misnamed_files_;
+  std::vector<std::filesystem::path> unused_files_;
 };
 
 }  // namespace stripecast

@@ -12,7 +12,17 @@ bool HasVideoExtension(const std::filesystem::path& path) {
 }
 
 bool HasSubtitleExtension(const std::filesystem::path& path) {
-  return HasExtension(path, ".ass .dfxp .sbv .scc .smi .srt .ssa .sub .sup .ttml .vtt .webvtt");
+  return HasExtension(path, ".ass .dfxp .itt .sami .sbv .scc .smi .srt .ssa .sub .sup .ttml .vtt .webvtt");
+}
+
+bool HasAudioExtension(const std::filesystem::path& path) {
+  return HasExtension(
+      path,
+      ".aac .ac3 .aif .aiff .cmfa .dts .eac3 .ec3 .flac .m4a .mka .mp2 .mp3 .oga .ogg .opus .thd .wav .weba .wma");
+}
+
+bool HasMetadataExtension(const std::filesystem::path& path) {
+  return HasExtension(path, ".bif .gif .jpeg .jpg .log .md5 .nfo .png .sfv .sha1 .sha256 .tbn .torrent .webp");
 }
 
 bool HasManifestExtension(const std::filesystem::path& path) { return HasExtension(path, ".m3u .m3u8 .mpd"); }

@@ -1,12 +1,13 @@
 """Every subtitle file and cue is saved, or ingest names it."""
 
+import re
 from pathlib import Path
 
 import pytest
 
 from tests.support.local_cluster import LocalCluster
 from tests.support.media_checks import SavedTitle, ingest_title
-from tests.support.media_samples import H264, encode_media
+from tests.support.media_samples import AAC, H264, TWO_LANGUAGES, encode_media
 
 ASS_HEADER = (
     "[Script Info]\nScriptType: v4.00+\n\n[Events]\n"
@@ -131,3 +132,47 @@ def test_subtitle_file_belongs_to_a_video(cluster: LocalCluster, tmp_path: Path)
         (tmp_path / f"film.{language}.srt").write_text(format_subrip(language))
     title, _ = ingest_title(cluster, encode_media(tmp_path / "film.video", f"{H264} -an -f mp4", 2))
     assert title.list_attribute("SUBTITLES", "LANGUAGE") == ["de", "en"]
+
+
+def test_each_language_of_a_file_is_a_track(cluster: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "film.smi").write_text(
+        "<SAMI><BODY><SYNC Start=500><P Class=KRCC>안녕<P Class=ENCC>Tom &amp; Anna<SYNC Start=1500><P>&nbsp;"
+    )
+    (tmp_path / "film.fr.itt").write_text(
+        '<tt xmlns="http://www.w3.org/ns/ttml" xmlns:ttp="http://www.w3.org/ns/ttml#parameter" xml:lang="en" '
+        'ttp:timeBase="smpte" ttp:frameRate="24"><body><div><p begin="00:00:00:12" end="00:00:01:12">Oui</p></div>'
+        "</body></tt>"
+    )
+    title, warnings = ingest_title(cluster, encode_media(tmp_path / "film.mp4", f"{H264} -an", 2))
+    assert title.list_attribute("SUBTITLES", "LANGUAGE") == ["fr", "ko", "en"]
+    assert title.fetch_subtitles() == [format_webvtt(text) for text in ("Oui", "안녕", "Tom &amp; Anna")]
+    assert warnings == ""
+
+
+def test_files_of_the_film_that_are_not_saved_are_named(cluster: LocalCluster, tmp_path: Path) -> None:
+    unused_names = ["film.de.stl", "film.fr.m4a", "film_es.ac3"]
+    for name in (*unused_names, "film.jpg", "film.nfo", "film.2.it.m4a", "film.2.mp4", "other.fr.m4a"):
+        (tmp_path / name).write_text("content")
+    messages = ingest_title(cluster, encode_media(tmp_path / "film.mp4", f"{H264} -an", 2))[1]
+    assert re.findall(r'skipping "/(.*?)"', messages) == unused_names
+
+
+def test_replacement_names_the_tracks_that_it_removes(cluster: LocalCluster, tmp_path: Path) -> None:
+    for tags in ("de", "en", "en.forced", "Signs"):
+        (tmp_path / f"film.{tags}.srt").write_text(format_subrip(tags))
+    assert ingest_title(cluster, encode_media(tmp_path / "film.mp4", f"{H264} {AAC} {TWO_LANGUAGES}", 2))[1] == ""
+    (tmp_path / "film.en.forced.srt").unlink()
+    (tmp_path / "film.de.srt").write_text(format_subrip("Corrected"))
+    (tmp_path / "film.Signs.srt").rename(tmp_path / "film.ja.srt")
+    film = encode_media(tmp_path / "film.mp4", f"{H264} {AAC} -metadata:s:a language=eng", 2)
+    removed_tracks = re.findall(r"has removed the (\w+) track \((.*?)\)", ingest_title(cluster, film)[1])
+    assert removed_tracks == [("audio", "fra"), ("subtitle", "en, forced-subtitle")]
+
+
+def test_language_does_not_come_from_the_name_of_the_film(cluster: LocalCluster, tmp_path: Path) -> None:
+    paths = [tmp_path / name for name in ("Johnny.English.srt", "The.Good.German.srt")]
+    for path in paths:
+        path.write_text(format_subrip(path.name))
+    title, warnings = ingest_title(cluster, encode_media(tmp_path / "Johnny English (2003).mp4", H264, 2), *paths)
+    assert title.list_attribute("SUBTITLES", "LANGUAGE") == [None, "de"]
+    assert re.findall(r"(\S+) gets the language", warnings) == ["The.Good.German.srt"]

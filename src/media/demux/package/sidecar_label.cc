@@ -40,11 +40,35 @@ bool IsFlag(const std::string& tag) {
   return FindRole(absl::AsciiStrToLower(tag)) || absl::EqualsIgnoreCase(tag, "default");
 }
 
+bool IsYear(const std::string& word) {
+  return word.size() == 4 && (word.starts_with("19") || word.starts_with("20")) &&
+         std::ranges::all_of(word, absl::ascii_isdigit);
+}
+
+std::vector<std::string> SplitName(const std::string& name) {
+  return absl::StrSplit(absl::AsciiStrToLower(name), absl::ByAnyChar(". _-,:()[]"), absl::SkipEmpty());
+}
+
+// Returns how many of `words`, which dots separate, are the start of `film_name` in any spelling.
+size_t CountSharedWords(std::span<const std::string> words, const std::string& film_name) {
+  const std::vector<std::string> film_parts = SplitName(film_name);
+  auto film_part = film_parts.begin();
+  for (size_t count = 0; count < words.size(); ++count) {
+    for (const std::string& part : SplitName(words[count])) {
+      if (film_part == film_parts.end() || *film_part++ != part) return count;
+    }
+  }
+  return words.size();
+}
+
 }  // namespace
 
-proto::TrackLabel ParseTrailingLabel(const std::string& stem) {
+TrailingLabel ParseTrailingLabel(const std::string& stem, std::span<const std::string> film_names) {
   const std::vector<std::string> words = absl::StrSplit(stem, '.');
-  const auto first = words.begin() + (words.size() > 1 ? 1 : 0);
+  // The words that certainly name the film.
+  size_t name_size = words.rend() - std::find_if(words.rbegin(), words.rend(), IsYear);
+  for (const std::string& film_name : film_names) name_size = std::max(name_size, CountSharedWords(words, film_name));
+  const auto first = words.begin() + static_cast<ptrdiff_t>(std::max<size_t>(name_size, words.size() > 1 ? 1 : 0));
   const auto skip_flags = [&](auto word) {
     while (word > first && IsFlag(word[-1])) --word;
     return word;
@@ -56,8 +80,10 @@ proto::TrackLabel ParseTrailingLabel(const std::string& stem) {
         !word.empty() && word.size() <= 3 && absl::ascii_isupper(word[0]) && absl::ascii_islower(word.back());
     if (word.empty() || IsFlag(word) || ParseLanguage(word).empty() || (is_short_word && word.size() == 2)) return 0;
     if (&word == &flags[-1]) return 3;
-    if (absl::ascii_islower(word[0])) return 2;
-    return is_short_word && &word != &*first ? 0 : 1;
+    // Before further words, a language must follow the film's name or be a code of two letters, as in "a.en.Signs".
+    const bool is_code = absl::ascii_islower(word[0]) && word.substr(0, word.find('-')).size() == 2;
+    if (is_code) return 2;
+    return name_size > 0 && (absl::ascii_islower(word[0]) || !is_short_word || &word == &*first) ? 1 : 0;
   };
   const auto language =
       std::ranges::max_element(std::reverse_iterator(flags), std::reverse_iterator(first), {}, rank_language);
@@ -67,20 +93,29 @@ proto::TrackLabel ParseTrailingLabel(const std::string& stem) {
   } else if (flags > first && skip_flags(flags - 1) == first && ParseLanguage(flags[-1]).empty()) {
     begin = first;  // One word is a name, such as "Signs".
   }
-  return ParseSidecarLabel(absl::StrJoin(begin, words.end(), "."));
+  const proto::TrackLabel label = ParseSidecarLabel(absl::StrJoin(begin, words.end(), "."));
+  if (label.language().empty()) return {label};
+  const bool is_only_tag = begin == first && begin + 1 >= flags;
+  return {label, name_size == 0 && words.size() > 1 && !(is_only_tag && absl::ascii_islower(begin->front()))};
 }
 
 proto::TrackLabel ParseSidecarLabel(const std::string& tags) {
   proto::TrackLabel label;
   std::vector<std::string> words;
-  for (const std::string& tag : std::vector<std::string>(absl::StrSplit(tags, '.', absl::SkipWhitespace()))) {
+  const std::vector<std::string> all_tags = absl::StrSplit(tags, '.', absl::SkipWhitespace());
+  // In "FRENCH.1080p.en", the word in capitals describes the film.
+  const bool has_code = std::ranges::any_of(all_tags, [](const std::string& tag) {
+    return absl::ascii_islower(tag[0]) && !IsFlag(tag) && !ParseLanguage(tag).empty();
+  });
+  for (const std::string& tag : all_tags) {
     const std::string keyword = absl::AsciiStrToLower(tag);
     const bool is_hindi = keyword == "hi" && label.language().empty();
     if (const auto role = FindRole(keyword); role && !is_hindi) {
       AddRole(*role, label);
     } else if (keyword == "default") {
       label.set_is_default(true);
-    } else if (const std::string language = ParseLanguage(tag); !language.empty() && label.language().empty()) {
+    } else if (const std::string language = ParseLanguage(tag);
+               !language.empty() && label.language().empty() && (!has_code || absl::ascii_islower(tag[0]))) {
       SetLanguage(language, label);
     } else {
       words.push_back(tag);
