@@ -44,6 +44,16 @@ def test_all_kinds_play_seek_and_resume(tmp_path: Path, start_cluster: StartClus
     assert cluster.run_json("accounts", "positions", "account-4")
 
 
+def test_stalled_player_resumes_in_the_unit_that_it_shows(tmp_path: Path, cluster: LocalCluster) -> None:
+    # Each unit takes 5 s to arrive, so the player stalls from 7 s to 10 s.
+    viewers = {"count": 2, "players": {"http_tuned": 1}, "downlink_mbit": 0.2}
+    library = {"ladder": None, "audio_tracks": None, "vbr_peak_ratio": 1}
+    events = [{"at_s": 9.5, "action": "reconnect", "fraction": 1}]
+    run = LoadRun(tmp_path / "run", duration_s=12, viewers=viewers, library=library, events=events)
+    report = run.play_and_check("play", *ingest_library(run, cluster), f"--gateway={cluster.gateway_url}")
+    assert (report["stalled_viewers"], len(run.list_events("admitted")), report["position_violations"]) == (2, 4, 0)
+
+
 @pytest.mark.parametrize("abandon_fraction, expected_states", [(0, {"stopped"}), (1, {"playing", "paused"})])
 def test_only_abandoned_sessions_stay_active(
     tmp_path: Path, cluster: LocalCluster, abandon_fraction: float, expected_states: set[str]

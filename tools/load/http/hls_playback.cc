@@ -1,5 +1,7 @@
 #include "tools/load/http/hls_playback.h"
 
+#include "tools/load/media/generated_samples.h"
+
 namespace stripecast {
 
 constexpr Duration kTunedBuffer = 6s;
@@ -63,9 +65,9 @@ void HlsPlayback::Unpause() {
 Duration HlsPlayback::GetPosition() const {
   const Duration next_start = next_played_ * kGeneratedUnitDuration;
   if (phase_ == Phase::kSeeking) return next_start;
-  // The position stays inside the current unit until the next one starts.
+  // Until the next unit starts, the player shows at most the last frame of the current one.
   const Duration remainder = phase_ == Phase::kStalled ? 0s : deadline_ - (is_paused_ ? pause_time_ : loop_.Now());
-  return next_start - std::clamp<Duration>(remainder, 1ms, kGeneratedUnitDuration);
+  return next_start - std::clamp<Duration>(remainder, kGeneratedFrameDuration, kGeneratedUnitDuration);
 }
 
 void HlsPlayback::LoadNextUnit() {

@@ -2,7 +2,7 @@
 
 #include <absl/strings/strip.h>
 
-#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/basic_parser.hpp>
 
 namespace stripecast {
 namespace {
@@ -14,25 +14,48 @@ constexpr size_t kMaxIdleConnectionCount = 16;
 // All exchanges of a thread read into one buffer, which stays in the CPU's cache.
 constexpr size_t kReadLength = size_t{256} << 10;
 
-// A Boost.Beast body that passes its bytes to a function instead of storing them.
-struct StreamedBody {
-  using value_type = std::function<void(ByteSpan)>;
+// Passes on the body of a response in place, and stores no header field.
+class ResponseParser final : public http::basic_parser<false> {
+ public:
+  // Without `on_body`, or if the status is not 2xx, body() collects the bytes.
+  explicit ResponseParser(BodyHandler on_body) : on_body_(std::move(on_body)) {
+    eager(true);
+    body_limit(kMaxHttpResponseBodyLength);
+  }
 
-  // NOLINTBEGIN(readability-identifier-naming): Beast's BodyReader concept defines these names.
-  struct reader {
-    template <typename Header>
-    reader(Header& /*header*/, value_type& handler) : handle_bytes(handler) {}
-    static void init(const boost::optional<uint64_t>& /*length*/, boost::beast::error_code& error) { error = {}; }
-    size_t put(boost::asio::const_buffer bytes, boost::beast::error_code& error) const {
-      error = {};
-      handle_bytes({static_cast<const uint8_t*>(bytes.data()), bytes.size()});
-      return bytes.size();
+  [[nodiscard]] unsigned status() const { return status_; }
+  [[nodiscard]] const std::string& body() const { return body_; }
+
+ private:
+  using Text = boost::beast::string_view;
+  using ParseError = boost::beast::error_code;
+
+  void on_response_impl(int status, Text /*reason*/, int /*version*/, ParseError& /*error*/) override {
+    status_ = status;
+  }
+  size_t on_body_impl(Text bytes, ParseError& /*error*/) override {
+    const std::string_view text(bytes.data(), bytes.size());
+    if (on_body_ && status_ / 100 == 2) {
+      on_body_(status_, AsBytes(text));
+    } else {
+      body_ += text;
     }
-    static void finish(boost::beast::error_code& error) { error = {}; }
+    return bytes.size();
+  }
+  size_t on_chunk_body_impl(uint64_t /*remaining_length*/, Text bytes, ParseError& error) override {
+    return on_body_impl(bytes, error);
+  }
+  void on_request_impl(http::verb /*method*/, Text /*method_name*/, Text /*target*/, int /*version*/,
+                       ParseError& /*error*/) override {}
+  void on_field_impl(http::field /*field*/, Text /*name*/, Text /*value*/, ParseError& /*error*/) override {}
+  void on_header_impl(ParseError& /*error*/) override {}
+  void on_body_init_impl(const boost::optional<uint64_t>& /*length*/, ParseError& /*error*/) override {}
+  void on_chunk_header_impl(uint64_t /*length*/, Text /*extensions*/, ParseError& /*error*/) override {}
+  void on_finish_impl(ParseError& /*error*/) override {}
 
-    value_type& handle_bytes;
-  };
-  // NOLINTEND(readability-identifier-naming)
+  BodyHandler on_body_;
+  unsigned status_ = 0;
+  std::string body_;
 };
 
 std::string FormatRequest(const HttpServerAddress& server, const HttpRequest& request) {
@@ -50,13 +73,10 @@ class HttpExchangeImpl final : public HttpExchange {
         server_(std::move(server)),
         request_(FormatRequest(*server_, request)),
         idle_timeout_(idle_timeout),
-        on_body_(std::move(on_body)),
+        parser_(std::move(on_body)),
         done_(std::move(done)),
         progress_time_(pool.loop().Now()),
         timer_(pool.loop().CreateTimer([this] { CheckProgress(); })) {
-    parser_.eager(true);
-    parser_.body_limit(kMaxHttpResponseBodyLength);
-    parser_.get().body() = [this](ByteSpan bytes) { HandleBody(bytes); };
     timer_->StartAfter(idle_timeout);
     SendRequest(pool.TakeConnection(*server_));
   }
@@ -93,7 +113,7 @@ class HttpExchangeImpl final : public HttpExchange {
     }
     if (!parser_.is_done()) return WaitForResponse();
     if (parser_.keep_alive() && unparsed_input_.empty()) pool_.ReturnConnection(*server_, std::move(connection_));
-    Finish(HttpResponse{.status = parser_.get().result_int(), .body = Buffer::CopyFrom(AsBytes(body_))});
+    Finish(HttpResponse{.status = parser_.status(), .body = Buffer::CopyFrom(AsBytes(parser_.body()))});
   }
 
   boost::beast::error_code ParseInput(std::string_view input) {
@@ -104,12 +124,6 @@ class HttpExchangeImpl final : public HttpExchange {
     }
     unparsed_input_ = std::string(input);
     return error == http::error::need_more ? boost::beast::error_code() : error;
-  }
-
-  void HandleBody(ByteSpan bytes) {
-    const unsigned status = parser_.get().result_int();
-    if (on_body_ && status / 100 == 2) return on_body_(status, bytes);
-    body_ += AsText(bytes);
   }
 
   void CheckProgress() {
@@ -133,12 +147,10 @@ class HttpExchangeImpl final : public HttpExchange {
   ServerHandle server_;
   std::string request_;
   Duration idle_timeout_;
-  BodyHandler on_body_;
+  ResponseParser parser_;
   Completion<HttpResponse> done_;
   TimePoint progress_time_;
-  http::response_parser<StreamedBody> parser_;
   std::string unparsed_input_;
-  std::string body_;
   bool is_connection_reused_ = false;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> timer_;

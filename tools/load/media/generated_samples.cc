@@ -7,7 +7,7 @@
 namespace stripecast {
 namespace {
 
-constexpr uint32_t kVideoFramesPerUnit = 50;
+constexpr uint32_t kVideoFramesPerUnit = kGeneratedUnitDuration / kGeneratedFrameDuration;
 constexpr uint32_t kKeyframeWeight = 8;  // Its length over that of another frame.
 constexpr uint32_t kMinPayloadLength = 8;
 constexpr uint32_t kAudioFramesPerUnit = 125;

@@ -9,6 +9,7 @@ namespace stripecast {
 // that decoders ignore.
 
 constexpr uint32_t kGeneratedHeight = 16;
+constexpr Duration kGeneratedFrameDuration = 40ms;
 // At this rate a unit is a whole number of AAC frames, so all tracks have the same segment boundaries.
 constexpr uint32_t kGeneratedSampleRate = 64'000;
 

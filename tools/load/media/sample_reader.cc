@@ -99,9 +99,9 @@ void SampleReader::ConsumeBoxStart(ByteSpan& bytes) {
 void SampleReader::ConsumePayload(ByteSpan& bytes) {
   const uint64_t begin = progress_.offset;
   const uint64_t end = std::min(begin + bytes.size(), progress_.payload_end_offset);
-  std::deque<PendingSample>& samples = progress_.samples;
-  for (; !samples.empty() && samples.front().offset < end; samples.pop_front()) {
-    PendingSample& sample = samples.front();
+  std::vector<PendingSample>& samples = progress_.samples;
+  for (; !samples.empty() && samples.back().offset < end; samples.pop_back()) {
+    PendingSample& sample = samples.back();
     const uint64_t sample_end = sample.offset + sample.properties.length;
     const uint64_t first = std::max(sample.offset, begin);
     const uint64_t last = std::clamp(sample_end, first, end);
@@ -145,6 +145,7 @@ Result<> SampleReader::ParseTrack(ByteSpan payload) {
 }
 
 Result<> SampleReader::ParseFragment(ByteSpan payload, uint64_t fragment_offset) {
+  if (!progress_.samples.empty()) return MakeBoxError("moof", "precedes samples of the previous fragment");
   RunContext context = {.data_offset = fragment_offset};
   for (const Box& track_fragment : ParseBoxes(payload)) {
     if (track_fragment.type != "traf") continue;
@@ -168,9 +169,10 @@ Result<> SampleReader::ParseFragment(ByteSpan payload, uint64_t fragment_offset)
       if (Result<> parsed = ParseRun(box.payload, context); !parsed) return parsed;
     }
   }
-  if (!std::ranges::is_sorted(progress_.samples, {}, &PendingSample::offset)) {
-    std::ranges::sort(progress_.samples, {}, &PendingSample::offset);
-  }
+  std::vector<PendingSample>& samples = progress_.samples;
+  if (!std::ranges::is_sorted(samples, {}, &PendingSample::offset))
+    std::ranges::sort(samples, {}, &PendingSample::offset);
+  std::ranges::reverse(samples);
   return {};
 }
 
@@ -182,6 +184,7 @@ Result<> SampleReader::ParseRun(ByteSpan payload, RunContext& context) {
   if (reader.HasFlag(kHasDataOffset)) {
     context.data_offset = context.base_offset + static_cast<int32_t>(reader.ReadUint32());
   }
+  if (progress_.samples.empty()) progress_.samples.reserve(sample_count);
   const uint32_t first_flags = reader.ReadField(kHasFirstFlags, defaults.flags);
   for (uint32_t index = 0; index < sample_count; ++index) {
     const uint32_t duration = reader.ReadField(kHasDurations, defaults.duration);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "tools/load/library.h"
@@ -64,9 +63,9 @@ class SampleReader {
   struct Progress {
     Result<> status;
     uint64_t offset = 0;
-    std::string box;                  // An incomplete box header, `moov` box or `moof` box.
-    uint64_t payload_end_offset = 0;  // Of any other box.
-    std::deque<PendingSample> samples;
+    std::string box;                     // An incomplete box header, `moov` box or `moof` box.
+    uint64_t payload_end_offset = 0;     // Of any other box.
+    std::vector<PendingSample> samples;  // The incomplete ones, the next at the back.
     TrackDigests digests;
   } progress_;
 };
