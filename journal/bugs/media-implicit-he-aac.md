@@ -19,6 +19,14 @@ unchanged have the decoder's rate and channels in their description, from which 
 | Backward compatible signalling | Rejected: a reader of only the object type would still see AAC-LC. It is read, and now gives `mp4a.40.5` or `.29` |
 | Encoding the other parts like the core | Kept for up to 5% of a track. Such a part is limited to 12 kHz and may be mono, so a track with more becomes AAC-LC at the full rate |
 
+**Cost.** CPU seconds of `ingest` for 30 minutes with small pictures, in three alternating runs on a busy host:
+
+| Audio | 0.3.0 | Now |
+|---|---|---|
+| AAC-LC at 48 kHz in MP4 | 1.12, 1.16, 1.05 | 1.22, 1.19, 1.16 |
+| AAC-LC at 22.05 kHz in MP4 | 0.98, 0.93, 0.93 | 1.19, 1.15, 1.18 |
+| HE-AAC v2 in Matroska, which is now read twice | 0.33, 0.31, 0.35 | 0.39, 0.44, 0.44 |
+
 **Still open.** In MPEG-TS of over 5 minutes the description cannot hold a whole track, so the other parts get the core's format, with a warning. HE-AAC with a program
 configuration element keeps its implicit signalling; Chromium cannot play such a layout at all. Mono HE-AAC without parametric stereo is decoded in full at ingest.
 

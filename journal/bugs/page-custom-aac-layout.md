@@ -16,4 +16,8 @@
 header may fail on a title that it plays today, and only decoders from libavcodec were available to test. Encoding the track again would cost every player a generation.
 The remaining option is to apply the third variant only for the web page in Chromium.
 
-**Tests.** `known/chromium_cannot_play_custom_aac_layout.py` is expected to fail.
+**The warning.** Ingest names the layout and the remedy. Encoding such a track again at ingest was weighed once more. libavcodec decodes the channels of five of its
+own custom layouts in their order, so it would work. But it would replace frames that FFmpeg, GStreamer and the viewer library play today, and the export would no longer
+have the source's audio. A second, encoded track beside the original avoids that, and needs a title whose players and export get different tracks.
+
+**Tests.** `test_what_browsers_cannot_play_is_named`. `known/chromium_cannot_play_custom_aac_layout.py` is expected to fail.

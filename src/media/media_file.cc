@@ -150,6 +150,11 @@ class MediaSource : public UnitSource {
       if (input_.streams.size() == 1 && description.tracks_size() > 1) {
         OverrideLabel(input_.streams.front().label, *description.mutable_tracks(1)->mutable_label());
       }
+      for (const auto& [stream_id, label] : input_.streams.front().caption_labels) {
+        proto::CaptionLabel& caption = *description.add_caption_labels();
+        caption.set_stream_id(stream_id);
+        *caption.mutable_label() = label;
+      }
       description.set_manifest_sha256(HashManifest(input_));
       auto builder = DescriptionBuilder::Create(std::move(description));
       if (!builder) return ForwardError(builder);

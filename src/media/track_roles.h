@@ -9,6 +9,8 @@ namespace stripecast {
 
 constexpr std::string_view kDashRoleScheme = "urn:mpeg:dash:role:2011";
 constexpr std::string_view kAudioPurposeScheme = "urn:tva:metadata:cs:AudioPurposeCS:2007";
+constexpr std::string_view kCea608Scheme = "urn:scte:dash:cc:cea-608:2015";
+constexpr std::string_view kCea708Scheme = "urn:scte:dash:cc:cea-708:2015";
 
 enum class TrackKind : uint8_t { kAudio, kSubtitles };
 

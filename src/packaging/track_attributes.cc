@@ -9,6 +9,7 @@
 #include <cmath>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "media/mp4/sample_entry.h"
 
@@ -111,6 +112,31 @@ std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation) {
   for (TrackChoice& choice : choices) choice.is_default &= has_one_default;
   MarkAutoselected(choices);
   return choices;
+}
+
+std::map<std::string, TrackChoice> ListCaptionChoices(const Presentation& presentation,
+                                                      std::span<const RenditionIndex> indexes) {
+  std::map<std::string, proto::TrackLabel> labels;
+  for (const RenditionIndex index : indexes) {
+    const RenditionMedia& media = presentation.GetMedia(index);
+    const proto::FrameProperties& frames = media.GetTrack(kVideoTrack).frame_properties();
+    for (const uint32_t channel : frames.cea608_channels()) labels.try_emplace(fmt::format("CC{}", channel));
+    for (const uint32_t service : frames.cea708_services()) labels.try_emplace(fmt::format("SERVICE{}", service));
+    for (const proto::CaptionLabel& caption : media.description().caption_labels()) {
+      if (labels.contains(caption.stream_id())) labels[caption.stream_id()] = caption.label();
+    }
+  }
+  std::vector<TrackChoice> choices;
+  for (bool has_default = false; auto& [stream_id, label] : labels) {
+    if (label.name().empty()) label.set_name(stream_id);
+    label.set_is_default(label.is_default() && !std::exchange(has_default, true));
+    AppendChoice({}, label, choices);
+    std::erase(choices.back().roles, proto::TRACK_ROLE_FORCED);
+  }
+  MarkAutoselected(choices);
+  std::map<std::string, TrackChoice> choices_by_id;
+  for (auto choice = choices.begin(); const auto& entry : labels) choices_by_id[entry.first] = std::move(*choice++);
+  return choices_by_id;
 }
 
 Ratio Ratio::Reduce(uint64_t numerator, uint64_t denominator) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct TrackChoice {
 
 std::vector<TrackChoice> ListAudioChoices(const Presentation& presentation, std::span<const TrackLocation> tracks);
 std::vector<TrackChoice> ListSubtitleChoices(const Presentation& presentation);
+// Returns the embedded captions of the renditions `indexes`, by the stream id of proto::CaptionLabel.
+std::map<std::string, TrackChoice> ListCaptionChoices(const Presentation& presentation,
+                                                      std::span<const RenditionIndex> indexes);
 
 // In lowest terms.
 struct Ratio {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ struct TrackInput {
   std::vector<InputPart> parts;
   proto::TrackLabel label;   // Its fields override those of the input's first audio track or of its subtitles.
   bool is_packaged = false;  // A manifest lists it.
+  std::map<std::string, proto::TrackLabel> caption_labels;  // Of video, by the stream id of proto::CaptionLabel.
 };
 
 // Everything that becomes one rendition.

@@ -104,16 +104,16 @@ std::string FormatColor(const RenditionMedia& media) {
          format_property("MatrixCoefficients", video.color().matrix());
 }
 
-// SCTE 214-1. The frames do not state the captions' languages.
+// SCTE 214-1.
 std::string FormatCaptions(const Presentation& presentation, std::span<const RenditionIndex> indexes) {
   std::map<std::string_view, std::set<std::string>> entries_by_scheme;
-  for (const RenditionIndex index : indexes) {
-    const proto::FrameProperties& frames = presentation.GetMedia(index).GetTrack(kVideoTrack).frame_properties();
-    for (const uint32_t channel : frames.cea608_channels()) {
-      entries_by_scheme["urn:scte:dash:cc:cea-608:2015"].insert(fmt::format("CC{}=und", channel));
-    }
-    for (const uint32_t service : frames.cea708_services()) {
-      entries_by_scheme["urn:scte:dash:cc:cea-708:2015"].insert(fmt::format("{}=lang:und", service));
+  for (const auto& [stream_id, choice] : ListCaptionChoices(presentation, indexes)) {
+    const std::string language = choice.language.empty() ? "und" : choice.language;
+    if (stream_id.starts_with("CC")) {
+      entries_by_scheme[kCea608Scheme].insert(fmt::format("{}={}", stream_id, language));
+    } else {
+      const std::string service = stream_id.substr(std::string_view("SERVICE").size());
+      entries_by_scheme[kCea708Scheme].insert(fmt::format("{}=lang:{}", service, language));
     }
   }
   std::string text;

@@ -29,14 +29,14 @@ struct MediaGroup {
   int min_version = kVersionWithInitSegments;
 };
 
-std::string FormatMediaTag(TrackKind kind, std::string_view group_id, const TrackChoice& choice) {
-  std::string text = fmt::format(R"(#EXT-X-MEDIA:TYPE={},GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT={})",
-                                 kind == TrackKind::kAudio ? "AUDIO" : "SUBTITLES", group_id, choice.name,
-                                 choice.language.empty() ? "" : fmt::format("LANGUAGE=\"{}\",", choice.language),
-                                 choice.is_default ? "YES" : "NO", choice.is_autoselected ? "YES" : "NO");
+std::string FormatMediaTag(std::string_view type, std::string_view group_id, const TrackChoice& choice) {
+  std::string text =
+      fmt::format(R"(#EXT-X-MEDIA:TYPE={},GROUP-ID="{}",NAME="{}",{}DEFAULT={},AUTOSELECT={})", type, group_id,
+                  choice.name, choice.language.empty() ? "" : fmt::format("LANGUAGE=\"{}\",", choice.language),
+                  choice.is_default ? "YES" : "NO", choice.is_autoselected ? "YES" : "NO");
   if (choice.HasRole(proto::TRACK_ROLE_FORCED)) text += ",FORCED=YES";
   std::vector<std::string_view> characteristics;
-  for (const RoleNames& names : ListRoleNames(kind)) {
+  for (const RoleNames& names : ListRoleNames(type == "AUDIO" ? TrackKind::kAudio : TrackKind::kSubtitles)) {
     if (choice.HasRole(names.role) && !names.hls_characteristics.empty())
       characteristics.push_back(names.hls_characteristics);
   }
@@ -58,9 +58,8 @@ MediaGroup MakeAudioGroup(const Presentation& presentation, std::string_view bas
   for (const TrackChoice& choice : choices) {
     const auto& [index, track] = choice.location;
     const Rendition& rendition = *presentation.renditions[index];
-    group.tags +=
-        fmt::format("{},{},URI=\"{}{}/{}/playlist.m3u8\"\n", FormatMediaTag(TrackKind::kAudio, group_id, choice),
-                    FormatAudioAttributes(*rendition.media, track), base_url, index, track);
+    group.tags += fmt::format("{},{},URI=\"{}{}/{}/playlist.m3u8\"\n", FormatMediaTag("AUDIO", group_id, choice),
+                              FormatAudioAttributes(*rendition.media, track), base_url, index, track);
     group.codecs.insert("," + GetCodecString(*rendition.media, track));
     group.peak_bitrate = std::max(group.peak_bitrate, rendition.tracks[track].peak_bits_per_second);
     group.mean_bitrate = std::max(group.mean_bitrate, rendition.tracks[track].mean_bits_per_second);
@@ -126,9 +125,8 @@ MediaGroup MakeSubtitleGroup(const Presentation& presentation, std::string_view 
   MediaGroup group;
   for (const TrackChoice& choice : ListSubtitleChoices(presentation)) {
     group.attribute = ",SUBTITLES=\"subtitles\"";
-    group.tags +=
-        fmt::format("{},URI=\"{}subtitles/{}/playlist.m3u8\"\n",
-                    FormatMediaTag(TrackKind::kSubtitles, "subtitles", choice), base_url, choice.location.track);
+    group.tags += fmt::format("{},URI=\"{}subtitles/{}/playlist.m3u8\"\n",
+                              FormatMediaTag("SUBTITLES", "subtitles", choice), base_url, choice.location.track);
   }
   for (const proto::SubtitleTrack* track : presentation.ListSubtitles()) {
     group.peak_bitrate = std::max(group.peak_bitrate, EstimateWebVttBitrate(*track, presentation.GetDuration()));
@@ -139,24 +137,16 @@ MediaGroup MakeSubtitleGroup(const Presentation& presentation, std::string_view 
 
 // Without the attribute, a player looks for captions itself.
 MediaGroup MakeCaptionGroup(const Presentation& presentation) {
-  std::set<std::string> stream_ids;
-  bool is_known = true;
-  for (const RenditionIndex index : presentation.ListRenditions()) {
-    const proto::MediaTrack& video = presentation.GetMedia(index).GetTrack(kVideoTrack);
-    is_known &= video.has_frame_properties();
-    for (const uint32_t channel : video.frame_properties().cea608_channels())
-      stream_ids.insert(fmt::format("CC{}", channel));
-    for (const uint32_t service : video.frame_properties().cea708_services())
-      stream_ids.insert(fmt::format("SERVICE{}", service));
-  }
+  const std::vector<RenditionIndex> indexes = presentation.ListRenditions();
+  const bool is_known = std::ranges::all_of(indexes, [&](RenditionIndex index) {
+    return presentation.GetMedia(index).GetTrack(kVideoTrack).has_frame_properties();
+  });
   MediaGroup group{.attribute = is_known ? ",CLOSED-CAPTIONS=NONE" : ""};
-  for (const std::string& stream_id : stream_ids) {
+  for (const auto& [stream_id, choice] : ListCaptionChoices(presentation, indexes)) {
     group.attribute = ",CLOSED-CAPTIONS=\"captions\"";
     if (stream_id.starts_with("SERVICE")) group.min_version = kVersionWithCaptionServices;
-    group.tags += fmt::format(
-        "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"{0}\",DEFAULT=NO,AUTOSELECT={1},INSTREAM-ID=\"{"
-        "0}\"\n",
-        stream_id, group.tags.empty() ? "YES" : "NO");
+    group.tags +=
+        fmt::format("{},INSTREAM-ID=\"{}\"\n", FormatMediaTag("CLOSED-CAPTIONS", "captions", choice), stream_id);
   }
   return group;
 }

@@ -1,6 +1,7 @@
 """What a source's header or frames state about a track reaches the playlists, the init segments and the export."""
 
 import json
+import re
 import struct
 import subprocess
 from pathlib import Path
@@ -142,6 +143,13 @@ def test_transport_stream_with_a_language_for_each_channel_gets_the_first(
     assert ingest_title(cluster, source)[0].list_attribute("AUDIO", "LANGUAGE") == ["de"]
 
 
+def test_language_tags_keep_all_subtags(cluster: LocalCluster, tmp_path: Path) -> None:
+    tags = ["zh-Hant-HK", "de-CH-1996", "ca-ES-valencia", "en-x-pirate", "yue", "fre-ca"]
+    arguments = " ".join(f"-map 1 -metadata:s:a:{index} language={tag}" for index, tag in enumerate(tags))
+    title, _ = ingest_title(cluster, encode_media(tmp_path / "film.mkv", f"{H264} {AAC} -map 0 {arguments}", 1))
+    assert title.list_attribute("AUDIO", "LANGUAGE") == [*tags[:-1], "fr-CA"]
+
+
 def test_export_of_a_package_has_the_labels_of_its_manifest(cluster: LocalCluster, tmp_path: Path) -> None:
     for name, arguments in (("video", f"{H264} -an"), ("audio", f"{AAC} -vn")):
         encode_media(tmp_path / f"{name}.m3u8", f"{arguments} -hls_playlist_type vod", 2)
@@ -153,6 +161,42 @@ def test_export_of_a_package_has_the_labels_of_its_manifest(cluster: LocalCluste
     exported = cluster.export_title("film.m3u8")
     tags = probe_streams(exported)[1]["tags"]
     assert (tags["language"], tags["handler_name"]) == ("fra", "Québec") and b"elng\0\0\0\0fr-CA\0" in exported
+
+
+def test_captions_have_the_labels_of_their_manifest(cluster: LocalCluster, tmp_path: Path) -> None:
+    captions = b"\xb5\0\x31GA94\3\x44\xff" + bytes.fromhex("fd1520 fdc1c2 ff0242 fe4142 ff")  # CC3 and service 2.
+    unit = b"\0\0\1\6\4" + bytes([len(captions)]) + captions + b"\x80"
+    raw = encode_media(tmp_path / "raw.h264", f"{H264} -bf 0 -an", 2)
+    raw.write_bytes(unit.join(re.split(b"(?=\0\0\1[\x65\x41])", raw.read_bytes())))
+    encode_media(tmp_path / "video.mp4", f"-i raw.h264 -map 2 -c copy {RELOCATABLE_FRAGMENTS}")
+    (tmp_path / "video.m3u8").write_text("#EXTM3U\n#EXTINF:2,\nvideo.mp4\n#EXT-X-ENDLIST\n")
+    (tmp_path / "film.m3u8").write_text(
+        '#EXTM3U\n#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="c",NAME="Español",LANGUAGE="es-MX",INSTREAM-ID="CC3"\n'
+        '#EXT-X-STREAM-INF:BANDWIDTH=1,RESOLUTION=320x180,CLOSED-CAPTIONS="c"\nvideo.m3u8\n'
+    )
+    (tmp_path / "film.mpd").write_text(
+        '<MPD mediaPresentationDuration="PT2S"><Period><AdaptationSet mimeType="video/mp4">'
+        '<Accessibility schemeIdUri="urn:scte:dash:cc:cea-608:2015" value="eng;spa"/>'
+        '<Accessibility schemeIdUri="urn:scte:dash:cc:cea-708:2015" value="2=lang:deu,war:1"/>'
+        '<Representation id="0"><BaseURL>video.mp4</BaseURL></Representation></AdaptationSet></Period></MPD>'
+    )
+    for name, expected_labels, expected_values in (
+        ("film.m3u8", [("Español", "es-MX"), ("SERVICE2", None)], ["CC3=es-MX", "2=lang:und"]),
+        ("film.mpd", [("CC3", "es"), ("SERVICE2", "de")], ["CC3=es", "2=lang:de"]),
+    ):
+        title, _ = ingest_title(cluster, tmp_path / name)
+        assert [(tag["NAME"], tag.get("LANGUAGE")) for tag in title.list_media("CLOSED-CAPTIONS")] == expected_labels
+        descriptors = title.fetch_adaptation_sets("video")[0].findall("{*}Accessibility")
+        assert [descriptor.get("value") for descriptor in descriptors] == expected_values
+
+
+def test_dts_keeps_its_sample_entry(cluster: LocalCluster, tmp_path: Path) -> None:
+    source = encode_media(tmp_path / "film.mp4", f"{H264} -c:a dca -strict -2", 1)
+    configuration = make_box("ddts", (48000).to_bytes(4) + bytes(16))
+    replace_boxes(source, "mp4a", lambda payload: make_box("dtsc", payload[:28] + configuration))
+    title, _ = ingest_title(cluster, source)
+    assert title.variants[0]["CODECS"].endswith(",dtsc") and configuration in title.client.fetch_body("0/1/init.mp4")
+    assert title.count_audio_frames() == [94]
 
 
 def test_picture_description_is_kept(cluster: LocalCluster, tmp_path: Path) -> None:

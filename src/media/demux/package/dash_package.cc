@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <libxml/parser.h>
 
 #include <algorithm>
@@ -61,6 +62,26 @@ proto::TrackLabel ParseLabel(TrackKind kind, const XmlElement& set) {
   return label;
 }
 
+// SCTE 214-1 has values such as "CC1=eng;CC3=spa" and "1=lang:eng,war:1". Without numbers, the entries count from 1,
+// except that two CEA-608 entries are the first channels of both fields.
+std::map<std::string, proto::TrackLabel> ParseCaptionLabels(const XmlElement& set) {
+  constexpr size_t kMaxServiceCount = 63;
+  std::map<std::string, proto::TrackLabel> labels;
+  for (const XmlElement& descriptor : set.ListChildren("Accessibility")) {
+    const bool is_cea608 = descriptor.GetAttribute("schemeIdUri") == kCea608Scheme;
+    if (!is_cea608 && descriptor.GetAttribute("schemeIdUri") != kCea708Scheme) continue;
+    const std::vector<std::string> entries = absl::StrSplit(descriptor.GetAttribute("value"), ';', absl::SkipEmpty());
+    for (size_t index = 0; index < entries.size() && labels.size() < kMaxServiceCount; ++index) {
+      std::pair<std::string, std::string> fields = absl::StrSplit(entries[index], '=');
+      auto& [number, language] = fields;
+      if (language.empty()) fields = {std::to_string((is_cea608 && entries.size() == 2 ? 2 : 1) * index + 1), number};
+      const std::string prefix = number.starts_with("CC") ? "" : is_cea608 ? "CC" : "SERVICE";
+      SetLanguage(language.substr(language.starts_with("lang:") ? 5 : 0), labels[prefix + number]);
+    }
+  }
+  return labels;
+}
+
 std::set<std::string> ListDescriptorValues(const XmlElement& set, const char* name) {
   std::set<std::string> values;
   for (const XmlElement& descriptor : set.ListChildren(name)) values.insert(descriptor.GetAttribute("value"));
@@ -110,7 +131,8 @@ void ReadAdaptationSet(const XmlElement& set, const XmlElement& main_video, cons
           {ListDashSegments(element, ResolveBaseUri(base_uri, child), times, builder)},
           type == "video" ? proto::TrackLabel()
                           : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set),
-          /*is_packaged=*/true},
+          /*is_packaged=*/true,
+          ParseCaptionLabels(set)},
          builder.ParseInteger(element.GetAttribute("bandwidth", "0")),
          element.GetAttribute("codecs") + " " +
              element.MergeChildren("AudioChannelConfiguration").GetAttribute("value")});

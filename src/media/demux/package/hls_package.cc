@@ -123,7 +123,8 @@ class HlsReader {
         continue;
       }
       if (!groups_by_variant.contains(value)) variant_uris.push_back(value);
-      for (const char* type : {"AUDIO", "SUBTITLES"}) groups_by_variant[value].emplace(type, variant[type]);
+      for (const char* type : {"AUDIO", "SUBTITLES", "CLOSED-CAPTIONS"})
+        groups_by_variant[value].emplace(type, variant[type]);
     }
     for (const std::string& uri : variant_uris) AddVariant(uri, groups_by_variant[uri], media_tags);
     unused_uris_.erase("");
@@ -136,7 +137,12 @@ class HlsReader {
     MediaInput rendition{.streams = {LoadMediaPlaylist(uri)}};
     std::set<std::string> added_uris = {uri};
     for (Attributes& media : media_tags) {
-      if (!groups.contains({media["TYPE"], media["GROUP-ID"]}) || !added_uris.insert(media["URI"]).second) continue;
+      if (!groups.contains({media["TYPE"], media["GROUP-ID"]})) continue;
+      if (media["TYPE"] == "CLOSED-CAPTIONS") {
+        rendition.streams.front().caption_labels[media["INSTREAM-ID"]] = ParseLabel(TrackKind::kSubtitles, media);
+        continue;
+      }
+      if (!added_uris.insert(media["URI"]).second) continue;
       const TrackKind kind = media["TYPE"] == "AUDIO" ? TrackKind::kAudio : TrackKind::kSubtitles;
       std::vector<TrackInput>& inputs = kind == TrackKind::kAudio ? rendition.streams : rendition.subtitles;
       TrackInput& input =
