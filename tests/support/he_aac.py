@@ -20,5 +20,5 @@ HE_AAC_FRAME_DURATION_S = 2048 / 48000
 
 def mux_he_aac(path: Path, frame: bytes, duration_s: float, arguments: str = "") -> Path:
     """Writes H.264 and repetitions of `frame`. In every container, FFmpeg signals only the core."""
-    path.with_suffix(".aac").write_bytes(frame * round(duration_s / HE_AAC_FRAME_DURATION_S))
-    return encode_media(path, f"-i {path.stem}.aac -map 0 -map 2 {H264} -s 160x90 -c:a copy {arguments}", duration_s)
+    path.with_name("frames.aac").write_bytes(frame * round(duration_s / HE_AAC_FRAME_DURATION_S))
+    return encode_media(path, f"-i frames.aac -map 0 -map 2 {H264} -s 160x90 -c:a copy {arguments}", duration_s)
