@@ -97,6 +97,12 @@ def test_correct_servers_pass_through_seeks_and_reconnects(tmp_path: Path, serve
     assert len(run.list_events("seek")) == len(run.list_events("resume")) == 6
 
 
+def test_players_continue_after_a_pause(tmp_path: Path, servers: FileServers) -> None:
+    run = upload_library(tmp_path, servers, duration_s=14, viewers={"pauses_per_minute": 120})
+    report = run.play_and_check("play-segments", *servers.flags)
+    assert report["failures"] == [] and len(run.list_events("unpause")) == 6
+
+
 def test_ffmpeg_decodes_every_frame_of_the_static_files(tmp_path: Path, servers: FileServers) -> None:
     upload_library(tmp_path, servers, library={"titles": 1, "duration_s": [6, 6]})
     url = f"http://{servers.addresses[0]}/video/0-master.m3u8"
