@@ -828,6 +828,8 @@ components:
         is_metadata_available: {type: boolean, description: That head-end can read and write etcd.}
         is_starting: {type: boolean, description: "That head-end has just started, and awaits the nodes' first reports."}
         spare_count: {type: integer}
+        damaged_title_count: {type: integer, description: "The titles that `GET /v1/titles?damaged=true` lists."}
+        damaged_titles: {type: array, items: {type: string}, description: The names of the first 100 of them.}
         unrestored_groups:
           type: array
           items: {type: integer}
@@ -905,7 +907,8 @@ components:
         version: {type: integer}
         owner: {type: string, description: The name of a head-end.}
         term: {type: integer}
-        redundancy: {enum: [full, rebuilding, degraded, unavailable], description: See failure-handling.md.}
+        redundancy: {enum: [full, damaged, rebuilding, degraded, unavailable], description: See failure-handling.md.}
+        damaged_replica_count: {type: integer, description: "Its replicas of current versions that have a lost unit or parity."}
         faulty_slots: {type: array, items: {type: integer}}
         is_draining: {type: boolean}
         has_spare: {type: boolean}

@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "{{ $value }} titles have no intact replica"
           description: Restore any unavailable group, then ingest the sources of `stripecast titles --damaged` again.
+      - alert: StripecastGroupDamaged
+        expr: max(stripecast_cluster_groups{redundancy="damaged"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} groups have replicas with lost units"
+          description: No other replica has repaired them. `stripecast status` names the titles that have no intact one.
       - alert: StripecastDiskCorrupting
         expr: increase(stripecast_repaired_pieces_total[1h]) > 0
         labels: { severity: warning }

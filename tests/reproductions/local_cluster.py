@@ -358,11 +358,13 @@ class LocalCluster:
         return {group["group"]: group["replica_count"] for group in content["groups"]} if status == 200 else {}
 
     def wait_for_redundancy(self, group_count, timeout_s=60):
+        def is_ready(group):
+            return group["redundancy"] in ("full", "damaged") and not group["has_stale_address"]
+
         wait_until(
-            lambda: [(group["redundancy"], group["has_stale_address"]) for group in self.get_status()["groups"]]
-            == [("full", False)] * group_count,
+            lambda: list(map(is_ready, self.get_status()["groups"])) == [True] * group_count,
             timeout_s,
-            f"{group_count} groups with full redundancy",
+            f"{group_count} groups whose slots are all active",
         )
 
     def wait_for_catalog(self):

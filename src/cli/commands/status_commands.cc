@@ -26,10 +26,23 @@ std::string DescribeActivity(const Json& node) {
 
 std::string DescribeGroup(const Json& group) {
   std::vector<std::string> notes;
+  if (const size_t count = group.value("damaged_replica_count", 0); count > 0)
+    notes.push_back(fmt::format("replicas with lost units: {}", count));
   if (group.at("is_draining") == true) notes.emplace_back("draining");
   if (group.at("is_admitting") == false) notes.emplace_back("not admitting");
   if (group.value("has_shared_failure_domain", false)) notes.emplace_back("slots share a failure domain");
   return fmt::format("{}", fmt::join(notes, ", "));
+}
+
+std::string FormatDamagedTitles(const Json& status) {
+  const size_t title_count = status.value("damaged_title_count", 0);
+  if (title_count == 0) return "";
+  std::vector<std::string> names;
+  for (const Json& name : status.at("damaged_titles")) names.push_back(QuoteText(name.get<std::string>()));
+  if (names.size() < title_count) names.emplace_back("and others (stripecast titles --damaged)");
+  return fmt::format(
+      "\n\nDamaged titles ({}): {}\nBring back any missing node with its disk, or ingest their sources again.",
+      title_count, fmt::join(names, ", "));
 }
 
 std::string FormatGroups(const Json& status) {
@@ -48,7 +61,7 @@ std::string FormatGroups(const Json& status) {
   const char* warning = status.at("is_metadata_available") == true
                             ? ""
                             : "etcd is unavailable to this head-end: no owner, spare or title can change\n\n";
-  return warning + FormatTable(std::move(table));
+  return warning + FormatTable(std::move(table)) + FormatDamagedTitles(status);
 }
 
 std::string FormatNodes(const Json& status) {

@@ -114,7 +114,8 @@ class ClusterStarter {
     for (const Json& group : status.at("groups")) {
       const uint32_t index = group.at("group");
       const std::string redundancy = group.at("redundancy");
-      if (redundancy != "full") return fmt::format("group {} is {}", index, redundancy);
+      // No wait repairs a damaged group.
+      if (redundancy != "full" && redundancy != "damaged") return fmt::format("group {} is {}", index, redundancy);
       if (group.at("has_stale_address") == true) return fmt::format("group {} has a node's old address", index);
       if (group.at("is_admitting") != true) return fmt::format("group {} admits no viewers yet", index);
     }

@@ -12,6 +12,9 @@
 
 namespace stripecast {
 
+// Lets a replaced node return with its disk, which may have the only copy of a lost unit.
+constexpr Duration kLostUnitTimeout = 20s;
+
 // A complete unit that has passed verification.
 struct ReceivedUnit {
   UnitIndex index = 0;
@@ -44,7 +47,11 @@ class StreamObserver {
   // For an adaptive ticket, every few seconds while many sessions need the same units. One node cannot send a unit to
   // all of them between its release and its deadline, so the caller should prefetch about a stripe.
   virtual void OnCrowded() {}
-  // The stream has ended for good: revoked, resumed elsewhere or deleted. Missing data is no error; it is retried.
+  // For an adaptive ticket, in place of OnError, every few seconds while the nodes report the next unit as lost. The
+  // session keeps requesting it, and the caller may seek past it or use another rendition.
+  virtual void OnUnitLost(const Error& /*error*/) {}
+  // The stream has ended: it was revoked, resumed elsewhere or deleted, or playback needs a unit that the nodes have
+  // reported as lost for kLostUnitTimeout (kDataLoss). Any other missing data is no error; it is retried.
   virtual void OnError(const Error& error) = 0;
 };
 

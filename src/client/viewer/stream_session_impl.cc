@@ -54,6 +54,7 @@ void StreamSessionImpl::Seek(UnitIndex unit, bool needs_pre_roll) {
   assembler_.Restart(state_.schedule().first_unit());
   reporter_.QueueForAll();
   requester_.Reset();
+  loss_time_ = TimePoint::max();
   predictor_.HandleSeek();
   startup_.HandleSeek();
   hedging_.Restart();
@@ -134,6 +135,10 @@ void StreamSessionImpl::OnNodeMessage(SlotIndex slot, const proto::NodeMessage& 
     HandleRejection(DecodeError(message.rejection()));
   } else if (message.has_unit_failure() && message.unit_failure().generation() == state_.schedule().generation()) {
     requester_.HandleFailure(slot, message.unit_failure());
+    if (message.unit_failure().unit() == assembler_.next_unit() && IsNextUnitStoredOn(slot))
+      HandleLossReport(message.unit_failure().is_lost());
+  } else if (message.has_not_ready() && (GetTimeline().unit_count() == 0 || IsNextUnitStoredOn(slot))) {
+    HandleLossReport(DecodeError(message.not_ready()).code == ErrorCode::kDataLoss);
   } else if (message.notice().deferral_ms() > 0) {
     requester_.Defer(message.notice().deferral_ms() * 1ms);
   } else if (message.needs_start_request()) {
@@ -182,6 +187,7 @@ void StreamSessionImpl::ApplyGrant(const Result<StreamGrant>& grant) {
   state_.SetReplica(*ticket, scheme, assembler_.next_unit());
   assembler_.Restart(assembler_.next_unit());
   requester_.Reset();
+  loss_time_ = TimePoint::max();
   timeline_request_count_ = 0;
   const bool is_opening = GetTimeline().unit_count() == 0;
   const Duration connect_delay = std::max(ticket->connect_delay_ms() * 1ms - options_.grant_age, Duration::zero());
@@ -248,6 +254,7 @@ void StreamSessionImpl::HandleUnitArrival(UnitIndex unit) {
   while (!links_.is_closed()) {
     std::optional<ReceivedUnit> next = assembler_.PopUnit();
     if (!next) break;
+    loss_time_ = TimePoint::max();
     next->is_pre_roll = next->index < state_.seek_target();
     observer_.OnUnitReceived(*next);
   }
@@ -267,6 +274,33 @@ void StreamSessionImpl::HandleDiscard(const UnitAssembler::DiscardedBytes& disca
     reporter_.QueueForAll();
     requester_.QueueRetry(unit, was_reconstructed);
   }));
+}
+
+bool StreamSessionImpl::IsNextUnitStoredOn(SlotIndex slot) const {
+  return state_.schedule().generation() > 0 && assembler_.next_unit() < GetTimeline().unit_count() &&
+         state_.planner().GetStoringSlot(assembler_.next_unit()) == slot;
+}
+
+void StreamSessionImpl::HandleLossReport(bool is_lost) {
+  const TimePoint now = loop_.Now();
+  loss_time_ = is_lost ? std::min(loss_time_, now) : TimePoint::max();
+  if (!is_lost) return;
+  const bool is_open = GetTimeline().unit_count() > 0;
+  const UnitIndex unit = assembler_.next_unit();
+  const Error error{
+      ErrorCode::kDataLoss,
+      fmt::format(
+          "cannot play {}: it is lost, because too many disks of group {} are damaged or were replaced; the "
+          "operator must bring back such a disk or ingest the title again",
+          is_open ? fmt::format("unit {} at {:.1f} s", unit, ToSeconds(GetTimeline().GetStartTime(unit))) : "the title",
+          state_.ticket().group())};
+  if (is_open && state_.ticket().is_adaptive()) return observer_.OnUnitLost(error);
+  // A viewer that plays or is paused before the unit may still seek past it.
+  const bool is_awaited =
+      !is_open || startup_.is_waiting() || state_.GetPlayhead(now) >= GetTimeline().GetStartTime(unit);
+  if (!is_awaited || now - loss_time_ < kLostUnitTimeout) return;
+  Close();
+  Fail(error);
 }
 
 void StreamSessionImpl::Fail(Error error) {

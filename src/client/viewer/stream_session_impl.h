@@ -39,6 +39,9 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void HandleSlice(SlotIndex slot, const proto::UnitSlice& slice, const Buffer& payload);
   void HandleUnitArrival(UnitIndex unit);
   void HandleDiscard(const UnitAssembler::DiscardedBytes& discarded);
+  [[nodiscard]] bool IsNextUnitStoredOn(SlotIndex slot) const;
+  // Takes each answer in which the slot that stores the next unit fails to supply it, or any slot the timeline.
+  void HandleLossReport(bool is_lost);
   void Fail(Error error);
 
   Runtime runtime_;
@@ -60,6 +63,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   std::string media_description_;
   int timeline_request_count_ = 0;
   UnitIndex start_unit_ = 0;
+  TimePoint loss_time_ = TimePoint::max();  // Since then, each such answer has said that the data is lost.
   Lifetime lifetime_;
 };
 

@@ -108,6 +108,9 @@ class Playback final : private SessionPool::Observer {
   void OnSessionOpened() override;
   void OnUnitReceived(SessionPool::Session& session, const ReceivedUnit& unit) override;
   void OnPositionDurable() override;
+  void OnUnitLost(SessionPool::Session& session, const Error& error) override {
+    if (connection_->fetcher) connection_->fetcher->RecordLoss(session, error);
+  }
   void OnCrowded(SessionPool::Session& session) override {
     if (connection_->fetcher) connection_->fetcher->RecordCrowd(session);
   }

@@ -58,6 +58,12 @@ Result<> SegmentFetcher::AddUnit(SessionPool::Session& session, const ReceivedUn
   return {};
 }
 
+void SegmentFetcher::RecordLoss(SessionPool::Session& session, const Error& error) {
+  if (!session.feed) return;
+  session.feed->RecordLoss(error);
+  timer_->StartAfter(0s);
+}
+
 void SegmentFetcher::RecordCrowd(SessionPool::Session& session) {
   if (!session.feed) return;
   session.feed->RecordCrowd(loop_.Now());
@@ -187,6 +193,15 @@ void SegmentFetcher::CollectFragments(PendingRequest& request) {
   }
 }
 
+const Error* SegmentFetcher::FindLoss(const PendingRequest& request) {
+  for (const SessionPool::Session& session : pool_.sessions()) {
+    if (!session.feed || session.feed->next_unit() != request.next_unit) continue;
+    if (const std::optional<Error>& loss = session.feed->loss(); loss && session.rendition == ChooseSource(request))
+      return &*loss;
+  }
+  return nullptr;
+}
+
 bool SegmentFetcher::TryComplete(PendingRequest& request) {
   if (*request.is_aborted) {
     debounce_end_time_ = loop_.Now() + kSeekDebounceDelay;
@@ -199,6 +214,10 @@ bool SegmentFetcher::TryComplete(PendingRequest& request) {
   if (request.next_unit > request.segment.last_unit &&
       (source == nullptr || !source->feed->IsStarting() || has_expired)) {
     request.done(std::move(request.parts));
+    return true;
+  }
+  if (const Error* loss = request.next_unit <= request.segment.last_unit ? FindLoss(request) : nullptr) {
+    request.done(MakeRetryable(std::unexpected(*loss)));
     return true;
   }
   if (has_expired) {
@@ -215,8 +234,9 @@ bool SegmentFetcher::TryAwaitFeed(const PendingRequest& request) {
     if (!session.is_open && session.rendition == rendition && session.awaited_end_unit != 0) return true;
     if (!session.feed) continue;
     const UnitIndex next_unit = session.feed->next_unit();
-    const bool is_in_reach = session.rendition == rendition && request.next_unit >= next_unit &&
-                             request.next_unit <= std::max(next_unit + 1, session.awaited_end_unit);
+    const UnitIndex last_unit = session.feed->loss() ? next_unit : std::max(next_unit + 1, session.awaited_end_unit);
+    const bool is_in_reach =
+        session.rendition == rendition && request.next_unit >= next_unit && request.next_unit <= last_unit;
     if (is_complete ? session.feed->id() == request.feed_id : is_in_reach) {
       session.awaited_end_unit = std::max(session.awaited_end_unit, request.segment.last_unit + 1);
       return true;

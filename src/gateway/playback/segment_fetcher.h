@@ -27,6 +27,8 @@ class SegmentFetcher {
   // `done` may run inside this call, and must not call or destroy the fetcher.
   void FetchSegment(SegmentRequest request, Callback<Retryable<BufferList>> done);
   Result<> AddUnit(SessionPool::Session& session, const ReceivedUnit& unit);
+  // See StreamObserver::OnUnitLost. Only the requests that need that unit fail.
+  void RecordLoss(SessionPool::Session& session, const Error& error);
   // See StreamObserver::OnCrowded.
   void RecordCrowd(SessionPool::Session& session);
   // Call when a session has opened. It may close sessions, so it must not run inside an event of one.
@@ -60,6 +62,8 @@ class SegmentFetcher {
   RecentUnit* FindUnit(TrackLocation location, UnitIndex index);
   SessionPool::Session* FindFeed(uint64_t feed_id);
   void CollectFragments(PendingRequest& request);
+  // Returns null unless the nodes report the next unit of `request` as lost.
+  const Error* FindLoss(const PendingRequest& request);
   bool TryComplete(PendingRequest& request);
   bool TryAwaitFeed(const PendingRequest& request);
   // Returns the time at which to try again, unless an event comes first.

@@ -22,6 +22,7 @@ class SessionPool {
     void OnPositionDurable() override {
       if (pool.position_writer_ == this) pool.observer_.OnPositionDurable();
     }
+    void OnUnitLost(const Error& error) override { pool.observer_.OnUnitLost(*this, error); }
     void OnCrowded() override { pool.observer_.OnCrowded(*this); }
     void OnError(const Error& error) override { pool.observer_.OnError(error); }
 
@@ -44,6 +45,7 @@ class SessionPool {
     virtual void OnSessionOpened() = 0;
     virtual void OnUnitReceived(Session& session, const ReceivedUnit& unit) = 0;
     virtual void OnPositionDurable() = 0;
+    virtual void OnUnitLost(Session& session, const Error& error) = 0;
     virtual void OnCrowded(Session& session) = 0;
     // Nodes have rejected the ticket. The sessions wait for CompleteRenewal.
     virtual void OnRenewalNeeded() = 0;

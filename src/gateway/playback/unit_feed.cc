@@ -44,6 +44,7 @@ UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options o
 }
 
 Result<std::vector<BufferList>> UnitFeed::AddUnit(const ReceivedUnit& unit) {
+  loss_.reset();
   Result<std::vector<BufferList>> fragments = extractor_.ExtractTracks(unit.index, unit.data);
   if (fragments && unit.index < options_.first_unit) {
     session_.Seek(unit.index + 1, /*needs_pre_roll=*/false);

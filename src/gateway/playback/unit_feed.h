@@ -32,6 +32,8 @@ class UnitFeed {
   Result<std::vector<BufferList>> AddUnit(const ReceivedUnit& unit);
   // Notes that the player has taken a fragment of `unit`.
   void RecordServedUnit(UnitIndex unit) { served_end_unit_ = std::max(served_end_unit_, unit + 1); }
+  // See StreamObserver::OnUnitLost. It holds until a unit arrives.
+  void RecordLoss(const Error& error) { loss_ = error; }
   // See StreamObserver::OnCrowded.
   void RecordCrowd(TimePoint now);
   // Tells the nodes what the player needs: it waits for the units before `awaited_end_unit`, or for none if that is 0.
@@ -41,7 +43,9 @@ class UnitFeed {
 
   [[nodiscard]] uint64_t id() const { return options_.id; }
   [[nodiscard]] UnitIndex next_unit() const { return next_unit_; }
-  [[nodiscard]] bool IsStarting() const { return next_unit_ < options_.startup_end_unit; }
+  // The error of next_unit(), if that is lost.
+  [[nodiscard]] const std::optional<Error>& loss() const { return loss_; }
+  [[nodiscard]] bool IsStarting() const { return !loss_ && next_unit_ < options_.startup_end_unit; }
 
  private:
   // Returns the time for the next call.
@@ -59,6 +63,7 @@ class UnitFeed {
   bool is_clock_running_ = false;
   bool has_unreported_clock_ = false;
   UnitIndex next_unit_;
+  std::optional<Error> loss_;
   UnitIndex look_back_count_ = 0;  // The units before the first that the last attempt has read.
   UnitIndex served_end_unit_;
   UnitIndex paid_end_unit_;  // The reservation, the seek or a prefetch has covered the units before it.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <ranges>
 
+#include "headend/catalog/catalog_damage.h"
 #include "headend/placement/move_planner.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
@@ -80,20 +81,6 @@ Result<Json> HandleRestore(const CatalogContext& context, const ApiCall& /*call*
     }
   }
   return ConvertMessageToJson(report);
-}
-
-size_t CountDamagedTitles(const CatalogContext& context, const ReplicaPredicate& is_intact) {
-  std::set<uint64_t> title_ids;
-  for (const proto::TitleRecord* title : context.store.index().incomplete_titles()) title_ids.insert(title->title_id());
-  for (const auto& [index, group] : context.cluster.GetGroups()) {
-    const GroupContents& contents = context.store.index().GetGroupContents(index);
-    if (group.awaits_reports) continue;
-    if (group.IsReadable() && contents.damaged_replicas.empty()) continue;
-    for (const auto& [id, title] : contents.replicas) {
-      if (IsTitleDamaged(*title, is_intact)) title_ids.insert(title->title_id());
-    }
-  }
-  return title_ids.size();
 }
 
 }  // namespace
@@ -207,8 +194,8 @@ proto::CatalogSummary SummarizeCatalog(const CatalogContext& context) {
   const CatalogIndex& index = context.store.index();
   proto::CatalogSummary summary;
   summary.set_title_count(index.totals().title_count);
-  summary.set_damaged_title_count(CountDamagedTitles(context, context.GetIntactPredicate()));
-  const size_t lost_count = CountDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged));
+  summary.set_damaged_title_count(FindDamagedTitles(context, context.GetIntactPredicate()).size());
+  const size_t lost_count = FindDamagedTitles(context, std::not_fn(&proto::ReplicaRecord::is_damaged)).size();
   summary.set_unavailable_title_count(summary.damaged_title_count() - lost_count);
   summary.set_title_bytes(index.totals().data_bytes);
   summary.set_is_rebalancing(IsRebalancing(context.store.state().stamp()));

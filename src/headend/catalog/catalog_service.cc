@@ -1,5 +1,6 @@
 #include "headend/catalog/catalog_service.h"
 
+#include "headend/catalog/catalog_damage.h"
 #include "headend/catalog/catalog_routes.h"
 #include "headend/catalog/group_directory.h"
 #include "headend/catalog/ingest_routes.h"
@@ -30,6 +31,7 @@ class CatalogServiceImpl final : public CatalogService {
         planner_(context_, viewer_xor),
         catalog_routes_(context_, detector_, controller.commands()),
         preparation_routes_(context_, planner_, marker_sender_, controller.commands()) {
+    controller.view().SetDamageSource([this] { return SummarizeDamage(context_); });
     context_.cluster.AddRemovalCheck([this](GroupIndex group) { return context_.CheckGroupIsEmpty(group); });
     context_.headend.rpc_server.AddMethod<proto::GetDemandRequest>(
         Role::kServer, [this](const auto& /*request*/, const auto& responder) { responder.Reply(GetDemandReport()); });

@@ -13,6 +13,8 @@ namespace stripecast {
 namespace {
 
 constexpr double kMinRebuildBytesPerSecond = 100'000;
+// GET /v1/titles?damaged=true lists the others.
+constexpr size_t kMaxDamagedTitleCount = 100;
 
 struct NodeEntry {
   const proto::NodeProperties* properties = nullptr;
@@ -35,11 +37,9 @@ std::string_view GetUnassignedState(const ClusterState& state, const proto::Node
   return state.FindReportedGroup(*report) != nullptr ? "replaced" : "orphaned";
 }
 
-bool IsUnavailable(const GroupView& group) { return !group.IsReadable(); }
-
-std::string_view GetRedundancy(const GroupView& group) {
-  if (group.GetUnreliableSlots() == 0) return "full";
-  if (IsUnavailable(group)) return "unavailable";
+std::string_view GetRedundancy(const GroupView& group, const DamageSummary& damage) {
+  if (group.GetUnreliableSlots() == 0) return damage.CountReplicas(group.config.group()) == 0 ? "full" : "damaged";
+  if (!group.IsReadable()) return "unavailable";
   return (group.suspected_slots | group.unreachable_slots) == 0 ? "rebuilding" : "degraded";
 }
 
@@ -76,8 +76,7 @@ Json DescribeRebuild(const GroupView& group, const proto::NodeReport& report) {
       std::max(storage.rebuild_total_bytes(), storage.rebuild_done_bytes()) - storage.rebuild_done_bytes();
   const double rate = report.rebuild_bytes_per_second();
   // Replicas with a copy in another group can still be rebuilt.
-  const bool is_blocked =
-      (IsUnavailable(group) || storage.rebuild_failure_ms() > 0) && rate < kMinRebuildBytesPerSecond;
+  const bool is_blocked = (!group.IsReadable() || storage.rebuild_failure_ms() > 0) && rate < kMinRebuildBytesPerSecond;
   return {{"done_bytes", storage.rebuild_done_bytes()},
           {"total_bytes", storage.rebuild_total_bytes()},
           {"mbit", rate * 8e-6},
@@ -125,14 +124,14 @@ bool HasStaleAddress(const GroupView& group) {
   });
 }
 
-Json DescribeGroup(const GroupView& group) {
+Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
   Json faulty_slots = Json::array();
   bool has_shared_domain = false;
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {
     has_shared_domain |= IsDomainOfOtherSlot(group.config, slot, group.config.slots(slot).failure_domain());
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
   }
-  const bool has_capacity = !IsUnavailable(group) && !group.config.is_draining();
+  const bool has_capacity = group.IsReadable() && !group.config.is_draining();
   std::map<std::string, uint32_t> refusal_counts;
   for (const auto& refusals : group.admission.recent_refusals()) refusal_counts[refusals.resource()] = refusals.count();
   return {{"group", group.config.group()},
@@ -140,13 +139,14 @@ Json DescribeGroup(const GroupView& group) {
           {"version", group.config.version()},
           {"owner", group.config.owner().name()},
           {"term", group.config.owner().term()},
-          {"redundancy", GetRedundancy(group)},
+          {"redundancy", GetRedundancy(group, damage)},
           {"faulty_slots", faulty_slots},
+          {"damaged_replica_count", damage.CountReplicas(group.config.group())},
           {"is_draining", group.config.is_draining()},
           {"has_spare", group.has_spare},
           {"has_shared_failure_domain", has_shared_domain},
           {"has_stale_address", HasStaleAddress(group)},
-          {"is_admitting", group.admission.is_admitting() && !IsUnavailable(group)},
+          {"is_admitting", group.admission.is_admitting() && group.IsReadable()},
           {"admitted_viewers", group.admission.admitted_viewers()},
           {"capacity_viewers", has_capacity ? group.admission.capacity_viewers() : 0},
           {"stalled_viewers", group.admission.stalled_viewers()},
@@ -192,7 +192,7 @@ void SetLabelledGauges(prometheus::Registry& metrics, const std::string& name, c
 
 }  // namespace
 
-Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const EventLog& events, TimePoint now,
+Json MakeClusterStatus(const ClusterState& state, const ViewPublisher& view, const EventLog& events, TimePoint now,
                        WallTime wall_time) {
   Json status = {
       {"headend", state.self.name()},
@@ -209,7 +209,13 @@ Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const
     status["nodes"].push_back(
         DescribeNode(entry, report != nullptr ? *report : proto::NodeReport::default_instance(), wall_time));
   }
-  for (const auto& [index, group] : view.GetGroups()) status["groups"].push_back(DescribeGroup(group));
+  const DamageSummary damage = view.SummarizeDamage();
+  status["damaged_title_count"] = damage.title_names.size();
+  status["damaged_titles"] = Json::array();
+  for (const std::string& name : damage.title_names | std::views::take(kMaxDamagedTitleCount)) {
+    status["damaged_titles"].push_back(name);
+  }
+  for (const auto& [index, group] : view.GetGroups()) status["groups"].push_back(DescribeGroup(group, damage));
   status["unrestored_groups"] = ListUnrestoredGroups(state);
   for (const proto::ClusterEvent& event : events.GetRecentEvents()) {
     status["events"].push_back({{"time_unix_s", ToSeconds(Duration(event.time_unix_us()))},
@@ -219,7 +225,7 @@ Json MakeClusterStatus(const ClusterState& state, const ClusterView& view, const
   return status;
 }
 
-void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, TimePoint now, WallTime wall_time,
+void UpdateClusterMetrics(const ClusterState& state, const ViewPublisher& view, TimePoint now, WallTime wall_time,
                           prometheus::Registry& metrics) {
   GetGauge(metrics, "metadata_available", "1 while this head-end can read and write etcd")
       .Set(state.is_metadata_available ? 1 : 0);
@@ -234,14 +240,16 @@ void UpdateClusterMetrics(const ClusterState& state, const ClusterView& view, Ti
   }
   SetLabelledGauges(metrics, "cluster_nodes", "Nodes of the whole cluster", "state", node_counts);
 
-  std::map<std::string_view, int> group_counts = {{"full", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};
+  std::map<std::string_view, int> group_counts = {
+      {"full", 0}, {"damaged", 0}, {"rebuilding", 0}, {"degraded", 0}, {"unavailable", 0}};
   group_counts["unavailable"] = static_cast<int>(ListUnrestoredGroups(state).size());
+  const DamageSummary damage = view.SummarizeDamage();
   int owned_count = 0;
   uint32_t viewer_count = 0;
   uint32_t stalled_count = 0;
   int without_spare_count = 0;
   for (const auto& [index, group] : view.GetGroups()) {
-    ++group_counts[GetRedundancy(group)];
+    ++group_counts[GetRedundancy(group, damage)];
     viewer_count += group.admission.admitted_viewers();
     stalled_count += group.is_owned ? group.admission.stalled_viewers() : 0;
     owned_count += group.is_owned ? 1 : 0;

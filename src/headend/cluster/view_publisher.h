@@ -1,6 +1,7 @@
 #pragma once
 
 #include "headend/cluster/cluster_state.h"
+#include "headend/cluster/damage_summary.h"
 #include "headend/cluster/event_log.h"
 #include "io/event_loop.h"
 
@@ -15,6 +16,8 @@ class ViewPublisher final : public ClusterView {
   // Refreshes after a short delay, so that a burst of reports costs one refresh.
   void ScheduleRefresh();
   [[nodiscard]] Result<> RunRemovalChecks(GroupIndex group) const;
+  void SetDamageSource(std::function<DamageSummary()> summarize) { summarize_damage_ = std::move(summarize); }
+  [[nodiscard]] DamageSummary SummarizeDamage() const { return summarize_damage_(); }
 
   [[nodiscard]] bool IsLoaded() const override { return is_loaded_; }
   [[nodiscard]] bool IsMetadataAvailable() const override { return state_.is_metadata_available; }
@@ -49,6 +52,7 @@ class ViewPublisher final : public ClusterView {
   std::vector<Callback<GroupIndex, bool>> ownership_observers_;
   std::function<proto::AdmissionStatus(GroupIndex)> get_admission_status_;
   std::vector<std::function<Result<>(GroupIndex)>> removal_checks_;
+  std::function<DamageSummary()> summarize_damage_ = [] { return DamageSummary(); };
 };
 
 }  // namespace stripecast

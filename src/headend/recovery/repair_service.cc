@@ -98,16 +98,22 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
   co_return page;
 }
 
-proto::TitleLocation RepairService::LocateAlternates(const proto::ReplicaMarker& marker) const {
+proto::AlternateReplicas RepairService::LocateAlternates(const proto::ReplicaMarker& marker) const {
   const proto::TitleRecord* title = context_.store.FindById(TitleId{marker.title().title_id()});
   const proto::TitleInfo* version = title == nullptr ? nullptr : FindVersion(*title, marker.title().version());
   if (version == nullptr) return {};
-  proto::TitleLocation location = context_.LocateVersion(*title, *version);
-  EraseIf(*location.mutable_replicas(), [&](const proto::ReplicaLocation& other) {
-    return other.replica().rendition() != marker.replica().rendition() ||
-           other.replica().replica_id() == marker.replica().replica_id();
-  });
-  return location;
+  proto::AlternateReplicas alternates;
+  alternates.set_are_exhausted(context_.store.CheckComplete().has_value());
+  const proto::TitleLocation location = context_.LocateVersion(*title, *version);
+  for (const proto::ReplicaLocation& other : location.replicas()) {
+    const proto::ReplicaInfo& replica = other.replica();
+    if (replica.rendition() != marker.replica().rendition() || replica.replica_id() == marker.replica().replica_id())
+      continue;
+    *alternates.add_replicas() = other;
+    if (!other.is_damaged() || !context_.cluster.FindGroup(replica.group())->IsReadable())
+      alternates.set_are_exhausted(false);
+  }
+  return alternates;
 }
 
 void RepairService::SetDamaged(ReplicaId id, bool is_damaged) {

@@ -18,7 +18,7 @@ class RepairService {
  private:
   Task<> AwaitDamageRecord(ReplicaId id);
   Task<proto::MarkerPage> ListGroupReplicas(proto::ListGroupReplicasRequest request);
-  [[nodiscard]] proto::TitleLocation LocateAlternates(const proto::ReplicaMarker& marker) const;
+  [[nodiscard]] proto::AlternateReplicas LocateAlternates(const proto::ReplicaMarker& marker) const;
   void SetDamaged(ReplicaId id, bool is_damaged);
 
   const CatalogContext& context_;

@@ -133,7 +133,8 @@ void Subscription::TryActivate() {
 void Subscription::HandleActivationError(const Error& error) {
   if (error.code != ErrorCode::kUnavailable) return Reject(error);
   proto::NodeMessage message;
-  EncodeError(error, *message.mutable_not_ready());
+  const bool is_lost = context_.store.IsLost(ReplicaId{ticket_.replica_id()}, std::nullopt);
+  EncodeError({is_lost ? ErrorCode::kDataLoss : error.code, error.message}, *message.mutable_not_ready());
   channel_.Send(message);
   activation_timer_->StartAfter(kActivationRetryInterval);
 }

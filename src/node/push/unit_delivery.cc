@@ -130,6 +130,8 @@ void UnitDelivery::Reconstruct(uint32_t mirror_level) {
         message.mutable_unit_failure()->set_generation(stream_.schedule.schedule().generation());
         message.mutable_unit_failure()->set_unit(push_.unit);
         message.mutable_unit_failure()->set_epoch(push_.plan.epoch);
+        message.mutable_unit_failure()->set_is_lost(
+            stream_.context.store.IsLost(stream_.replica->id, PieceId::ForUnit(push_.unit)));
         EncodeError(data.error(), *message.mutable_unit_failure()->mutable_error());
         stream_.channel.Send(message);
         Finish();

@@ -22,6 +22,7 @@ class Rebuilder {
   // Makes each loss unconfirmed until its next attempt. Call it when a source may have returned.
   void ReconsiderLosses() { confirmed_lost_jobs_.clear(); }
   [[nodiscard]] bool HasUnconfirmedLoss() const { return confirmed_lost_jobs_.size() < lost_jobs_.size(); }
+  [[nodiscard]] bool IsLost(ReplicaId id) const { return confirmed_lost_jobs_.contains({id, false}); }
   // Sets the progress, and adds the replicas that cannot be recovered at present.
   void FillStatus(proto::StorageStatus& status) const;
 

@@ -26,6 +26,10 @@ class Repairer {
   [[nodiscard]] bool IsDamaged(ReplicaId id, PieceId piece) const {
     return damaged_pieces_.contains(id) && damaged_pieces_.at(id).contains(piece);
   }
+  // Returns whether the last attempt found another input of the piece's stripe damaged, and no other source.
+  [[nodiscard]] bool IsLost(ReplicaId id, PieceId piece) const {
+    return IsDamaged(id, piece) && damaged_pieces_.at(id).at(piece).is_lost;
+  }
   // Returns whether a committed replica has a damaged piece that is not known to be unrecoverable.
   [[nodiscard]] bool HasRecoverableDamage() const;
   // Returns the addresses of the former holders that lack every lost piece, if there is such a piece.

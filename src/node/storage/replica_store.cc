@@ -165,6 +165,10 @@ bool ReplicaStore::IsManifestLost(ReplicaId id) const {
   return key && lost_manifests_.contains(*key);
 }
 
+bool ReplicaStore::IsLost(ReplicaId id, std::optional<PieceId> piece) const {
+  return replicas_without_alternates_.contains(id) && (IsManifestLost(id) || has_recovery_failed_(id, piece));
+}
+
 Task<ManifestFile> ReplicaStore::RepairManifest(ReplicaKey key) {
   auto file = co_await FetchManifest(key);
   if (!file && file.error().code == ErrorCode::kDataLoss && lost_manifests_.insert(key).second) {
@@ -186,10 +190,12 @@ Task<std::vector<proto::ReplicaLocation>> ReplicaStore::LocateAlternates(Replica
   if (owner_address.empty() || !marker_log_.IsCommitted(id)) co_return alternates;
   proto::LocateAlternatesRequest request;
   *request.mutable_marker() = *marker_log_.FindMarker(id);
-  const auto title =
-      co_await CallRpc<proto::TitleLocation>(context_.rpc_client, owner_address, request, kLocateTimeout);
-  if (!title) co_return alternates;
-  for (const proto::ReplicaLocation& location : title->replicas()) {
+  const auto reply =
+      co_await CallRpc<proto::AlternateReplicas>(context_.rpc_client, owner_address, request, kLocateTimeout);
+  if (!reply) co_return alternates;
+  replicas_without_alternates_.erase(id);
+  if (reply->are_exhausted()) replicas_without_alternates_.insert(id);
+  for (const proto::ReplicaLocation& location : reply->replicas()) {
     if (IsValidLocation(location) && ReplicaId{location.replica().replica_id()} != id &&
         location.replica().group_size() == request.marker().replica().group_size()) {
       alternates.push_back(location);

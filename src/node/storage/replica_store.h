@@ -60,10 +60,18 @@ class ReplicaStore {
   Task<Buffer> ReadFromFormerHolders(ReplicaHandle replica, PieceId piece, std::set<std::string>* exhausted_addresses);
   [[nodiscard]] bool HasFormerHolder() const { return !membership_.ListFormerHolderAddresses().empty(); }
 
+  // Returns whether `piece`, or with nullopt the slot's whole share, is lost: the latest attempt to recover it found
+  // its stripe damaged and no copy on a running former holder, and no other replica can come to supply it. Only the
+  // return of a disk that has left the group changes that.
+  [[nodiscard]] bool IsLost(ReplicaId id, std::optional<PieceId> piece) const;
+
   // The remaining methods are for the components of StorageService.
 
   using DamageHandler = Callback<ReplicaId, std::optional<PieceId>>;
   void SetDamageHandler(DamageHandler handler) { damage_handler_ = std::move(handler); }
+  // The predicate takes the arguments of IsLost, and returns whether the latest attempt has failed in that way.
+  using LossPredicate = std::function<bool(ReplicaId, std::optional<PieceId>)>;
+  void SetLossPredicate(LossPredicate predicate) { has_recovery_failed_ = std::move(predicate); }
 
   // Returns the key for the current slot. Fails if the node holds no slot or the replica has a tombstone.
   [[nodiscard]] Result<ReplicaKey> GetKey(ReplicaId id) const;
@@ -116,6 +124,8 @@ class ReplicaStore {
   Semaphore manifest_repair_lock_;
   std::map<FileKind, Semaphore> flag_locks_;
   DamageHandler damage_handler_;
+  LossPredicate has_recovery_failed_;
+  std::set<ReplicaId> replicas_without_alternates_;  // See proto::AlternateReplicas::are_exhausted.
   std::set<ReplicaKey> lost_manifests_;
   std::optional<std::pair<TimePoint, TimePoint>> repair_failure_times_;  // The first and the latest.
   Lifetime lifetime_;

@@ -33,6 +33,9 @@ class StorageServiceImpl final : public StorageService {
         replicator_(context_),
         scrubber_(context_),
         scrub_schedule_(context_, scrubber_) {
+    context.store.SetLossPredicate([this](ReplicaId id, std::optional<PieceId> piece) {
+      return piece ? scrubber_.repairer().IsLost(id, *piece) : slot_state_ && slot_state_->rebuilder.IsLost(id);
+    });
     AddClientMethods();
     AddServerMethods();
     context.membership.AddObserver(lifetime_.Bind([this] { UpdateAssignment(); }));

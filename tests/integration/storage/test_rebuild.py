@@ -94,8 +94,9 @@ def test_two_lost_disks_are_reported_and_repaired_from_the_source(
         cluster.run("nodes", "replace", node["name"], "--force")
     assert wait_until(lambda: cluster.list_title_names("--damaged"), "the damage is reported") == ["film"]
 
-    wait_for_full_redundancy(cluster)
+    wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "damaged", "the rebuilds have ended", 60)
     cluster.run("ingest", film, "--title", "film")
+    assert cluster.get_status()["groups"][0]["redundancy"] == "full"
     assert cluster.list_title_names("--damaged") == []
     assert cluster.export_title("film") == film.read_bytes()
 

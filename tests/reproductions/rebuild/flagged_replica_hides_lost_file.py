@@ -2,7 +2,7 @@
 
 The first stripe of a title is corrupt on node-1 and node-2, and `verify` has found that. The layer file of node-1 is
 then truncated, which parity can repair for every other stripe.
-Expected: within 20 s, node-1 restores the file's length, or the group is not `full`.
+Expected: within 20 s, node-1 restores the file's length, or the group shows a repair.
 --control: the first stripe is corrupt on node-2 and node-3 instead.
 """
 import os
@@ -27,7 +27,7 @@ with LocalCluster("--gateways", 0) as cluster:
     actual_size, redundancy = layer_path.stat().st_size, get_redundancy(cluster)
     log_message("maintenance of node-4: exit_status =", cluster.run_cli("nodes", "maintenance", "node-4").returncode)
 exit_with_result(
-    actual_size == expected_size or redundancy != "full",
-    f"size={expected_size} or no full redundancy",
+    actual_size == expected_size or redundancy not in ("full", "damaged"),
+    f"size={expected_size} or a repair in the status",
     f"size={actual_size} redundancy={redundancy}",
 )

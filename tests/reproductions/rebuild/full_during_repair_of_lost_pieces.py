@@ -44,7 +44,7 @@ with LocalCluster("--gateways", 0, "--link-mbit", 20, "--set", "headend.spare_de
     shutil.rmtree(get_data_directory(cluster, "node-3"))
     get_data_directory(cluster, "node-3").mkdir()
     cluster.start_processes("node-3")
-    wait_until(lambda: get_redundancy(cluster) != "full", 10, "the loss of node-3")
+    wait_until(lambda: get_redundancy(cluster) not in ("full", "damaged"), 10, "the loss of node-3")
     wait_until(lambda: get_redundancy(cluster) == "full" and not list_damaged_titles(cluster), 30)
     expected_sha256, actual_sha256 = compute_sha256(film), cluster.export_sha256("film")
 exit_with_result(actual_sha256 == expected_sha256, f"an export with sha256={expected_sha256}", actual_sha256)

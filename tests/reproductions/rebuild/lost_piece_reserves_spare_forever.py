@@ -10,6 +10,8 @@ import time
 from local_cluster import IS_CONTROL, LocalCluster, exit_with_result, log_message, wait_until
 from storage_support import find_layer_file, get_node, get_redundancy, invert_byte, log_events, wait_for_state
 
+EXPECTED_REDUNDANCY = "full" if IS_CONTROL else "damaged"
+
 with LocalCluster("--gateways", 0, "--set", "headend.spare_delay_s=2") as cluster:
     for seed, title in enumerate(("damaged", "intact")):
         cluster.ingest_title(title, cluster.generate_film(f"{title}.ts", 60, 0.5, seed))
@@ -24,8 +26,8 @@ with LocalCluster("--gateways", 0, "--set", "headend.spare_delay_s=2") as cluste
 
     cluster.kill_processes("node-4")
     time.sleep(3)
-    wait_until(lambda: get_redundancy(cluster) == "full", 15)
+    wait_until(lambda: get_redundancy(cluster) == EXPECTED_REDUNDANCY, 15)
     redundancy = get_redundancy(cluster)
     log_events(cluster, 5)
     log_message("nodes retire node-1:", cluster.run_cli("nodes", "retire", "node-1").stderr.strip())
-exit_with_result(redundancy == "full", "redundancy=full", f"redundancy={redundancy}")
+exit_with_result(redundancy == EXPECTED_REDUNDANCY, f"redundancy={EXPECTED_REDUNDANCY}", f"redundancy={redundancy}")

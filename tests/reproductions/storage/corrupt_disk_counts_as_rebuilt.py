@@ -40,7 +40,7 @@ with LocalCluster("--gateways", 0, "--link-mbit", 20) as cluster:
         time.sleep(3)
         cluster.kill_processes("node-8")
         time.sleep(3)
-        if not wait_until(lambda: get_redundancy(cluster) == "full", 60):
+        if not wait_until(lambda: get_redundancy(cluster) in ("full", "damaged"), 60):
             exit_with_result(True, "no full redundancy with corrupt files", f"redundancy={get_redundancy(cluster)}")
 
     time.sleep(10)

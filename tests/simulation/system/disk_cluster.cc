@@ -27,9 +27,9 @@ std::string DiskCluster::GetRedundancy(GroupIndex group) {
   return RequireSuccess(CallApi("GET", "/v1/status"), "Liveness: the status").at("groups").at(group).at("redundancy");
 }
 
-bool DiskCluster::WaitForFullRedundancy(Duration timeout, GroupIndex group) {
+bool DiskCluster::WaitForRedundancy(const std::set<std::string>& states, Duration timeout, GroupIndex group) {
   for (const TimePoint deadline = world_.Now() + timeout; world_.Now() < deadline; world_.RunFor(100ms)) {
-    if (GetRedundancy(group) == "full") return true;
+    if (states.contains(GetRedundancy(group))) return true;
   }
   return false;
 }

@@ -19,8 +19,11 @@ class DiskCluster {
   SimulatedServer& GetHolder(SlotIndex slot) { return *servers.ListSlotHolders(0).at(slot); }
   Result<Json> ReplaceHolder(SlotIndex slot);
   std::string GetRedundancy(GroupIndex group = 0);
-  // Polls the status, and returns at the first one with full redundancy.
-  bool WaitForFullRedundancy(Duration timeout, GroupIndex group = 0);
+  // Polls the status, and returns at the first one in which the group's redundancy is among `states`.
+  bool WaitForRedundancy(const std::set<std::string>& states, Duration timeout, GroupIndex group = 0);
+  bool WaitForFullRedundancy(Duration timeout, GroupIndex group = 0) {
+    return WaitForRedundancy({"full"}, timeout, group);
+  }
 
   // Returns the files that the holder of `slot` has for that slot, and whose names end with `suffix`.
   Files ReadFiles(SlotIndex slot, std::string_view suffix);

@@ -52,6 +52,7 @@ class GatewayPlayer final : SessionPool::Observer {
     EXPECT_TRUE(fetcher_->AddUnit(session, unit));
   }
   void OnPositionDurable() override {}
+  void OnUnitLost(SessionPool::Session& session, const Error& error) override { fetcher_->RecordLoss(session, error); }
   void OnCrowded(SessionPool::Session& session) override { fetcher_->RecordCrowd(session); }
   void OnRenewalNeeded() override { ADD_FAILURE() << "the nodes have rejected the ticket"; }
   void OnError(const Error& error) override { ADD_FAILURE() << error.message; }

@@ -69,7 +69,7 @@ TEST_F(SlotRecoveryTest, AReturningHolderSuppliesLostPiecesAndTheSpareKeepsNewer
   CorruptFirstStripes(1);
   old_holder.Kill();
   world.RunFor(20s);
-  ASSERT_EQ(cluster->GetRedundancy(), "full");
+  ASSERT_EQ(cluster->GetRedundancy(), "damaged");
   ASSERT_EQ(CountDamagedTitles(), 2);
   cluster->SaveTitle();
   CorruptFirstStripes(1, old_files);
@@ -199,7 +199,7 @@ TEST_F(SlotRecoveryTest, LostPiecesThatReturnAreRepairedBeforeTheGroupIsFull) {
   cluster->OverwriteLayers(1);
   old_holder.Kill();
   world.RunFor(60s);
-  ASSERT_EQ(cluster->GetRedundancy(), "full");
+  ASSERT_EQ(cluster->GetRedundancy(), "damaged");
   old_holder.host().disk_mib_s = 0.02;
   old_holder.Start();
   world.RunFor(2s);
@@ -289,7 +289,7 @@ TEST_F(SlotRecoveryTest, ATitleWithoutAnIntactManifestIsDamagedUntilOneReturns) 
   for (SlotIndex slot = 0; slot < 4; ++slot) RestartHolder(slot);
   world.RunFor(20s);
   EXPECT_EQ(CountDamagedTitles(), 1);
-  EXPECT_EQ(cluster->GetRedundancy(), "full");
+  EXPECT_EQ(cluster->GetRedundancy(), "damaged");
 
   cluster->ReplaceFile(0, path, content);
   world.RunFor(20s);

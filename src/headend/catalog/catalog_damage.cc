@@ -1,0 +1,54 @@
+#include "headend/catalog/catalog_damage.h"
+
+#include <ranges>
+
+#include "headend/catalog/title_edits.h"
+
+namespace stripecast {
+namespace {
+
+std::set<ReplicaId> ListDamagedReplicas(const CatalogContext& context, const GroupView& group) {
+  std::set<ReplicaId> ids = context.store.index().GetGroupContents(group.config.group()).damaged_replicas;
+  for (const SlotView& slot : group.slots) {
+    for (const uint64_t id : slot.status.storage().damaged_replica_ids()) ids.insert(ReplicaId{id});
+  }
+  return ids;
+}
+
+}  // namespace
+
+std::set<const proto::TitleRecord*> FindDamagedTitles(const CatalogContext& context,
+                                                      const ReplicaPredicate& is_intact) {
+  std::set<const proto::TitleRecord*> titles = context.store.index().incomplete_titles();
+  const auto add_if_damaged = [&](const proto::TitleRecord* title) {
+    if (title != nullptr && IsTitleDamaged(*title, is_intact)) titles.insert(title);
+  };
+  for (const auto& [index, group] : context.cluster.GetGroups()) {
+    if (group.awaits_reports) continue;
+    if (group.IsReadable()) {
+      for (const ReplicaId id : ListDamagedReplicas(context, group)) add_if_damaged(context.store.FindByReplica(id));
+    } else {
+      std::ranges::for_each(context.store.index().GetGroupContents(index).replicas | std::views::values,
+                            add_if_damaged);
+    }
+  }
+  return titles;
+}
+
+DamageSummary SummarizeDamage(const CatalogContext& context) {
+  DamageSummary summary;
+  for (const auto& [index, group] : context.cluster.GetGroups()) {
+    for (const ReplicaId id : ListDamagedReplicas(context, group)) {
+      const proto::TitleRecord* title = context.store.FindByReplica(id);
+      // Until the catalog has the group's titles, a replica without a record may be that of a current version.
+      const bool may_serve = title != nullptr ? IsServing(*FindReplica(*title, id)) : !context.IsRestored(group);
+      if (may_serve) ++summary.replica_counts[index];
+    }
+  }
+  for (const proto::TitleRecord* title : FindDamagedTitles(context, context.GetIntactPredicate())) {
+    summary.title_names.insert(title->name());
+  }
+  return summary;
+}
+
+}  // namespace stripecast
