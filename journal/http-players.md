@@ -67,7 +67,7 @@ Other jobs kept the 32 cores busy throughout (load average 30 to 56).
 | Eight nginx ports on loopback, first version | 0.545, 0.556, 0.495 | 0.080 to 0.090 | 153 MiB | 0, 0, 0 |
 | The same, alternately, without stored header fields and with one allocation for a run's samples | 0.432, 0.551, 0.498 | 0.070 to 0.089 | 146 MiB | 0, 6, 0 |
 
-The 6 stalls were in the ramp, when nginx had 2,000 handshakes a second on three shared cores; their cause was not examined. Under `perf`,
+nginx ran on three cores that other jobs also used. The history of the run with 6 stalls was overwritten, so their cause is unknown. Under `perf`,
 the two versions used 0.63 and 0.61 cores, and 16 viewers of the second stalled while another scenario's gateway occupied one of nginx's cores. With 400 players
 on gateways, the cost was 0.11.
 
