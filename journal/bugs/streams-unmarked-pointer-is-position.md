@@ -20,8 +20,11 @@ group left without a command number now gets 404. A handed-over record whose rel
 Telling it by its sequence failed: the copy had sequence 2, because the gateway of 0.2.0 stores the granted position in every group that it reads from. Telling it by generation 0
 and a secondary group made `hints/slow/abandonment_by_old_version_resets_position.py` pass, and **was undone.** A model-run review showed that 0.2.0 clears the generation at every ticket but
 keeps the position. So after an ordinary removal, a stream that had been resumed at 41:00 without a later report got 404: a position lost without any fault, to avoid an
-old one after the loss of a group. The two records have the same fields, so **this case is open, and the stored data cannot decide it.**
-`StreamServiceTest.ExpectedFailureASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` shows it, and requires that the handed-over record resumes.
+old one after the loss of a group. The two records have the same fields, so the stored data cannot decide it.
+
+**Decided: an error for both.** A resume at an old position is a wrong answer, and an error is not, so that rule is back.
+It affects only a stream of 0.2.0 with renditions in two groups, whose group left under 0.2.0, and which has had no report since its last grant.
+`StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` requires that error, and that a handed-over record with a report resumes.
 
 **Cost.** A field in the catalog stamp.
 

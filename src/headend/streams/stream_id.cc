@@ -1,5 +1,6 @@
 #include "headend/streams/stream_id.h"
 
+#include "auth/ticket_renditions.h"
 #include "base/sha256.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/stream_record.h"
@@ -50,9 +51,12 @@ bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& recor
   // The pointers of 0.2.0 lack is_pointer.
   const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
   if (record.is_pointer() || IsGroupAbandoned(cluster, record.ticket().group())) return true;
-  // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation.
-  return record.ticket().start_epoch() == 0 && (entry == nullptr || entry->removal_command() == 0) &&
-         HasReservation(record, record.ticket().group());
+  if (record.ticket().start_epoch() != 0 || (entry != nullptr && entry->removal_command() != 0)) return false;
+  // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation. A secondary
+  // group's copy is released too, and has generation 0 because a player's reports went only to ticket.group. A record
+  // that a removal handed over without a report since its last resume looks the same, so neither can be trusted.
+  const bool may_be_secondary_copy = record.generation() == 0 && !ListSecondaryGroups(record.ticket()).empty();
+  return may_be_secondary_copy || HasReservation(record, record.ticket().group());
 }
 
 void ReleaseIfGroupIsRemoved(const ClusterView& cluster, proto::StreamRecord& record) {

@@ -32,7 +32,7 @@ const GroupView* ResolveGroup(const ClusterView& cluster, GroupIndex group);
 
 bool IsGroupAbandoned(const ClusterView& cluster, GroupIndex group);
 
-// Returns true if `record` only points to a group that was abandoned with the stream's position.
+// Returns true if `record` may only point to a group that was abandoned with the stream's position.
 bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& record);
 
 // A removed group has no reservations, whether or not its successor has learned of their release.
