@@ -71,3 +71,9 @@ I stopped it. I repeated the two failures after other changes to delivery, with 
 
 The path is not the whole problem. Units with an earlier deadline also use up the slack from which starts and seeks are served in a
 full group. Look-ahead stays off.
+
+## Removed in 0.4
+
+No head-end of 0.3.0 granted it, but viewers, nodes and admission still implemented it for the tickets of 0.2.0. A reconstruction is now described
+by `prefix_begin` alone, and a unit's deadline is its start time. `RenditionInfo.allows_look_ahead` stays: it is stored and documented, and
+admission uses it to tell titles with long units.

@@ -25,7 +25,10 @@ bool MayHoldSlot(const proto::GroupConfig& config, int slot, const proto::NodePr
          std::ranges::count(config.slots(), node.failure_domain(), &proto::SlotAssignment::failure_domain) != 1;
 }
 
-bool HasOtherSlot(SlotMask mask, int slot) { return (mask & ~GetSlotBit(slot)) != 0; }
+// Returns whether parity can supply the pieces of `slot` without `missing_slots`.
+bool CanRebuild(const GroupView& group, int slot, SlotMask missing_slots) {
+  return group.CanTolerate(missing_slots | GetSlotBit(slot));
+}
 
 bool HasDamage(const GroupView& group, int slot) {
   return !group.slots[slot].status.storage().damaged_replica_ids().empty();
@@ -41,13 +44,13 @@ bool CompletesSooner(const GroupView& group, int slot, const proto::FormerHolder
   const proto::StorageStatus& storage = report.status().storage();
   if (!HasSlot(group.unrebuilt_slots, slot)) {
     // The present holder has every file, but is repairing those that it inherited.
-    return HasOtherSlot(group.suspected_slots, slot) && HasSlot(group.unverified_slots, slot) &&
+    return !CanRebuild(group, slot, group.suspected_slots) && HasSlot(group.unverified_slots, slot) &&
            group.slots[slot].status.storage().has_known_damage() && !former.was_rebuilding() &&
            !storage.has_known_damage() && storage.stored_bytes() > 0;
   }
   const bool has_more_data = storage.stored_bytes() > group.slots[slot].status.storage().stored_bytes();
   // The present holder's bytes may be those of new copies, which the group's own titles do not need.
-  if (HasOtherSlot(group.suspected_slots, slot)) {
+  if (!CanRebuild(group, slot, group.suspected_slots)) {
     return has_more_data || (!former.was_rebuilding() && storage.stored_bytes() > 0);
   }
   return has_more_data && !former.is_evicted() && !report.is_lagging() && !storage.has_known_damage();
@@ -189,7 +192,7 @@ std::optional<GroupChange> SparePolicy::ReturnSlot(const GroupView& group, int s
 }
 
 std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, int slot) {
-  if (!HasSlot(group.suspected_slots, slot) || HasOtherSlot(group.unrebuilt_slots, slot)) return std::nullopt;
+  if (!HasSlot(group.suspected_slots, slot) || !CanRebuild(group, slot, group.unrebuilt_slots)) return std::nullopt;
   const proto::NodeProperties* node = FindNewDisk(state_, group, slot, now_);
   if (node == nullptr) return std::nullopt;
   // Another machine may have the name by mistake, so it waits like any spare.
@@ -199,7 +202,7 @@ std::optional<GroupChange> SparePolicy::AssignNewDisk(const GroupView& group, in
 }
 
 std::optional<GroupChange> SparePolicy::AssignSpare(const GroupView& group, int slot) {
-  if (HasOtherSlot(group.unrebuilt_slots, slot) || !IsReplacementDue(group, slot)) return std::nullopt;
+  if (!CanRebuild(group, slot, group.unrebuilt_slots) || !IsReplacementDue(group, slot)) return std::nullopt;
   return TakeSpare(group, slot, FindSpare(group, slot, spares_), /*is_eviction=*/false);
 }
 
@@ -208,7 +211,7 @@ std::optional<GroupChange> SparePolicy::ReplaceFailingHolder(const GroupView& gr
   const Duration failure_duration = std::chrono::milliseconds(group.slots[slot].status.storage().rebuild_failure_ms());
   // The report may have expired since the view was made.
   const proto::NodeReport* report = state_.FindReport(NodeId{assignment.node_id()}, now_);
-  if ((group.GetFaultySlots() & ~GetSlotBit(slot)) != 0 || group.unreachable_slots != 0 ||
+  if (!CanRebuild(group, slot, group.GetFaultySlots()) || group.unreachable_slots != 0 ||
       failure_duration < std::max(spare_delay_, kMinRebuildFailureDuration) ||
       wall_time_ < GetMaintenanceEnd(group, slot) || report == nullptr ||
       report->config_version() < assignment.epoch() ||

@@ -108,7 +108,10 @@ Task<GroupIndex> AbandonmentRoute::AbandonGroup(ApiCall call, uint64_t command) 
 }
 
 std::optional<proto::FileRetention> AbandonmentRoute::PlanFileRetention(GroupIndex index, SlotMask live_slots) const {
-  if (std::popcount(live_slots) > 1) return std::nullopt;
+  // The other slots may have every title if the group can do without the live ones.
+  const GroupView* group = context_.cluster.FindGroup(index);
+  if (!(group != nullptr ? GetErasureScheme(group->config) : ErasureScheme()).CanTolerate(live_slots))
+    return std::nullopt;
   proto::FileRetention retention;
   const ClusterState& state = controller_.state();
   for (const NodeId id : state.nodes | std::views::keys) {

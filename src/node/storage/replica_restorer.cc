@@ -99,7 +99,7 @@ Task<Buffer> ReplicaRestorer::FetchFromSource(const PieceSource& source, Replica
 // A failure can take a timeout, so only one batch at a time tries the chain until it has succeeded.
 Task<Buffer> ReplicaRestorer::RetryChain(ReplicaHandle replica, ChainRetry& retry, const std::vector<PieceId>& pieces) {
   if (!retry.is_allowed || (!retry.has_succeeded && retry.running_count > 0) ||
-      (context_.membership.GetSuspectedSlots() & ~GetSlotBit(replica->key.slot)) != 0) {
+      !replica->map.scheme.CanTolerate(context_.membership.GetSuspectedSlots() | GetSlotBit(replica->key.slot))) {
     co_return MakeError(ErrorCode::kUnavailable, "the chain of replica {} is not available", FormatId(replica->id));
   }
   const PieceSource chain = CreateChainSource(context_.background_io, replica, kPriority);
