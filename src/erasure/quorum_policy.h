@@ -28,6 +28,11 @@ class QuorumPolicy {
   // Returns whether the group is too small for that additional copy, so that its owner keeps one (see HintStore).
   [[nodiscard]] constexpr bool UsesPositionHints() const { return GetPositionWriteQuorum() == GetMarkerWriteQuorum(); }
 
+  // Returns the fewest disks that have a record once its write has spread. Hints bring it to every running node.
+  [[nodiscard]] constexpr uint32_t GetPositionCopyCount() const {
+    return UsesPositionHints() ? scheme_.group_size() : GetPositionWriteQuorum();
+  }
+
   // Returns the number of nodes that a read needs. A node that lost its disk does not count until it has caught up.
   [[nodiscard]] constexpr uint32_t GetReadQuorum() const { return scheme_.group_size() - GetMarkerWriteQuorum() + 1; }
 

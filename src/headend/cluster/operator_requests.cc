@@ -24,12 +24,9 @@ Result<> CheckOtherSlotsAreHealthy(const GroupView& group, int slot, WallTime wa
   return {};
 }
 
-// A spare copies positions and revocations only from the present holders, so a running one must stay until then.
+// The group could answer no read until a spare had copied the records of one of the former holders.
 Result<> CheckRecordsRemain(const GroupView& group, int slot) {
-  const QuorumPolicy quorums = GetQuorumPolicy(group.config);
-  // In a group with hints, every running node has each record.
-  const uint32_t copy_count =
-      quorums.UsesPositionHints() ? group.config.slots_size() : quorums.GetPositionWriteQuorum();
+  const uint32_t copy_count = GetQuorumPolicy(group.config).GetPositionCopyCount();
   const int faulty_count = std::popcount(group.GetFaultySlots());
   if (HasSlot(group.GetFaultySlots(), slot) || std::cmp_less(faulty_count + 1, copy_count)) return {};
   return MakeError(ErrorCode::kFailedPrecondition,

@@ -41,8 +41,14 @@ uint32_t PositionImporter::CountCopiedSources() const { return std::popcount(cop
 
 uint32_t PositionImporter::CountCurrentSources() const { return std::popcount(current_slots_); }
 
+bool PositionImporter::CoversAllRecords() const {
+  const uint32_t group_size = sources_.size() + std::popcount(plan_.skipped_slots);
+  return group_size - std::popcount(covered_slots_) < quorums_.GetPositionCopyCount();
+}
+
 bool PositionImporter::IsComplete() const {
-  return CountCopiedSources() == sources_.size() || quorums_.IsReadQuorum(current_slots_);
+  if (quorums_.IsReadQuorum(current_slots_)) return true;
+  return CountCopiedSources() == sources_.size() && (plan_.kind == Kind::kFormerHolder || CoversAllRecords());
 }
 
 void PositionImporter::RequestPage(SlotIndex slot) {
@@ -51,8 +57,10 @@ void PositionImporter::RequestPage(SlotIndex slot) {
   proto::ScanStreams request;
   request.set_group_id(config.group_id());
   request.set_cursor(sources_[slot].cursor);
-  request.set_requires_current(HasSlot(copied_slots_, slot));
-  request.set_is_catch_up(!plan_.is_from_other_group);
+  request.set_requires_slot_records(HasSlot(copied_slots_, slot));
+  request.set_requires_current(HasSlot(covered_slots_, slot));
+  request.set_is_catch_up(plan_.kind != Kind::kOtherGroup);
+  request.set_accepts_former_holder(plan_.kind == Kind::kFormerHolder);
   request.mutable_import_ids()->Add(plan_.import_ids.begin(), plan_.import_ids.end());
   request.set_max_age_ms(plan_.max_age / 1ms);
   context_.rpc_client.Call<proto::StreamPage>(config.slots(static_cast<int>(slot)).internal_address(), request,
@@ -67,8 +75,9 @@ void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
   if (!page.is_current()) sources_[slot].has_stale_page = true;
-  if (plan_.is_from_other_group) ClearSecondaryReleases(plan_.get_source_config().group(), page);
-  if (plan_.is_from_other_group) {
+  if (page.awaits_former_holder()) sources_[slot].awaits_former_holder = true;
+  if (plan_.kind == Kind::kOtherGroup) {
+    ClearSecondaryReleases(plan_.get_source_config().group(), page);
     // A drain that was cancelled and started again is another import, and so is the final pass of a removal.
     const proto::GroupConfig& source = plan_.get_source_config();
     const uint64_t pass_index = plan_.max_age < kPositionRetention ? 1 : 0;
@@ -88,6 +97,7 @@ void PositionImporter::FinishSource(SlotIndex slot) {
   store_.log().Sync(lifetime_.Bind([this, slot](const Result<>& synced) {
     if (!synced) return RetrySource(slot);
     copied_slots_ |= GetSlotBit(slot);
+    if (!std::exchange(sources_[slot].awaits_former_holder, false)) covered_slots_ |= GetSlotBit(slot);
     sources_[slot].cursor = 0;
     if (std::exchange(sources_[slot].has_stale_page, false)) {
       RetrySource(slot);  // It may catch up from a node that this one cannot reach.

@@ -12,14 +12,22 @@ namespace stripecast {
 // Copies stream records from the nodes of a group into this node's store, at a small share of its link.
 //
 // The import is complete when it has a read quorum of current sources, or else every source. A source that has not
-// caught up may have a stale disk, so it never counts toward the quorum. Destruction cancels it. Not thread-safe.
+// caught up may have a stale disk, so it never counts toward the quorum. Every source does not suffice while
+// so many of them await a former holder that all copies of a record may be on such disks. Destruction cancels it. Not
+// thread-safe.
 class PositionImporter {
  public:
+  enum class Kind : uint8_t {
+    kPeers,
+    kOtherGroup,
+    kFormerHolder,  // The only source is a node that has lost this node's slot.
+  };
+
   struct Plan {
+    Kind kind = Kind::kPeers;
     std::function<const proto::GroupConfig&()> get_source_config;
     SlotMask skipped_slots = 0;
     Duration max_age = kPositionRetention;
-    bool is_from_other_group = false;
     std::set<uint64_t> import_ids;  // See proto::ScanStreams.
   };
 
@@ -29,12 +37,16 @@ class PositionImporter {
   [[nodiscard]] uint32_t CountCopiedSources() const;
   // Counts those of them that had caught up.
   [[nodiscard]] uint32_t CountCurrentSources() const;
+  // Returns false while some record may have all of its copies in slots that this import has not covered.
+  [[nodiscard]] bool CoversAllRecords() const;
   [[nodiscard]] bool IsComplete() const;
 
  private:
   struct Source {
     uint32_t cursor = 0;
-    bool has_stale_page = false;  // In the scan that is in progress.
+    // Both describe the pages of the scan that is in progress.
+    bool has_stale_page = false;
+    bool awaits_former_holder = false;
     std::unique_ptr<Timer> timer;
   };
 
@@ -50,6 +62,7 @@ class PositionImporter {
   Callback<> on_progress_;
   std::map<SlotIndex, Source> sources_;
   SlotMask copied_slots_ = 0;
+  SlotMask covered_slots_ = 0;  // Those that awaited no former holder during their copy.
   SlotMask current_slots_ = 0;  // Those that were current throughout their copy.
   Lifetime lifetime_;
 };

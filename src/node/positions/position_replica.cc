@@ -72,9 +72,7 @@ void PositionReplica::HandleWrite(const proto::WriteStreams& request, const RpcR
 void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcResponder& responder) {
   if (const auto checked = claims_.CheckOwner(request.fence()); !checked) return responder.Fail(ForwardError(checked));
   // Until the node has the reader's fence, it could still accept a write of the previous owner after this read.
-  if (!CanAnswerReads() || !claims_.IsCurrentFence(request.fence())) {
-    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
-  }
+  if (!CanAnswerReads() || !claims_.IsCurrentFence(request.fence())) return responder.Fail(MakeCatchUpError());
   std::vector<StreamId> ids;
   for (const uint64_t id : request.stream_ids()) ids.push_back(StreamId{id});
   proto::StreamPage additions;
@@ -95,13 +93,15 @@ void PositionReplica::HandleRead(const proto::ReadStreams& request, const RpcRes
 
 // A node that is catching up answers too, since all nodes do so after a power loss.
 void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcResponder& responder) {
-  if (!assignment_ || assignment_->first != request.group_id()) {
+  if (membership_.GetGroupConfig().group_id() != request.group_id() ||
+      !(assignment_ || request.accepts_former_holder())) {
     return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
   }
-  if (request.requires_current() && !has_caught_up_) {
-    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node is catching up"));
+  if ((request.requires_current() && !has_caught_up_) || (request.requires_slot_records() && AwaitsFormerHolder())) {
+    return responder.Fail(MakeCatchUpError());
   }
   proto::StreamPage additions;
+  additions.set_awaits_former_holder(AwaitsFormerHolder());
   additions.set_is_current(has_caught_up_);
   const std::set<uint64_t>& import_ids = store_.log().import_ids();
   additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
@@ -113,9 +113,10 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
 }
 
 void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcResponder& responder) {
-  if (!assignment_ || assignment_->first != request.group_id() || !CanAnswerReads()) {
-    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node has not caught up with the requested group"));
+  if (!assignment_ || assignment_->first != request.group_id()) {
+    return responder.Fail(MakeError(ErrorCode::kUnavailable, "the node holds no slot of the requested group"));
   }
+  if (!CanAnswerReads()) return responder.Fail(MakeCatchUpError());
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
   for (const proto::GroupEntry& entry : stamp_.groups()) {
@@ -126,9 +127,9 @@ void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcRes
 
 void PositionReplica::HandleImport(const proto::ImportStreams& request, const RpcResponder& responder) {
   const uint64_t group_id = request.source().group_id();
-  PositionImporter::Plan plan{.get_source_config = [source = request.source()]() -> const auto& { return source; },
-                              .max_age = std::chrono::milliseconds(request.max_age_ms()),
-                              .is_from_other_group = true};
+  PositionImporter::Plan plan{.kind = PositionImporter::Kind::kOtherGroup,
+                              .get_source_config = [source = request.source()]() -> const auto& { return source; },
+                              .max_age = std::chrono::milliseconds(request.max_age_ms())};
   imports_.erase(group_id);
   imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
     const auto entry = imports_.find(group_id);
@@ -157,16 +158,19 @@ void PositionReplica::HandleMembershipChange() {
   }
   store_.set_group(assignment_ ? std::optional(membership_.GetGroupConfig().group()) : std::nullopt);
   if (assignment_ != previous_assignment) StartCatchUp();
+  ImportFromFormerHolders();
 }
 
 void PositionReplica::HandleDataLoss() {
   store_.log().SetCatchUpMark({});
   StartCatchUp();
+  ImportFromFormerHolders();
 }
 
 void PositionReplica::StartCatchUp() {
   mark_timer_->Cancel();
   catch_up_.reset();
+  former_holder_imports_.clear();
   has_caught_up_ = false;
   confirmed_ids_.clear();
   hints_.Restart();
@@ -186,6 +190,34 @@ void PositionReplica::StartCatchUp() {
       std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });
 }
 
+void PositionReplica::ImportFromFormerHolders() {
+  if (!assignment_ || has_caught_up_) return;
+  const SlotIndex slot = *membership_.GetSlot();
+  for (const std::string& address : membership_.ListFormerHolderAddresses()) {
+    proto::GroupConfig source = membership_.GetGroupConfig();
+    source.mutable_slots(static_cast<int>(slot))->set_internal_address(address);
+    PositionImporter::Plan plan{
+        .kind = PositionImporter::Kind::kFormerHolder,
+        .get_source_config = [source]() -> const auto& { return source; },
+        .skipped_slots = static_cast<SlotMask>(GetErasureScheme(source).GetAllSlots() & ~GetSlotBit(slot))};
+    former_holder_imports_.try_emplace(address, context_, store_, std::move(plan), [] {});
+  }
+}
+
+bool PositionReplica::AwaitsFormerHolder() const {
+  if (!assignment_ || HasCopiedRecords()) return false;
+  const auto is_complete = [](const auto& entry) { return entry.second.IsComplete(); };
+  return std::ranges::count_if(former_holder_imports_, is_complete) <
+         membership_.GetGroupConfig().slots(static_cast<int>(*membership_.GetSlot())).former_holders_size();
+}
+
+std::unexpected<Error> PositionReplica::MakeCatchUpError() const {
+  if (!AwaitsFormerHolder()) return MakeError(ErrorCode::kUnavailable, "the node is catching up");
+  return MakeError(ErrorCode::kUnavailable,
+                   "the node is new in its slot and lacks its records; start the nodes that were replaced, or abandon "
+                   "the group if their disks are lost");
+}
+
 bool PositionReplica::MayOmitOnePeer() const {
   const ErasureScheme scheme = GetErasureScheme(membership_.GetGroupConfig());
   const QuorumPolicy quorums(scheme);
@@ -198,13 +230,14 @@ bool PositionReplica::MayOmitOnePeer() const {
 }
 
 void PositionReplica::HandleCatchUpProgress() {
-  if (has_caught_up_ || !catch_up_) return;
+  if (has_caught_up_ || !catch_up_ || !catch_up_->CoversAllRecords()) return;
   const ErasureScheme scheme = GetErasureScheme(membership_.GetGroupConfig());
   const bool has_copied_peers =
       catch_up_->IsComplete() || (MayOmitOnePeer() && scheme.IsReadableFrom(catch_up_->CountCopiedSources() + 1));
   has_caught_up_ = has_copied_peers && hints_.IsSettled();
   if (has_caught_up_) {
     confirmed_ids_.clear();
+    former_holder_imports_.clear();
     hints_.disk_version().RecordCatchUp();
     AdvanceCatchUpMark();
   } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= QuorumPolicy(scheme).GetReadQuorum()) {

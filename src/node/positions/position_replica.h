@@ -19,7 +19,10 @@ namespace stripecast {
 // All peers but one suffice where a position has a spare copy (see GetPositionWriteQuorum), unless the disk is empty,
 // of 0.2.0, or restored from a backup together with too many of its peers. A smaller group also needs evidence that the
 // disk is not old. Otherwise the node needs the last peer. Its group must admit viewers with that peer dead, so the
-// node answers meanwhile, and marks the records that may be stale. Not thread-safe.
+// node answers meanwhile, and marks the records that may be stale.
+//
+// A node that is new in its slot also copies from the slot's former holders. It must wait for them if most of the group
+// is new. Not thread-safe.
 class PositionReplica {
  public:
   // `on_written` runs for each record that the group's owner has written.
@@ -54,7 +57,12 @@ class PositionReplica {
   void HandleMembershipChange();
   void HandleDataLoss();
   void StartCatchUp();
+  // Starts a copy from each running former holder of this node's slot that has none yet.
+  void ImportFromFormerHolders();
+  // Returns true if this node is new in its slot, and has copied neither from the group nor from all former holders.
+  [[nodiscard]] bool AwaitsFormerHolder() const;
   [[nodiscard]] bool CanAnswerReads() const;
+  [[nodiscard]] std::unexpected<Error> MakeCatchUpError() const;
   // Returns true if the catch-up is complete without one of the peers.
   [[nodiscard]] bool MayOmitOnePeer() const;
   void HandleCatchUpProgress();
@@ -71,6 +79,7 @@ class PositionReplica {
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;
+  std::map<std::string, PositionImporter> former_holder_imports_;  // By address.
   bool has_caught_up_ = false;
   std::set<StreamId> confirmed_ids_;  // The records that are current although the node has not caught up.
   std::unique_ptr<Timer> mark_timer_;

@@ -168,6 +168,7 @@ uint32_t PositionStore::FindResidentRecords(const proto::FindStreams& request, p
     const proto::Ticket& ticket = record.ticket();
     if (MatchesAccountOrLink(request, ticket.account(), {ticket.link_id(), ticket.first_link_id()}) ||
         (request.matches_revocations() && IsLinkRevocation(record)) ||
+        (request.matches_reservations() && IsReserved(record)) ||
         (request.matches_limited_reservations() && ticket.max_streams() != 0 && IsReserved(record))) {
       *page.add_records() = record;
     }
