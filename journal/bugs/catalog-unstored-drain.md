@@ -18,3 +18,17 @@ the slot shows its old holder as down, so the operator repeats it.
 although etcd then has the flag. Two fields in the stamp.
 
 **Test.** `UnreachedDrainTest` fails without the fix.
+
+## S9: maintenance and replacements (0.4)
+
+**Reproduced.** The end of a maintenance period in a group that was down was acknowledged, and was back after a wipe or a snapshot of etcd.
+
+**Wrong guess above.** A forced replacement in such a group survived, because the spare stores the configuration and an adoption takes the latest assignment of any node. It was
+acknowledged before that, however, so it was lost if the spare was paused.
+
+**Fix.** `CommandRecorder` treats all three commands. Without a majority, a maintenance period goes to the stamp like a drain flag. A replacement waits for a majority or the new holder, and
+otherwise fails with `unavailable`. A repeated request waits too; it had been answered at once.
+
+**Rejected.** A replacement in the stamp: restoring it needs the spare, which may have another slot by then, and a replacement without its spare achieves nothing.
+
+**Test.** `UnreachedSlotCommandTest`. Its cases for maintenance and for the paused spare failed before the fix.

@@ -66,14 +66,14 @@ GroupDirectory::GroupDirectory(const CatalogContext& context, ClusterController&
     : context_(context), controller_(controller), detector_(detector) {
   controller.SetGroupGuards({[this](Completion<> done) { formations_.AddTask(GuardFormation(std::move(done))); },
                              std::bind_front(&GroupDirectory::StartRemoval, this),
-                             std::bind_front(&DrainRecorder::StoreDrain, &drain_recorder_)});
+                             std::bind_front(&CommandRecorder::StoreCommand, &command_recorder_)});
   controller.SetStampSource([&store = context.store]() -> const auto& { return store.state().stamp(); });
   context.store.SetGroupCheck(std::bind_front(&CatalogContext::CheckGroupsAreRestored, &context));
 }
 
 void GroupDirectory::StartStep() {
   if (!context_.cluster.IsLoaded()) return;
-  drain_recorder_.RestoreDrains();
+  command_recorder_.RestoreCommands();
   if (step_.running_count() != 0) return;
   if (!ListUnrecordedRemovals().empty()) return step_.AddTask(RecordRemovals());
   step_.AddTask(context_.store.state().is_complete() ? ApplyRemovals() : CompleteCatalog());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "headend/cluster/cluster_controller.h"
-#include "headend/recovery/drain_recorder.h"
+#include "headend/recovery/command_recorder.h"
 #include "headend/recovery/rollback_detector.h"
 
 namespace stripecast {
@@ -55,7 +55,7 @@ class GroupDirectory {
   const CatalogContext& context_;
   ClusterController& controller_;
   RollbackDetector& detector_;
-  DrainRecorder drain_recorder_{context_, controller_, detector_};
+  CommandRecorder command_recorder_{context_, controller_, detector_};
   size_t adopted_group_count_ = 0;
   TimePoint last_adoption_time_;
   TaskGroup step_;

@@ -10,15 +10,22 @@
 
 namespace stripecast {
 
+// Names the setting of a group's configuration that an operator's command has written.
+struct GroupCommand {
+  enum class Kind : uint8_t { kDrain, kMaintenance, kReplacement };
+  Kind kind = Kind::kDrain;
+  int slot = 0;  // Unused for kDrain.
+};
+
 // Makes the set of groups independent of etcd. Each guard fails with kUnavailable until the nodes have stored that set.
 struct GroupGuards {
   // Runs before groups are formed, and again before their formation is acknowledged.
   std::function<void(Completion<>)> guard_formation = [](Completion<> done) { done({}); };
   // Runs after every removal check has succeeded.
   std::function<Result<>(GroupIndex, uint64_t command)> guard_removal = [](GroupIndex, uint64_t) { return Result<>(); };
-  // Fails with kUnavailable unless nodes have stored the drain flag of the committed configuration.
-  std::function<void(const proto::GroupConfig&, Completion<>)> store_drain = [](const proto::GroupConfig&,
-                                                                                Completion<> done) { done({}); };
+  // Fails with kUnavailable unless nodes have stored that setting of the committed configuration.
+  std::function<void(const proto::GroupConfig&, GroupCommand, Completion<>)> store_command =
+      [](const proto::GroupConfig&, GroupCommand, Completion<> done) { done({}); };
 };
 
 // Makes the retirements of nodes independent of etcd.

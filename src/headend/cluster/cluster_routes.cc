@@ -19,13 +19,13 @@ Completion<> MakeCommitResponder(const ApiCall& call, const std::string& message
   };
 }
 
-// Returns the slot that `command` was the last to change, or null.
-const proto::SlotAssignment* FindCommandSlot(const ClusterState& state, uint64_t command) {
+// Returns the group and the index of the slot that `command` was the last to change.
+std::optional<std::pair<const proto::GroupConfig*, int>> FindCommandSlot(const ClusterState& state, uint64_t command) {
   for (const proto::GroupConfig* config : state.GetGroupConfigs()) {
     const auto slot = std::ranges::find(config->slots(), command, &proto::SlotAssignment::command);
-    if (command != 0 && slot != config->slots().end()) return &*slot;
+    if (command != 0 && slot != config->slots().end()) return std::pair(config, slot - config->slots().begin());
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -52,7 +52,7 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
     RunWithCurrentState(call, [this, call, command] { RemoveGroup(call, command); });
   });
 
-  AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}},
+  AddSlotRoute("PUT", {"/v1/nodes/{name}/maintenance", {"duration_s"}}, GroupCommand::Kind::kMaintenance,
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
                  const auto duration_s = call.GetField<double>("duration_s");
                  if (!duration_s) return ForwardError(duration_s);
@@ -62,10 +62,11 @@ ClusterRoutes::ClusterRoutes(HeadendContext context, ClusterController& controll
                  }
                  return PlanMaintenance(group, slot, loop_.GetWallTime(), FromSeconds(*duration_s));
                });
-  AddSlotRoute("DELETE", "/v1/nodes/{name}/maintenance", [this](const ApiCall&, const GroupView& group, int slot) {
-    return PlanMaintenance(group, slot, loop_.GetWallTime(), 0s);
-  });
-  AddSlotRoute("POST", {"/v1/nodes/{name}/replace", {"force"}},
+  AddSlotRoute("DELETE", "/v1/nodes/{name}/maintenance", GroupCommand::Kind::kMaintenance,
+               [this](const ApiCall&, const GroupView& group, int slot) {
+                 return PlanMaintenance(group, slot, loop_.GetWallTime(), 0s);
+               });
+  AddSlotRoute("POST", {"/v1/nodes/{name}/replace", {"force"}}, GroupCommand::Kind::kReplacement,
                [this](const ApiCall& call, const GroupView& group, int slot) -> Result<GroupChange> {
                  const auto is_forced = call.GetField<bool>("force", false);
                  if (!is_forced) return ForwardError(is_forced);
@@ -130,17 +131,17 @@ void ClusterRoutes::AddDrainRoute(const std::string& method, bool is_draining) {
       change.config.set_drain_command(command);
       return change;
     };
-    ChangeNamedGroup(call, plan, /*sets_drain_flag=*/true);
+    ChangeNamedGroup(call, plan, GroupCommand{GroupCommand::Kind::kDrain});
   });
 }
 
-void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan, bool sets_drain_flag) {
+void ClusterRoutes::ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan,
+                                     std::optional<GroupCommand> command) {
   const std::string text = call.GetParameter("group");
   GroupIndex index = 0;
   const std::string message = fmt::format("there is no group \"{}\"", text);
   if (!absl::SimpleAtoi(text, &index)) return call.Fail(MakeError(ErrorCode::kNotFound, "{}", message));
-  if (const GroupView* group = controller_.view().FindGroup(index))
-    return ChangeGroup(call, *group, plan, sets_drain_flag);
+  if (const GroupView* group = controller_.view().FindGroup(index)) return ChangeGroup(call, *group, plan, command);
   FailLookup(call, [this, index] { return controller_.view().FindGroup(index) != nullptr; }, message);
 }
 
@@ -150,7 +151,7 @@ void ClusterRoutes::RemoveGroup(const ApiCall& call, uint64_t command) {
   if (absl::SimpleAtoi(call.GetParameter("group"), &index) && controller_.view().IsGroupRemoved(index)) {
     return call.Reply({{"message", fmt::format("group {}: removed; its nodes are spares", index)}});
   }
-  ChangeNamedGroup(call, [this, index, command](const GroupView& group) -> Result<GroupChange> {
+  const GroupPlanner plan = [this, index, command](const GroupView& group) -> Result<GroupChange> {
     if (auto ordered = CheckCommandOrder(command, group.config.drain_command()); !ordered) return ForwardError(ordered);
     if (!group.config.is_draining()) {
       return MakeError(ErrorCode::kFailedPrecondition, "cannot remove group {}: drain it first", index);
@@ -159,34 +160,38 @@ void ClusterRoutes::RemoveGroup(const ApiCall& call, uint64_t command) {
     if (const auto recorded = controller_.group_guards().guard_removal(index, command); !recorded)
       return ForwardError(recorded);
     return PlanGroupRemoval(index, group.config.group_id());
-  });
+  };
+  ChangeNamedGroup(call, plan, /*command=*/std::nullopt);
 }
 
-void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan) {
+void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, GroupCommand::Kind kind,
+                                 SlotPlanner plan) {
   const std::string route = method + " " + endpoint.pattern;
-  AddCommandRoute(method, endpoint, [this, route, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
+  AddCommandRoute(method, endpoint, [this, route, kind, plan = std::move(plan)](const ApiCall& call, uint64_t command) {
     const std::string name = call.GetParameter("name");
     const uint64_t request_hash = ComputeChecksum(AsBytes(fmt::format("{} {} {}", route, name, call.body().dump())));
-    if (const proto::SlotAssignment* changed = FindCommandSlot(controller_.state(), command)) {
-      const Result<> ordered = CheckCommandOrder(command, command, changed->request_hash() == request_hash);
+    if (const auto changed = FindCommandSlot(controller_.state(), command)) {
+      const auto [config, slot] = *changed;
+      const Result<> ordered = CheckCommandOrder(command, command, config->slots(slot).request_hash() == request_hash);
       if (!ordered) return call.Fail(ForwardError(ordered));
-      return call.Reply({{"message", fmt::format("command {} has already been executed", command)}});
+      return ReplyOnceStored(call, *config, {kind, slot}, fmt::format("command {} has already been executed", command));
     }
     for (const auto& [index, group] : controller_.view().GetGroups()) {
       for (int slot = 0; slot < group.config.slots_size(); ++slot) {
         if (group.config.slots(slot).node_name() != name) continue;
-        return ChangeGroup(call, group, [&](const GroupView& owned_group) {
+        const GroupPlanner plan_change = [&](const GroupView& owned_group) {
           const Result<> ordered = CheckCommandOrder(command, owned_group.config.slots(slot).command());
           Result<GroupChange> change = ordered ? plan(call, owned_group, slot) : ForwardError(ordered);
           if (!change) return change;
           change->config.mutable_slots(slot)->set_command(command);
           change->config.mutable_slots(slot)->set_request_hash(request_hash);
           return change;
-        });
+        };
+        return ChangeGroup(call, group, plan_change, GroupCommand{kind, slot});
       }
     }
     const auto holds_slot = [this, name, command] {
-      return FindCommandSlot(controller_.state(), command) != nullptr ||
+      return FindCommandSlot(controller_.state(), command) ||
              std::ranges::any_of(controller_.state().GetGroupConfigs(), [&](const proto::GroupConfig* config) {
                return std::ranges::count(config->slots(), name, &proto::SlotAssignment::node_name) > 0;
              });
@@ -196,20 +201,22 @@ void ClusterRoutes::AddSlotRoute(const std::string& method, const ApiEndpoint& e
 }
 
 void ClusterRoutes::ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan,
-                                bool sets_drain_flag) {
+                                std::optional<GroupCommand> command) {
   if (!group.is_owned) return context_.api.ForwardCall(call, group.config.owner().http_address());
   const Result<GroupChange> change = plan(group);
   if (!change) return call.Fail(ForwardError(change));
-  Completion<> respond = MakeCommitResponder(call, change->event_message);
-  if (!sets_drain_flag) return controller_.CommitChange(*change, std::move(respond));
-  controller_.CommitChange(*change, [&controller = controller_, call, change,
-                                     respond = std::move(respond)](const Result<>& committed) mutable {
-    if (!committed) return respond(committed);
-    controller.group_guards().store_drain(change->config,
-                                          [call, respond = std::move(respond)](const Result<>& stored) mutable {
-                                            stored ? respond(stored) : call.Fail(ForwardError(stored));
-                                          });
+  controller_.CommitChange(*change, [this, call, change, command](const Result<>& committed) {
+    if (committed && command) return ReplyOnceStored(call, change->config, *command, change->event_message);
+    MakeCommitResponder(call, change->event_message)(committed);
   });
+}
+
+void ClusterRoutes::ReplyOnceStored(const ApiCall& call, const proto::GroupConfig& config, GroupCommand command,
+                                    std::string message) {
+  controller_.group_guards().store_command(
+      config, command, [call, message = std::move(message)](const Result<>& stored) {
+        stored ? call.Reply({{"message", message}}) : call.Fail(ForwardError(stored));
+      });
 }
 
 void ClusterRoutes::ReplyWithStatus(const ApiCall& call) {

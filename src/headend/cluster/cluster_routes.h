@@ -18,14 +18,17 @@ class ClusterRoutes {
   void AddRoute(const std::string& method, const ApiEndpoint& endpoint, std::function<void(const ApiCall&)> handler);
   void AddCommandRoute(const std::string& method, ApiEndpoint endpoint, CommandOrder::Handler handler);
   void AddDrainRoute(const std::string& method, bool is_draining);
-  void AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, SlotPlanner plan);
+  void AddSlotRoute(const std::string& method, const ApiEndpoint& endpoint, GroupCommand::Kind kind, SlotPlanner plan);
   // Runs `handler` once the view has every change that was committed before this call, or fails `call`.
   void RunWithCurrentState(const ApiCall& call, Callback<> handler);
   // Fails `call`, which names something that the view lacks: with kNotFound only if that is certain.
   void FailLookup(const ApiCall& call, std::function<bool()> is_found, std::string message);
-  void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan, bool sets_drain_flag = false);
-  // With `sets_drain_flag`, the response waits for GroupGuards::store_drain.
-  void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan, bool sets_drain_flag = false);
+  void ChangeNamedGroup(const ApiCall& call, const GroupPlanner& plan, std::optional<GroupCommand> command);
+  // With `command`, the response waits until the nodes have stored it.
+  void ChangeGroup(const ApiCall& call, const GroupView& group, const GroupPlanner& plan,
+                   std::optional<GroupCommand> command);
+  void ReplyOnceStored(const ApiCall& call, const proto::GroupConfig& config, GroupCommand command,
+                       std::string message);
 
   void ReplyWithStatus(const ApiCall& call);
   void FormGroups(const ApiCall& call, uint64_t command);
