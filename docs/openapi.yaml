@@ -65,6 +65,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/StreamList"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    get:
+      summary: List all revocations of URLs and accounts, for a backup
+      security: [{ingest: []}]
+      responses:
+        "200":
+          description: The revocations of the last 34 days
+          content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Restore revocations from a backup, and end the streams that they cover
+      description: >-
+        Fails with 409 if `cluster_id` is another cluster's. It needs every group, unless the available ones lack none
+        of the revocations.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevocationList"}}}
+      responses:
+        "200":
+          description: The number of revocations that a group lacked
+          content: {application/json: {schema: {type: object, properties: {restored_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/url-checks:
     post:
       summary: Check a URL's claims for revocation, as a gateway does before each playback
@@ -346,7 +367,8 @@ paths:
         Fails with 409 while another slot of its group is faulty or in maintenance. `force` overrides that, for disks
         that will never return; stripes with two lost units then stay damaged. Even `force` keeps a healthy node that may have
         the last copy of a position: beside three slots that are down or rebuilding, or two in a group of three. Without a suitable spare, the slot goes to
-        the node's own new disk, if it has one.
+        the node's own new disk, if it has one. It fails with `unavailable`, although it has taken effect, until the new holder or a majority
+        of the group has stored the assignment.
       requestBody:
         content: {application/json: {schema: {type: object, properties: {force: {type: boolean, default: false}}}}}
       responses:
@@ -579,6 +601,17 @@ components:
                 required: [code, message]
                 properties: {code: {type: string}, message: {type: string}, retry_after_s: {type: number}}
   schemas:
+    RevocationList:
+      type: object
+      properties:
+        cluster_id: {type: string}
+        revocations:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string, description: A hash of the account or the link id}
+              revocation_unix_ms: {type: integer}
     Rendition:
       type: object
       properties:

@@ -1,5 +1,9 @@
 #include "cli/commands/commands.h"
+#include "cli/commands/output_stream.h"
+#include "cli/commands/revocation_backup.h"
 #include "cli/commands/text_format.h"
+#include "cli/config/files.h"
+#include "ingest/backup/title_backup.h"
 
 namespace stripecast {
 namespace {
@@ -49,6 +53,28 @@ struct RevokeUrlCommand {
   std::string link_id;
 };
 
+struct ExportRevocationsCommand {
+  void AddOptions(CLI::App& app) {
+    app.add_option("-o,--output", path, "Replaced only when the export is complete; - is standard output")
+        ->required()
+        ->type_name("FILE")
+        ->check(OutputStream::ValidatePath);
+  }
+  void Run(CommandContext& context) const {
+    const proto::RevocationList list = GetValueOrThrow(FetchRevocations(context.OpenSession(Role::kIngest)));
+    const std::string content = WriteBackupHeader(/*title=*/{}, list);
+    if (OutputStream::IsStream(path)) return OutputStream(path).Write(AsBytes(content));
+    AtomicFile file(path, kPublicFileMode);
+    file.Write(content);
+    file.Commit();
+    const int count = list.revocations_size();
+    context.PrintResult({{"revocation_count", count}},
+                        fmt::format("Saved {} revocation{}", count, count == 1 ? "" : "s"));
+  }
+
+  std::string path;
+};
+
 }  // namespace
 
 void AddAccountCommands(CLI::App& app, CommandContext& context) {
@@ -57,6 +83,8 @@ void AddAccountCommands(CLI::App& app, CommandContext& context) {
   AddCommand<ListPositionsCommand>(group, context, "positions", "List an account's position in each title");
   AddCommand<RevokeAccountCommand>(group, context, "revoke", "Revoke an account's streams and signed URLs");
   AddCommand<RevokeUrlCommand>(group, context, "revoke-url", "Revoke a signed URL and its streams");
+  AddCommand<ExportRevocationsCommand>(group, context, "export-revocations",
+                                       "Write all revocations as a file that `ingest` restores");
 }
 
 }  // namespace stripecast

@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/output_stream.h"
 #include "cli/commands/progress_bar.h"
+#include "cli/commands/revocation_backup.h"
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "ingest/backup/title_backup.h"
@@ -39,14 +40,14 @@ class ExportCommand {
         ->check(OutputStream::ValidatePath);
     CLI::Option* rendition = app.add_option("--rendition", request_.rendition, "The index of the encode [0]");
     app.add_flag("--backup", request_.includes_all_renditions,
-                 "Write all renditions and subtitles as a file that `ingest` restores")
+                 "Write all renditions and subtitles, and the cluster's revocations, as a file that `ingest` restores")
         ->excludes(rendition);
     app.add_flag("--orphaned", request_.is_orphaned, "Read the title from the nodes of an abandoned group");
   }
 
   void Run(CommandContext& context) {
     ClientSession& session = context.OpenSession(request_.is_orphaned ? Role::kAdmin : Role::kIngest);
-    if (OutputStream::FindDescriptor(path_) || std::filesystem::is_other(path_)) {
+    if (OutputStream::IsStream(path_)) {
       ExportTitle(session, [stream = std::make_shared<OutputStream>(path_)](ByteSpan unit) { stream->Write(unit); });
       return;
     }
@@ -59,6 +60,9 @@ class ExportCommand {
 
  private:
   proto::TitleInfo ExportTitle(ClientSession& session, std::function<void(ByteSpan)> write_unit) {
+    // A title must be salvageable from a cluster that cannot read its revocations, or has no group left.
+    const Result<proto::RevocationList> revocations =
+        request_.includes_all_renditions && !request_.is_orphaned ? FetchRevocations(session) : proto::RevocationList();
     ProgressBar progress_bar("Exporting");
     request_.on_progress = std::bind_front(&ProgressBar::Update, &progress_bar);
     request_.sink = [write_unit = std::move(write_unit)](ByteSpan unit) {
@@ -66,13 +70,22 @@ class ExportCommand {
     };
     std::vector<std::string> omissions;
     request_.on_manifest = [&](const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest) {
-      if (request_.includes_all_renditions) return WriteBackupHeader(title, rendition, manifest);
+      if (request_.includes_all_renditions) {
+        return (rendition == 0 ? WriteBackupHeader(title, revocations.value_or(proto::RevocationList())) : "") +
+               WriteRenditionHeader(manifest);
+      }
       omissions = ListExportOmissions(title, rendition, manifest);
       return std::string();
     };
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
     auto title = session.Await<proto::TitleInfo>([&](auto done) { client->ExportTitle(request_, std::move(done)); });
     progress_bar.Clear();
+    if (!revocations) {
+      PrintDiagnostic(
+          fmt::format("stripecast: warning: the backup has no revocations: {}; save them later with "
+                      "`accounts export-revocations`",
+                      revocations.error().message));
+    }
     if (!omissions.empty()) {
       PrintDiagnostic(
           fmt::format("stripecast: warning: the export is one rendition's video and audio, and leaves out {}; --backup "

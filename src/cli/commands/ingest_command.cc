@@ -1,5 +1,6 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/progress_bar.h"
+#include "cli/commands/revocation_backup.h"
 #include "cli/commands/text_format.h"
 #include "cli/commands/title_format.h"
 #include "ingest/backup/title_backup.h"
@@ -119,7 +120,13 @@ class IngestCommand {
     title_done_bytes_.resize(plan_.titles.size());
     is_json_ = context.is_json();
 
-    ClientSession& session = context.OpenSession(Role::kIngest);
+    ClientSession& session = context.OpenSession(plan_.backups.empty() ? Role::kIngest : Role::kAdmin);
+    // No revoked URL must open a restored title.
+    const size_t revocation_count = RestoreRevocations(session, plan_.backups);
+    if (!is_json_ && (revocation_count > 0 || plan_.titles.empty())) {
+      PrintLine(fmt::format("Restored {} revocation{} that the cluster lacked", revocation_count,
+                            revocation_count == 1 ? "" : "s"));
+    }
     const auto client = TitleClient::Create(session.GetRuntime(), session.GetHeadends(), session.GetToken());
     size_t started_count = 0;
     for (size_t reported_count = 0; reported_count < plan_.titles.size(); ++reported_count) {

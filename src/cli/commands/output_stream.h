@@ -37,6 +37,9 @@ class OutputStream {
     return std::nullopt;
   }
 
+  // Returns true if `path` cannot be replaced by renaming a file.
+  static bool IsStream(const std::string& path) { return FindDescriptor(path) || std::filesystem::is_other(path); }
+
   // A CLI11 validator: returns the reason why video cannot be written to `path`, or an empty string.
   static std::string ValidatePath(const std::string& path) {
     if (path == "-") return isatty(STDOUT_FILENO) ? "standard output is a terminal; pipe it to a player" : "";

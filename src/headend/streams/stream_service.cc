@@ -1,6 +1,7 @@
 #include "headend/streams/stream_service.h"
 
 #include "headend/accounts/account_routes.h"
+#include "headend/accounts/revocation_backup_routes.h"
 #include "headend/accounts/stream_limiter.h"
 #include "headend/streams/experience_collector.h"
 #include "headend/streams/hint_store.h"
@@ -66,7 +67,8 @@ class StreamServiceImpl final : public StreamService {
         router_(context_, peers_, claims_, topology, std::bind_front(&StreamServiceImpl::ExecuteOperation, this)),
         routes_(headend, context_, router_, peers_),
         accounts_(context_, router_),
-        account_routes_(headend, context_, router_, accounts_) {
+        account_routes_(headend, context_, router_, accounts_),
+        backup_routes_(headend, context_, router_, accounts_) {
     headend.rpc_server.AddMethod<proto::StreamOperation>(
         Role::kServer, [this](proto::StreamOperation operation, const RpcResponder& responder) {
           ExecuteOperation(std::move(operation), [responder](const Result<proto::StreamRecord>& record) {
@@ -151,6 +153,7 @@ class StreamServiceImpl final : public StreamService {
   AccountDirectory accounts_;
   StreamLimiter limiter_{context_, accounts_, peers_, claims_};
   AccountRoutes account_routes_;
+  RevocationBackupRoutes backup_routes_;
   std::map<GroupIndex, OwnedGroup> groups_;
   Task<> hint_deletion_ = DeleteHintsOfRemovedGroups(context_, store_);
 };

@@ -1,5 +1,6 @@
 #include "ingest/backup/title_backup.h"
 
+#include "ingest/backup/backup_header.pb.h"
 #include "media/demux/input_file.h"
 #include "media/mp4/box.h"
 
@@ -9,7 +10,8 @@ namespace {
 constexpr std::string_view kBackupSignature = "stripecast backup ";
 constexpr std::string_view kBackupFirstLine = "stripecast backup 1\n";
 constexpr size_t kRecordHeaderSize = 16;
-constexpr uint64_t kMaxRecordSize = 2 * kMaxUnitLength;
+// Exceeds the largest manifest, and the revocations in the largest HTTP response.
+constexpr uint64_t kMaxRecordSize = uint64_t{256} << 20;
 
 std::string WriteRecord(const std::string& payload) {
   BoxWriter writer;
@@ -32,11 +34,16 @@ class BackupReader : public UnitSource {
     reader->file_ = *file;
     const Result<Buffer> record = reader->ReadRecord();
     if (!record) return ForwardError(record);
-    if (!reader->title_.ParseFromString(std::string(AsText(record->span())))) return reader->MakeCorruptionError();
+    const std::string fields(AsText(record->span()));
+    if (!reader->title_.ParseFromString(fields) || !reader->extension_.ParseFromString(fields)) {
+      return reader->MakeCorruptionError();
+    }
+    reader->title_.DiscardUnknownFields();
     return reader;
   }
 
   [[nodiscard]] const proto::TitleInfo& title() const { return title_; }
+  proto::RevocationList TakeRevocations() { return std::move(*extension_.mutable_revocations()); }
 
   // Fails if anything follows the last rendition. Call it once, instead of SeekToRendition.
   Result<> CheckFileEnd() {
@@ -108,6 +115,7 @@ class BackupReader : public UnitSource {
   InputFile file_;
   uint64_t offset_ = kBackupFirstLine.size();
   proto::TitleInfo title_;
+  proto::BackupHeaderExtension extension_;
   proto::RenditionInfo info_;
   Manifest manifest_;
   UnitIndex next_unit_ = 0;
@@ -115,10 +123,13 @@ class BackupReader : public UnitSource {
 
 }  // namespace
 
-std::string WriteBackupHeader(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest) {
-  const std::string file_header = std::string(kBackupFirstLine) + WriteRecord(title.SerializeAsString());
-  return (rendition == 0 ? file_header : "") + WriteRecord(manifest.Serialize());
+std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations) {
+  proto::BackupHeaderExtension extension;
+  *extension.mutable_revocations() = revocations;
+  return std::string(kBackupFirstLine) + WriteRecord(title.SerializeAsString() + extension.SerializeAsString());
 }
+
+std::string WriteRenditionHeader(const Manifest& manifest) { return WriteRecord(manifest.Serialize()); }
 
 bool IsBackupFile(const std::filesystem::path& path) {
   const Result<InputFile> file = InputFile::Open(path);
@@ -130,6 +141,12 @@ Result<proto::TitleInfo> ReadBackupTitle(const std::filesystem::path& path) {
   if (!reader) return ForwardError(reader);
   if (const Result<> checked = (*reader)->CheckFileEnd(); !checked) return ForwardError(checked);
   return (*reader)->title();
+}
+
+Result<proto::RevocationList> ReadBackupRevocations(const std::filesystem::path& path) {
+  const auto reader = BackupReader::Open(path);
+  if (!reader) return ForwardError(reader);
+  return (*reader)->TakeRevocations();
 }
 
 Result<std::unique_ptr<UnitSource>> OpenBackupRendition(const std::filesystem::path& path, int rendition) {

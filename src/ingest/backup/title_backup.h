@@ -3,17 +3,22 @@
 #include <filesystem>
 
 #include "ingest/title_client.h"
+#include "protocol/revocation_list.pb.h"
 
 // The file that `export --backup` writes and `ingest` restores. See docs/formats/backup.md.
 namespace stripecast {
 
 constexpr std::string_view kBackupExtension = ".stripecast";
 
-// Returns the bytes that precede the units of `rendition`.
-std::string WriteBackupHeader(const proto::TitleInfo& title, uint32_t rendition, const Manifest& manifest);
+// Returns the start of a backup. With an empty `title`, it is a whole backup of only the revocations.
+std::string WriteBackupHeader(const proto::TitleInfo& title, const proto::RevocationList& revocations);
+// Returns the bytes that precede the units of each rendition.
+std::string WriteRenditionHeader(const Manifest& manifest);
 
 bool IsBackupFile(const std::filesystem::path& path);
+// The result has no rendition for a backup of only the revocations.
 Result<proto::TitleInfo> ReadBackupTitle(const std::filesystem::path& path);
+Result<proto::RevocationList> ReadBackupRevocations(const std::filesystem::path& path);
 // The source verifies each unit, and yields the units, times and description that the exported rendition had.
 Result<std::unique_ptr<UnitSource>> OpenBackupRendition(const std::filesystem::path& path, int rendition);
 

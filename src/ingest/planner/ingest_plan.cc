@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/exceptions.h"
 #include "ingest/backup/title_backup.h"
@@ -117,9 +118,17 @@ IngestSources FindSources(const std::vector<std::string>& paths, const std::opti
 }  // namespace
 
 IngestPlan PlanIngest(const std::vector<std::string>& paths, const std::optional<std::string>& title_name) {
-  const IngestSources found = FindSources(paths, title_name);
+  IngestSources found = FindSources(paths, title_name);
   IngestPlan plan{.skipped_files = found.skipped_files};
-  if (title_name) {
+  std::set<std::filesystem::path> titleless_backups;
+  for (const IngestSource& source : found.sources) {
+    if (!source.is_backup) continue;
+    const Result<proto::TitleInfo> title = ReadBackupTitle(source.path);
+    if (title) plan.backups.push_back(source.path);
+    if (title && title->renditions().empty()) titleless_backups.insert(source.path);
+  }
+  std::erase_if(found.sources, [&](const IngestSource& source) { return titleless_backups.contains(source.path); });
+  if (title_name && (titleless_backups.empty() || !found.sources.empty())) {
     plan.titles.push_back(PlanTitle(found.sources, title_name));
     return plan;
   }

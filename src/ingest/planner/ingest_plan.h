@@ -21,6 +21,7 @@ struct PlannedTitle {
 struct IngestPlan {
   std::vector<PlannedTitle> titles;
   std::vector<SkippedFile> skipped_files;
+  std::vector<std::filesystem::path> backups;  // The valid ones, with or without a title. Each may have revocations.
 };
 
 // Maps the arguments of `ingest` to titles. With `title_name`, all sources give the renditions of one title; otherwise

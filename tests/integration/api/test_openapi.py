@@ -74,3 +74,5 @@ def test_responses_match_their_schemas(cluster: LocalCluster, make_film: MakeFil
     check_call("POST", "/v1/titles/{name}/ingests", {"rendition_count": 1, "replace": True})
     check_call("PUT", "/v1/titles/{name}/preparation", {"viewers": 10})
     check_call("POST", "/v1/catalog/restore")
+    check_call("DELETE", "/v1/accounts/{account}/streams")
+    check_call("POST", "/v1/revocations", check_call("GET", "/v1/revocations"))
