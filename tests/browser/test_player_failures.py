@@ -8,6 +8,7 @@ from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
+from tests.support.stored_files import corrupt_middle_stripe, flip_byte
 from tests.support.stream_records import read_ended_streams, sum_metric
 
 
@@ -27,6 +28,21 @@ def test_continues_after_an_outage(cluster: LocalCluster, browser: WebDriver, ma
     cluster.up()
     page.wait_for(f"video.currentTime > {stall_position_s + 3} && messages.innerText === ''")
     assert page.get_start_position_s() == pytest.approx(stall_position_s, abs=0.5)
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_names_a_lost_unit_and_continues_when_it_returns(
+    start_cluster: StartCluster, browser: WebDriver, make_film: MakeFilm, engine: str
+) -> None:
+    cluster = start_cluster(group_size=4, spares=0)
+    cluster.run("ingest", make_film(18), "--title", TITLE)
+    flips = corrupt_middle_stripe(cluster)
+    page = PlayerPage(browser, cluster, engine)
+    page.wait_for_message("is interrupted. This part of it is damaged.")
+    assert page.evaluate_script("video.currentTime") < 6.5
+    for path, offset in flips:
+        flip_byte(path, offset)
+    page.wait_for("video.currentTime > 7 && messages.innerText === ''")
 
 
 def test_failed_and_repeated_clicks_keep_one_playback(

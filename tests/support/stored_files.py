@@ -22,6 +22,15 @@ def flip_byte(path: Path, offset: int = 0) -> None:
         file.write(bytes([byte ^ 0xFF]))
 
 
+def corrupt_middle_stripe(cluster: LocalCluster) -> list[tuple[Path, int]]:
+    """Flips the middle byte of each slot's file of the only title. Returns the paths and offsets."""
+    paths = [path for node in cluster.get_status()["nodes"] for path in list_replica_files(node, "*.layer0")]
+    flips = [(path, path.stat().st_size // 2) for path in paths]
+    for path, offset in flips:
+        flip_byte(path, offset)
+    return flips
+
+
 def destroy_node(cluster: LocalCluster, group: int, slot: int) -> Any:
     """Kills the slot's holder and erases its disk. Returns the status entry that it had."""
     node = cluster.kill_node(group, slot)

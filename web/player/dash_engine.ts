@@ -143,6 +143,10 @@ export const attachDash: Engine = (options) => {
     video.textTracks.addEventListener("change", selectShowingTrack, { signal });
   };
   video.addEventListener("loadeddata", initializeSubtitles, { signal });
+  player.addResponseInterceptor((response) => {
+    if (response.status !== undefined && response.status >= 400) options.onErrorStatus(response.status);
+    return Promise.resolve(response);
+  });
   player.on("error", ({ error }: DashModule.ErrorEvent) => {
     const isUnsupported =
       typeof error !== "string" && error.code === dashjs.MediaPlayer.errors.MANIFEST_ERROR_ID_NOSTREAMS_CODE;

@@ -16,6 +16,8 @@ export interface EngineOptions {
   signal: AbortSignal;
   /** Called when media has arrived that the element cannot play yet. */
   onProgress: () => void;
+  /** Called with the HTTP status of a failed request, which the library may repeat. */
+  onErrorStatus: (status: number) => void;
   /** Called when the library has given up. */
   onError: (error: Error) => void;
 }

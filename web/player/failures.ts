@@ -5,6 +5,9 @@ const RESUMED_ELSEWHERE = "It was resumed in another tab or on another device.";
 
 export class UnsupportedMediaError extends Error {}
 
+/** The gateway works, but has answered 500 for a segment, as it does if its data is lost. The data may return. */
+export class DamagedMediaError extends Error {}
+
 /** Another tab has started the same title. */
 export class SupersededError extends Error {}
 
@@ -17,6 +20,7 @@ export function isTransient(error: unknown): boolean {
 /** Returns the cause and the remedy, for a viewer. */
 export function describeFailure(error: unknown): string {
   if (error instanceof UnsupportedMediaError) return "This browser cannot decode it. Use another browser or device.";
+  if (error instanceof DamagedMediaError) return "This part of it is damaged. Skip ahead, and tell your provider.";
   if (error instanceof SupersededError) return RESUMED_ELSEWHERE;
   if (error instanceof ApiError && error.code === "resource_exhausted") {
     return "The service is full. Keep this page open: it tries again by itself.";

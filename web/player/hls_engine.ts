@@ -109,6 +109,7 @@ export const attachHls: Engine = (options) => {
   });
   hls.on(Hls.Events.ERROR, (_event, data) => {
     const isUnsupported = data.details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
+    if (data.response?.code !== undefined) options.onErrorStatus(data.response.code);
     if (data.fatal) options.onError(isUnsupported ? new UnsupportedMediaError() : data.error);
   });
   hls.loadSource(new URL("master.m3u8", options.playbackUrl).href);

@@ -2,7 +2,14 @@ import { checkPlayback, hasStatus, type Playback, type PlayerState, reportPositi
 import { attachDash } from "./dash_engine.js";
 import { getElement } from "./dom.js";
 import type { MenuSource } from "./engine.js";
-import { describeFailure, isTransient, SupersededError, UnsupportedMediaError, waitBeforeRetry } from "./failures.js";
+import {
+  DamagedMediaError,
+  describeFailure,
+  isTransient,
+  SupersededError,
+  UnsupportedMediaError,
+  waitBeforeRetry,
+} from "./failures.js";
 import type { WatchHistory } from "./history.js";
 import { attachHls } from "./hls_engine.js";
 import { type Choices, MENU_IDS, type MenuId, renderMenu } from "./menus.js";
@@ -53,6 +60,8 @@ export class PlaybackSession {
   private underrunSeconds = 0;
   private underrunTimeoutSeconds = MIN_UNDERRUN_TIMEOUT_SECONDS;
   private isRecovering = false;
+  /** A request has got status 500 since the last seek or start of the engine. */
+  private hasDamagedSegment = false;
   private decodeFailures = { count: 0, positionSeconds: 0 };
 
   /** `onFailure` gets an error that no retry can fix. */
@@ -71,7 +80,10 @@ export class PlaybackSession {
       for (const type of types) target.addEventListener(type, listener, { signal });
     };
     addListener(this.video, ["playing", "pause", "seeked", "ended"], () => this.reportState());
-    addListener(this.video, ["seeking"], () => this.adoptEarlySeek());
+    addListener(this.video, ["seeking"], () => {
+      this.hasDamagedSegment = false;
+      this.adoptEarlySeek();
+    });
     addListener(this.video, ["waiting"], () => {
       if (this.getState() !== this.reportedState) this.reportState();
     });
@@ -127,6 +139,7 @@ export class PlaybackSession {
     this.engineLifetime.abort();
     this.engineLifetime = new AbortController();
     this.getMenus = null;
+    this.hasDamagedSegment = false;
     this.outdatedUntilSeconds = this.underrunSeconds = 0;
     this.video.autoplay = !this.isPaused;
     const { signal } = this.engineLifetime;
@@ -150,6 +163,7 @@ export class PlaybackSession {
       choices: this.choices,
       signal,
       onProgress: () => (this.underrunSeconds = 0),
+      onErrorStatus: (status) => (this.hasDamagedSegment ||= status === 500),
       onError: (error) => void this.recoverFrom(error),
     });
     this.attachSeconds = this.video.currentTime;
@@ -217,6 +231,7 @@ export class PlaybackSession {
     if (this.isRecovering) return;
     this.isRecovering = true;
     const { signal } = this.lifetime;
+    if (this.hasDamagedSegment) error = new DamagedMediaError();
     if (this.decodeFailures.count >= MAX_DECODE_FAILURE_COUNT) error = new UnsupportedMediaError();
     while (isTransient(error) && !signal.aborted) {
       this.messageBox.showMessage(`“${this.title}” is interrupted. ${describeFailure(error)}`);

@@ -1,12 +1,10 @@
 """What operators and players learn of units that no disk can supply."""
 
-from pathlib import Path
-
 from tests.support.fixture_types import MakeFilm, StartCluster
 from tests.support.hls_client import HlsClient, issue_url
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
-from tests.support.stored_files import destroy_node, flip_byte, list_replica_files, wait_for_full_redundancy
+from tests.support.stored_files import corrupt_middle_stripe, destroy_node, flip_byte, wait_for_full_redundancy
 
 SEGMENT_COUNT = 8
 
@@ -22,19 +20,10 @@ def fetch_segment_statuses(player: HlsClient) -> list[int]:
     return [response.status for response in responses]
 
 
-def corrupt_second_stripe(cluster: LocalCluster, slots: list[int]) -> list[tuple[Path, int]]:
-    """Flips a byte in the middle of each slot's file, which has three pieces. Returns the paths and offsets."""
-    paths = [list_replica_files(cluster.get_node(0, slot), "*.layer0")[0] for slot in slots]
-    flips = [(path, path.stat().st_size // 2) for path in paths]
-    for path, offset in flips:
-        flip_byte(path, offset)
-    return flips
-
-
 def test_lost_units_are_named_and_fail_only_their_segments(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=4, spares=0)
     cluster.run("ingest", make_film(18), "--title", "film")
-    flips = corrupt_second_stripe(cluster, [0, 1, 2, 3])
+    flips = corrupt_middle_stripe(cluster)
     cluster.run("ingest", make_film(), "--title", "intact")
     viewer = cluster.play("film")
 
