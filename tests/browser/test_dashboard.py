@@ -114,6 +114,7 @@ def test_distinguishes_unavailable_titles_from_lost_units(
     cluster.up()
     assert cluster.run("verify", check=False).returncode == 1
     wait_for_text(browser, "#banner.critical", "titles with lost units: 1")
+    wait_for_text(browser, ".group.critical .badge", "damaged")
     assert "unavailable" not in browser.find_element(By.ID, "banner").text
 
 

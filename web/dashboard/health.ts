@@ -37,6 +37,7 @@ const NODE_SEVERITY: Record<NodeStatus["state"], Severity> = {
 const GROUP_SEVERITY: Record<GroupStatus["redundancy"], Severity> = {
   full: "ok",
   rebuilding: "warning",
+  damaged: "critical",
   degraded: "critical",
   unavailable: "critical",
 };

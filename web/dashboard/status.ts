@@ -38,7 +38,7 @@ export interface GatewayStatus extends StallCounts {
 export interface GroupStatus extends StallCounts {
   group: number;
   owner: string;
-  redundancy: "full" | "degraded" | "rebuilding" | "unavailable";
+  redundancy: "full" | "damaged" | "degraded" | "rebuilding" | "unavailable";
   is_draining: boolean;
   has_spare: boolean;
   is_admitting: boolean;
