@@ -22,6 +22,7 @@ void MergeGroupEntry(proto::CatalogStamp& stamp, const proto::GroupEntry& entry)
 
 // The key of a StampEntry. `name` must outlive it.
 struct StampKey {
+  // NOLINTNEXTLINE(google-explicit-constructor): callers pass a braced list.
   StampKey(proto::StampEntry::Kind kind, uint64_t id = 0, std::string_view name = {})
       : kind(kind), id(id), name(name) {}
   StampKey(proto::StampEntry::Kind kind, std::string_view name) : StampKey(kind, 0, name) {}

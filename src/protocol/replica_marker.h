@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/hash.h"
 #include "protocol/catalog.pb.h"
 
 namespace stripecast {
@@ -14,6 +15,11 @@ inline bool IsCommitMarker(const proto::ReplicaMarker& marker) {
 // For two markers of one replica: a tombstone wins, and otherwise the higher revision.
 inline bool SupersedesMarker(const proto::ReplicaMarker& marker, const proto::ReplicaMarker& other) {
   return std::pair(IsTombstone(marker), marker.revision()) > std::pair(IsTombstone(other), other.revision());
+}
+
+// The XOR of these over a node's markers is its MarkerLog::digest.
+inline uint64_t HashMarker(const proto::ReplicaMarker& marker) {
+  return MixHash(MixHash(marker.replica().replica_id(), marker.revision()), marker.state());
 }
 
 }  // namespace stripecast

@@ -7,8 +7,7 @@ namespace stripecast {
 namespace {
 
 bool IsPending(const proto::ReplicaRecord& replica) {
-  return !IsServing(replica) || replica.pending_marker_revision() != 0 || replica.target_mirror_level() != 0 ||
-         replica.retained_mirror_level() != 0;
+  return !IsServing(replica) || replica.target_mirror_level() != 0 || replica.retained_mirror_level() != 0;
 }
 
 const proto::TitleRecord* FindTitle(const auto& titles, auto id) {
@@ -34,8 +33,10 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
   if (FindById(previous_id) == &entry.title) titles_by_id_.erase(previous_id);
   for (const auto& replica : entry.title.replicas()) {
     const ReplicaId id = GetReplicaId(replica);
-    if (FindByReplica(id) != &entry.title) continue;
     GroupContents& group = groups_[replica.info().group()];
+    if (FindTitle(group.pending_marker_titles, previous_id) == &entry.title)
+      group.pending_marker_titles.erase(previous_id);
+    if (FindByReplica(id) != &entry.title) continue;
     group.replicas.erase(id);
     group.damaged_replicas.erase(id);
     titles_by_replica_.erase(id);
@@ -62,6 +63,8 @@ const proto::TitleRecord& CatalogIndex::PutTitle(proto::TitleRecord title, uint6
     GroupContents& group = groups_[replica.info().group()];
     group.replicas[id] = titles_by_replica_[id] = &entry.title;
     if (replica.is_damaged()) group.damaged_replicas.insert(id);
+    if (replica.pending_marker_revision() != 0)
+      group.pending_marker_titles[TitleId{entry.title.title_id()}] = &entry.title;
     if (IsPending(replica)) pending_replicas_[id] = &entry.title;
   }
   return entry.title;

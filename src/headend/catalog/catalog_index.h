@@ -15,6 +15,8 @@ namespace stripecast {
 struct GroupContents {
   absl::btree_map<ReplicaId, const proto::TitleRecord*> replicas;
   std::set<ReplicaId> damaged_replicas;
+  // The titles with a marker that a node of the group may lack. After a restore, that is all of them.
+  absl::btree_map<TitleId, const proto::TitleRecord*> pending_marker_titles;
   // Includes the next two.
   uint64_t stored_bytes = 0;
   uint64_t unwritten_bytes = 0;
@@ -51,7 +53,7 @@ class CatalogIndex {
 
   [[nodiscard]] const EntryMap& entries() const { return entries_; }
   [[nodiscard]] const CatalogTotals& totals() const { return totals_; }
-  // The replicas for which a group's owner has work to do.
+  // The replicas for which a group's owner has other work than sending their markers.
   [[nodiscard]] const std::map<ReplicaId, const proto::TitleRecord*>& pending_replicas() const {
     return pending_replicas_;
   }

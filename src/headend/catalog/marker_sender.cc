@@ -12,6 +12,11 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryDelay = 1s;
 constexpr int kMaxMarkersPerRequest = 256;
+// Both are for one group.
+constexpr size_t kMaxScannedTitleCount = 1024;
+constexpr size_t kMaxActiveTitleCount = 64;
+// Less than one transaction, so that a user's update never queues behind a backlog of receipts.
+constexpr size_t kMaxRecordingCount = 60;
 
 bool HasWriteQuorum(const GroupView& group, SlotMask missing_slots) {
   return GetQuorumPolicy(group.config).IsMarkerWriteQuorum(~missing_slots);
@@ -47,23 +52,6 @@ Task<> PutMarkers(RpcClient& client, const proto::GroupConfig& group, proto::Put
 
 }  // namespace
 
-struct MarkerSender::NodeRequest {
-  // The markers of one title travel together, so that a node does not learn of only some of its renditions.
-  void AddTitle(const MarkerSender& sender, const proto::TitleRecord& title) {
-    if (message.markers_size() >= kMaxMarkersPerRequest || !title_ids.insert(title.title_id()).second) return;
-    for (const auto& replica : title.replicas()) {
-      if (replica.info().group() == message.target().group() && replica.pending_marker_revision() != 0 &&
-          sender.IsSendable(title, replica)) {
-        *message.add_markers() = MakeMarker(title, replica);
-      }
-    }
-  }
-
-  std::string address;
-  proto::PutMarkersRequest message;
-  std::set<uint64_t> title_ids;
-};
-
 bool MarkerSender::IsConfirmed(const proto::TitleRecord& title) const {
   return detector_.IsConfirmed(context_.store.state().sequence()) ||
          detector_.IsConfirmed(context_.store.index().entries().at(title.name()).sequence);
@@ -82,48 +70,96 @@ bool MarkerSender::IsSendable(const proto::TitleRecord& title, const proto::Repl
 bool MarkerSender::NeedsConfirmation() const {
   const proto::CatalogState& state = context_.store.state();
   if (!state.is_complete() || detector_.IsConfirmed(state.sequence())) return false;
-  return std::ranges::any_of(context_.store.index().pending_replicas(), [this](const auto& entry) {
-    const proto::ReplicaRecord& replica = *FindReplica(*entry.second, entry.first);
-    return !IsWriting(replica) && context_.FindOwnedGroup(replica) != nullptr && !IsConfirmed(*entry.second);
-  });
+  return has_unconfirmed_title_ ||
+         std::ranges::any_of(context_.store.index().pending_replicas(), [this](const auto& entry) {
+           const proto::ReplicaRecord& replica = *FindReplica(*entry.second, entry.first);
+           return !IsWriting(replica) && context_.FindOwnedGroup(replica) != nullptr && !IsConfirmed(*entry.second);
+         });
 }
 
 void MarkerSender::SendPendingMarkers() {
-  const auto& pending_replicas = context_.store.index().pending_replicas();
-  std::erase_if(deliveries_, [&](const auto& item) { return !pending_replicas.contains(item.first); });
+  const auto has_work = [this](GroupIndex index) {
+    const GroupView* group = context_.cluster.FindGroup(index);
+    return group != nullptr && group->is_owned && context_.IsRestored(*group) &&
+           !context_.store.index().GetGroupContents(index).pending_marker_titles.empty();
+  };
+  std::erase_if(deliveries_, [&](const auto& item) { return !has_work(item.first); });
   std::erase_if(next_send_times_, [&](const auto& item) { return item.second <= context_.loop.Now(); });
+  has_unconfirmed_title_ = false;
   if (!context_.store.state().is_complete()) return;
+  // The groups take turns in recording their receipts.
+  const auto& groups = context_.cluster.GetGroups();
+  auto group = groups.upper_bound(last_recording_group_);
+  for (size_t count = groups.size(); count > 0; --count, ++group) {
+    if (group == groups.end()) group = groups.begin();
+    if (has_work(group->first)) SendGroupMarkers(group->second);
+  }
+}
 
-  std::map<uint64_t, NodeRequest> requests;
-  for (const auto& [id, title] : pending_replicas) {
-    const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-    const GroupView* group = context_.FindOwnedGroup(replica);
-    if (group == nullptr || replica.pending_marker_revision() == 0 || !IsSendable(*title, replica)) continue;
-    Delivery& delivery = deliveries_[id];
-    if (delivery.revision != replica.pending_marker_revision()) delivery = {replica.pending_marker_revision()};
+// The scan is circular, and the next one starts at the first active title. So those that only a dead node lacks, which
+// stay pending, do not hide the others.
+void MarkerSender::SendGroupMarkers(const GroupView& group) {
+  const auto& titles = context_.store.index().GetGroupContents(group.config.group()).pending_marker_titles;
+  GroupDeliveries& deliveries = deliveries_[group.config.group()];
+  if (deliveries.by_title.size() > 2 * titles.size()) {
+    std::erase_if(deliveries.by_title, [&titles](const auto& item) { return !titles.contains(item.first); });
+  }
+  Requests requests;
+  size_t active_count = 0;
+  auto title = titles.lower_bound(deliveries.next_title_id);
+  for (size_t count = std::min(titles.size(), kMaxScannedTitleCount); count > 0 && active_count < kMaxActiveTitleCount;
+       --count, ++title) {
+    if (title == titles.end()) title = titles.begin();
+    if (active_count == 0) deliveries.next_title_id = title->first;
+    if (AdvanceTitle(group, *title->second, requests)) ++active_count;
+  }
+  for (auto& [slot, request] : requests) {
+    *request.mutable_target() = GetSlotTarget(group.config, slot);
+    *request.mutable_stamp() = context_.store.state().stamp();
+    SendRequest(GetSlotAddress(group.config, slot), request);
+  }
+}
 
+bool MarkerSender::AdvanceTitle(const GroupView& group, const proto::TitleRecord& title, Requests& requests) {
+  auto& deliveries = deliveries_[group.config.group()].by_title[TitleId{title.title_id()}];
+  has_unconfirmed_title_ |= !IsConfirmed(title);
+  std::vector<const proto::ReplicaRecord*> replicas;
+  std::vector<Receipt> receipts;
+  SlotMask lacking_slots = 0;
+  for (const proto::ReplicaRecord& replica : title.replicas()) {
+    const uint64_t revision = replica.pending_marker_revision();
+    if (replica.info().group() != group.config.group() || revision == 0 || !IsSendable(title, replica)) continue;
+    replicas.push_back(&replica);
+    Delivery& delivery = deliveries[GetReplicaId(replica)];
+    if (delivery.revision != revision) delivery = {revision};
     SlotMask missing_slots = 0;
-    for (SlotIndex slot = 0; slot < group->slots.size(); ++slot) {
-      const proto::SlotTarget target = GetSlotTarget(group->config, slot);
-      if (delivery.acknowledging_node_ids.contains(target.node_id())) continue;
-      missing_slots |= GetSlotBit(slot);
-      if (next_send_times_.contains(target.node_id())) continue;
-      NodeRequest& request = requests[target.node_id()];
-      request.address = GetSlotAddress(group->config, slot);
-      *request.message.mutable_target() = target;
-      request.AddTitle(*this, *title);
+    for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+      if (!delivery.acknowledging_node_ids.contains(group.config.slots(slot).node_id()))
+        missing_slots |= GetSlotBit(slot);
     }
-    const bool is_delivered = IsDelivered(replica, *group, missing_slots);
-    const bool has_quorum = HasWriteQuorum(*group, missing_slots);
-    if ((is_delivered || (has_quorum && replica.needs_marker_quorum())) &&
-        !std::exchange(delivery.is_being_recorded, true)) {
-      RecordDelivery(id, delivery.revision, is_delivered);
+    lacking_slots |= missing_slots;
+    const bool is_delivered = IsDelivered(replica, group, missing_slots);
+    if (is_delivered || (HasWriteQuorum(group, missing_slots) && replica.needs_marker_quorum())) {
+      receipts.push_back({GetReplicaId(replica), revision, is_delivered});
     }
   }
-  for (auto& [node_id, request] : requests) {
-    *request.message.mutable_stamp() = context_.store.state().stamp();
-    SendRequest(request.address, request.message);
+  bool is_active = !receipts.empty();
+  if (is_active && recording_title_ids_.size() < kMaxRecordingCount &&
+      recording_title_ids_.insert(title.title_id()).second) {
+    last_recording_group_ = group.config.group();
+    RecordReceipts(title, std::move(receipts));
   }
+  for (int slot = 0; slot < group.config.slots_size(); ++slot) {
+    if (!HasSlot(lacking_slots, slot)) continue;
+    const auto send_time = next_send_times_.find(group.config.slots(slot).node_id());
+    const bool is_idle = send_time == next_send_times_.end();
+    const bool has_failed = !is_idle && send_time->second != TimePoint::max();
+    is_active |= !has_failed && !HasSlot(group.unreachable_slots | group.suspected_slots, slot);
+    if (!is_idle || requests[slot].markers_size() >= kMaxMarkersPerRequest) continue;
+    // The markers of one title travel together, so that a node does not learn of only some of its renditions.
+    for (const proto::ReplicaRecord* replica : replicas) *requests[slot].add_markers() = MakeMarker(title, *replica);
+  }
+  return is_active;
 }
 
 Task<> MarkerSender::SendTitleMarkers(proto::TitleRecord title) {
@@ -189,36 +225,40 @@ Task<> MarkerSender::SendToAllGroups(proto::TitleRecord& title, const proto::Cat
 
 void MarkerSender::SendRequest(const std::string& address, const proto::PutMarkersRequest& request) {
   const uint64_t node_id = request.target().node_id();
-  std::vector<std::pair<ReplicaId, uint64_t>> revisions;
+  std::vector<std::tuple<TitleId, ReplicaId, uint64_t>> revisions;
   for (const auto& marker : request.markers()) {
-    revisions.emplace_back(ReplicaId{marker.replica().replica_id()}, marker.revision());
+    revisions.emplace_back(TitleId{marker.title().title_id()}, ReplicaId{marker.replica().replica_id()},
+                           marker.revision());
   }
   next_send_times_[node_id] = TimePoint::max();
   context_.headend.rpc_client.Call<proto::Empty>(
       address, request, kRequestTimeout,
-      lifetime_.Bind([this, node_id, revisions = std::move(revisions)](const Result<proto::Empty>& reply) {
+      lifetime_.Bind([this, node_id, group = request.target().group(),
+                      revisions = std::move(revisions)](const Result<proto::Empty>& reply) {
         next_send_times_[node_id] = context_.loop.Now() + (reply ? Duration() : kRetryDelay);
         if (!reply) return;
-        for (const auto& [id, revision] : revisions) {
-          const auto delivery = deliveries_.find(id);
-          if (delivery != deliveries_.end() && delivery->second.revision <= revision) {
-            delivery->second.acknowledging_node_ids.insert(node_id);
-          }
+        for (const auto& [title_id, id, revision] : revisions) {
+          Delivery& delivery = deliveries_[group].by_title[title_id][id];
+          if (delivery.revision <= revision) delivery.acknowledging_node_ids.insert(node_id);
         }
       }));
 }
 
-void MarkerSender::RecordDelivery(ReplicaId id, uint64_t revision, bool is_on_every_node) {
-  context_.UpdateReplica(
-      id,
-      [=](CatalogStore::Draft& draft, proto::ReplicaRecord& replica) {
-        if (replica.pending_marker_revision() != revision) return;
-        replica.clear_needs_marker_quorum();
-        if (!is_on_every_node) return;
-        replica.clear_pending_marker_revision();
-        if (replica.state() == proto::REPLICA_STATE_DELETED) EraseReplica(draft.title, id);
-      },
-      lifetime_.Bind([this, id](const Result<>&) { deliveries_[id].is_being_recorded = false; }));
+void MarkerSender::RecordReceipts(const proto::TitleRecord& title, std::vector<Receipt> receipts) {
+  const auto record = [receipts = std::move(receipts)](CatalogStore::Draft& draft) {
+    for (const Receipt& receipt : receipts) {
+      proto::ReplicaRecord* replica = FindMutableReplica(draft.title, receipt.replica_id);
+      if (replica == nullptr || replica->pending_marker_revision() != receipt.revision) continue;
+      replica->clear_needs_marker_quorum();
+      if (!receipt.is_on_every_node) continue;
+      replica->clear_pending_marker_revision();
+      if (replica->state() == proto::REPLICA_STATE_DELETED) EraseReplica(draft.title, receipt.replica_id);
+    }
+    return Result<>();
+  };
+  context_.store.UpdateTitle(title.name(), record, lifetime_.Bind([this, id = title.title_id()](const Result<>&) {
+    recording_title_ids_.erase(id);
+  }));
 }
 
 }  // namespace stripecast

@@ -23,6 +23,7 @@ class MarkerSender {
   [[nodiscard]] bool NeedsConfirmation() const;
 
   // Sends each node of the owned groups the pending markers that it has not acknowledged. Call it periodically.
+  // The work of one call is bounded for each group, so a backlog delays neither heartbeats nor other updates for long.
   void SendPendingMarkers();
 
   // Makes one attempt to send the pending markers of `title`, the present record, in any group. It succeeds once the
@@ -36,9 +37,18 @@ class MarkerSender {
   struct Delivery {
     uint64_t revision = 0;
     std::set<uint64_t> acknowledging_node_ids;
-    bool is_being_recorded = false;
   };
-  struct NodeRequest;
+  struct GroupDeliveries {
+    std::map<TitleId, std::map<ReplicaId, Delivery>> by_title;
+    TitleId next_title_id{};  // Where the next scan of the group's pending titles starts.
+  };
+  // A write quorum has the marker of `revision`.
+  struct Receipt {
+    ReplicaId replica_id;
+    uint64_t revision;
+    bool is_on_every_node;
+  };
+  using Requests = std::map<SlotIndex, proto::PutMarkersRequest>;
 
   // Returns whether a replaced version must stay, because its successor is not readable and may be abandoned.
   [[nodiscard]] bool AwaitsReadableSuccessor(const proto::TitleRecord& title) const;
@@ -46,12 +56,19 @@ class MarkerSender {
   // Sends the pending markers of the serving replicas, or of the others, and clears `needs_marker_quorum` in `title`
   // for those that reach a write quorum.
   Task<> SendToAllGroups(proto::TitleRecord& title, const proto::CatalogStamp& stamp, bool is_serving);
+  void SendGroupMarkers(const GroupView& group);
+  // Adds the pending markers of `title` to `requests`, or records their delivery. Returns whether the title now waits
+  // for a node that answers or for etcd.
+  bool AdvanceTitle(const GroupView& group, const proto::TitleRecord& title, Requests& requests);
   void SendRequest(const std::string& address, const proto::PutMarkersRequest& request);
-  void RecordDelivery(ReplicaId id, uint64_t revision, bool is_on_every_node);
+  void RecordReceipts(const proto::TitleRecord& title, std::vector<Receipt> receipts);
 
   const CatalogContext& context_;
   RollbackDetector& detector_;
-  std::map<ReplicaId, Delivery> deliveries_;
+  std::map<GroupIndex, GroupDeliveries> deliveries_;
+  std::set<uint64_t> recording_title_ids_;
+  GroupIndex last_recording_group_ = 0;
+  bool has_unconfirmed_title_ = false;  // In the last scan.
   // For each node that has a request in progress or has failed one: when the next may be sent.
   std::map<uint64_t, TimePoint> next_send_times_;
   Lifetime lifetime_;

@@ -44,6 +44,7 @@ struct CatalogRestorer::Scan {
   proto::GroupConfig group;
   uint64_t epoch = 0;
   SlotMask read_slots = 0;
+  std::optional<uint64_t> digest;    // Of the markers of the first slot that was read.
   proto::CatalogStamp known_groups;  // The union of the nodes' group directories.
   std::map<TitleId, std::map<ReplicaId, proto::ReplicaMarker>> markers;
 };
@@ -79,9 +80,13 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
   const SlotMask fenced_slots = (*accepting_slots)[scan.group.group()];
   if (auto enough = CheckSlotCount(scan.group, fenced_slots); !enough) co_return enough;
 
+  const auto permit = co_await scan_permits_.Acquire();
   TaskGroup tasks;
   for (SlotIndex slot = 0; std::cmp_less(slot, scan.group.slots_size()); ++slot) {
-    if (HasSlot(fenced_slots, slot)) tasks.AddTask(ReadMarkers(scan, slot));
+    if (!HasSlot(fenced_slots, slot)) continue;
+    tasks.AddTask(ReadMarkers(scan, slot));
+    // The other nodes usually have the same markers as the first, and then send none.
+    if (!scan.digest) co_await tasks.WaitForResult();
   }
   co_await tasks.WaitForResult();
   Result<> result = CheckSlotCount(scan.group, scan.read_slots);
@@ -118,12 +123,17 @@ Task<> CatalogRestorer::RestoreGroup(Scan& scan) {
 }
 
 Task<> CatalogRestorer::ReadMarkers(Scan& scan, SlotIndex slot) {
-  const std::function<void(proto::MarkerPage&)> add_page = [&scan](proto::MarkerPage& page) {
-    for (auto& marker : *page.mutable_markers()) scan.AddMarker(std::move(marker));
+  uint64_t digest = 0;
+  const std::function<void(proto::MarkerPage&)> add_page = [&scan, &digest](proto::MarkerPage& page) {
+    for (auto& marker : *page.mutable_markers()) {
+      digest ^= HashMarker(marker);
+      scan.AddMarker(std::move(marker));
+    }
     MergeStampContents(scan.known_groups, page.stamp());
   };
-  const Result<> listed = co_await ListSlotMarkers(context_, scan.group, slot, add_page);
+  const Result<> listed = co_await ListSlotMarkers(context_, scan.group, slot, add_page, scan.digest);
   if (listed) scan.read_slots |= GetSlotBit(slot);
+  if (listed && !scan.digest) scan.digest = digest;
   co_return {};
 }
 

@@ -29,6 +29,8 @@ class CatalogRestorer {
   const CatalogContext& context_;
   RollbackDetector& detector_;
   std::set<GroupIndex> running_groups_;
+  // More groups at a time would finish no sooner, but hold more markers in memory and let their updates time out.
+  Semaphore scan_permits_{context_.loop, 2};
   TaskGroup attempts_;
 };
 

@@ -57,14 +57,16 @@ Task<> CheckReplicaIsDurable(RpcClient& client, proto::GroupConfig group, Replic
 }  // namespace
 
 Task<> ListSlotMarkers(const CatalogContext& context, const proto::GroupConfig& group, SlotIndex slot,
-                       std::function<void(proto::MarkerPage&)> on_page) {
+                       std::function<void(proto::MarkerPage&)> on_page, std::optional<uint64_t> known_digest) {
   proto::ListMarkersRequest request;
+  if (known_digest) request.set_known_digest(*known_digest);
   *request.mutable_target() = GetSlotTarget(group, slot);
   do {
     auto page = co_await CallRpc<proto::MarkerPage>(context.headend.rpc_client, GetSlotAddress(group, slot), request,
                                                     kPageTimeout);
     if (!page) co_return ForwardError(page);
     on_page(*page);
+    request.clear_known_digest();
     request.set_after_replica_id(page->next_after_replica_id());
   } while (request.after_replica_id() != 0);
   co_return {};

@@ -5,9 +5,10 @@
 // Checks of the nodes' own markers, which precede the erasure of a replica. Each needs all nodes but one of a group.
 namespace stripecast {
 
-// Passes each page of the markers that the holder of `slot` keeps to `on_page`. `group` must outlive the task.
+// Passes each page of the markers that the holder of `slot` keeps to `on_page`, or one empty page if their digest is
+// `known_digest`. `group` must outlive the task.
 Task<> ListSlotMarkers(const CatalogContext& context, const proto::GroupConfig& group, SlotIndex slot,
-                       std::function<void(proto::MarkerPage&)> on_page);
+                       std::function<void(proto::MarkerPage&)> on_page, std::optional<uint64_t> known_digest = {});
 
 // Succeeds if no node of `group` has a commit marker of the replica `id`.
 Task<> CheckReplicaIsUnpublished(const CatalogContext& context, proto::GroupConfig group, ReplicaId id);

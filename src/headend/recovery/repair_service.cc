@@ -78,23 +78,33 @@ Task<proto::MarkerPage> RepairService::ListGroupReplicas(proto::ListGroupReplica
     popularities[ReplicaId{replica.replica_id()}] = replica.admitted_bits_per_second();
   }
 
+  const CatalogIndex& index = context_.store.index();
+  const uint64_t catalog_id = context_.store.state().catalog_id();
+  const uint64_t known_sequence =
+      request.known_state().catalog_id() == catalog_id ? request.known_state().sequence() : 0;
+  uint64_t listed_sequence = detector_.GetConfirmedSequence();
   proto::MarkerPage page;
-  const auto& replicas = context_.store.index().GetGroupContents(request.group()).replicas;
+  int scanned_count = 0;
+  const auto& replicas = index.GetGroupContents(request.group()).replicas;
   for (auto it = replicas.upper_bound(ReplicaId{request.after_replica_id()}); it != replicas.end(); ++it) {
     const auto& [id, title] = *it;
+    if (++scanned_count > kMarkerPageSize) {
+      page.set_next_after_replica_id(std::to_underlying(std::prev(it)->first));
+      break;
+    }
+    const uint64_t sequence = index.entries().at(title->name()).sequence;
     const proto::ReplicaRecord& replica = *FindReplica(*title, id);
-    if (IsWriting(replica)) continue;
+    if (sequence <= known_sequence || IsWriting(replica)) continue;
     if (marker_sender_.IsSendable(*title, replica)) {
       *page.add_markers() = MakeMarker(*title, replica);
       page.add_popularities(popularities[id]);
-    } else if (IsServing(replica) && replica.needs_marker_quorum()) {
-      page.add_withheld_replica_ids(std::to_underlying(id));
+      continue;
     }
-    if (page.markers_size() + page.withheld_replica_ids_size() == kMarkerPageSize) {
-      page.set_next_after_replica_id(std::to_underlying(id));
-      break;
-    }
+    listed_sequence = std::min(listed_sequence, sequence - 1);
+    if (IsServing(replica) && replica.needs_marker_quorum()) page.add_withheld_replica_ids(std::to_underlying(id));
   }
+  page.mutable_listed_state()->set_catalog_id(catalog_id);
+  page.mutable_listed_state()->set_sequence(listed_sequence);
   co_return page;
 }
 

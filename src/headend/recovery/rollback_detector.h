@@ -32,6 +32,10 @@ class RollbackDetector {
 
   // Returns whether the present catalog's state at `sequence` is confirmed.
   [[nodiscard]] bool IsConfirmed(uint64_t sequence) const;
+  // Returns the highest such sequence number, or 0.
+  [[nodiscard]] uint64_t GetConfirmedSequence() const {
+    return IsConfirmed(confirmed_sequence_) ? confirmed_sequence_ : 0;
+  }
   // Returns whether no round has ended that began after the store's last gap between reads.
   [[nodiscard]] bool HasUncheckedGap() const { return checked_gap_count_ != context_.store.read_gap_count(); }
   // Fails if the last round reached no quorum.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/hash.h"
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/catalog_stamp_migration.h"
@@ -14,10 +13,6 @@ namespace {
 const std::string kPath = "markers.log";
 constexpr std::string_view kFormat = "stripecast-markers";
 constexpr size_t kMinObsoleteRecordCount = 1000;
-
-uint64_t HashMarker(const proto::ReplicaMarker& marker) {
-  return MixHash(MixHash(marker.replica().replica_id(), marker.revision()), marker.state());
-}
 
 void AppendStampRecord(const proto::CatalogStamp& stamp, std::string& records) {
   proto::ReplicaMarker record;

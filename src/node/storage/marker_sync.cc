@@ -95,11 +95,18 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
   if (owner_address.empty()) co_return MakeError(ErrorCode::kUnavailable, "the group's owner is unknown");
   proto::ListGroupReplicasRequest request;
   request.set_group(context_.membership.GetGroupConfig().group());
+  // A rebuild needs the present popularity of every replica.
+  if (!context_.NeedsRebuild()) *request.mutable_known_state() = known_state_;
+  std::optional<proto::CatalogCheckpoint> listed_state;
   OwnerListing listing;
   do {
     const auto page =
         co_await CallRpc<proto::MarkerPage>(context_.node.rpc_client, owner_address, request, kListTimeout);
     if (!page) co_return ForwardError(page);
+    if (!listed_state) listed_state = page->listed_state();
+    const bool is_same_catalog = page->listed_state().catalog_id() == listed_state->catalog_id();
+    listed_state->set_sequence(is_same_catalog ? std::min(listed_state->sequence(), page->listed_state().sequence())
+                                               : 0);
     const auto is_known = [this](uint64_t id) {
       return context_.marker_log.FindMarker(ReplicaId{id}) != nullptr || context_.store.HasReplica(ReplicaId{id});
     };
@@ -114,6 +121,7 @@ Task<MarkerSync::OwnerListing> MarkerSync::FetchOwnerMarkers() {
   } while (request.after_replica_id() != 0);
   const auto synced = co_await StoreMarkers();
   if (!synced) co_return ForwardError(synced);
+  known_state_ = *listed_state;
   co_return listing;
 }
 

@@ -12,7 +12,7 @@ proto::MarkerPage ListMarkers(const MarkerLog& log, const proto::ListMarkersRequ
 
 // Keeps the markers of one slot assignment current. At its start and every one to two minutes, it merges those of the
 // group's owner and of every peer, tombstones included. A merge never restores an older marker, so a stale peer does no
-// harm, and the peers supply what etcd has forgotten.
+// harm, and the peers supply what etcd has forgotten. After its first listing, the owner sends only what has changed.
 class MarkerSync {
  public:
   using Popularities = std::map<ReplicaId, double>;
@@ -42,6 +42,7 @@ class MarkerSync {
   Callback<const Popularities&> on_merged_;
   SlotMask uncopied_slots_ = 0;
   std::optional<uint64_t> published_digest_;  // Absent until the owner has been asked.
+  proto::CatalogCheckpoint known_state_;      // The log has the owner's markers up to it.
   bool is_owner_unavailable_ = false;
   bool has_owner_markers_ = false;
   bool has_peer_markers_ = false;

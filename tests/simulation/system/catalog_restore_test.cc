@@ -1,3 +1,5 @@
+#include "protocol/storage.pb.h"
+#include "rpc/rpc.h"
 #include "tests/simulation/system/catalog_cluster.h"
 
 namespace stripecast {
@@ -51,6 +53,59 @@ TEST(CatalogRestoreTest, AdvisesAbandonmentOnlyForAGroupThatStaysUnreachable) {
   EXPECT_THAT(messages, testing::HasSubstr("is being restored from the nodes"));
   EXPECT_THAT(messages, testing::Not(testing::ContainsRegex("groups abandon [01]")));
   EXPECT_THAT(messages, testing::HasSubstr("groups abandon 2"));
+}
+
+Result<IngestResult> IngestTitle(CatalogCluster& run, const std::string& name, const SyntheticTitle& content) {
+  const IngestRequest request{.name = name, .renditions = {[&content] { return content.CreateSource(); }}};
+  return run.world.Await<IngestResult>([&](auto done) { run.titles->IngestTitle(request, done); });
+}
+
+// There are more titles than MarkerSender works on at a time.
+TEST(CatalogRestoreTest, MarkersThatADeadNodeLacksDoNotHoldBackTheOthers) {
+  CatalogCluster run(/*group_count=*/1);
+  constexpr size_t kTitleCount = 150;
+  for (size_t index = 0; index < kTitleCount; ++index) {
+    ASSERT_TRUE(IngestTitle(run, std::to_string(index), run.first_content));
+  }
+  const auto count_titles = [&run](auto predicate) {
+    const RangeResult records = run.cluster.database().ReadRange(MakePrefixRange("catalog/records/")).value();
+    return std::ranges::count_if(records.entries, [&](const KeyValue& entry) {
+      proto::TitleRecord record;
+      return record.ParseFromString(entry.value) && predicate(record.replicas(0));
+    });
+  };
+  SimulatedServer& node = *run.cluster.ListSlotHolders(0)[1];
+  node.Kill();
+  run.cluster.EraseMetadata();
+  run.world.RunFor(20s);
+  EXPECT_EQ(count_titles(
+                [](auto& replica) { return replica.pending_marker_revision() != 0 && !replica.needs_marker_quorum(); }),
+            kTitleCount);
+  node.Start();
+  run.world.RunFor(10s);
+  EXPECT_EQ(count_titles([](auto& replica) { return replica.pending_marker_revision() == 0; }), kTitleCount);
+}
+
+TEST(CatalogRestoreTest, TheOwnerListsOnlyChangedMarkersUntilEtcdIsLost) {
+  CatalogCluster run(/*group_count=*/1);
+  const auto client =
+      RpcClient::Create(run.process.runtime(), [&run] { return IssueToken(run.cluster.keys(), Role::kServer); });
+  proto::ListGroupReplicasRequest request;
+  const auto count_listed_markers = [&] {
+    run.world.RunFor(15s);
+    const std::string address = run.cluster.GetGroupConfig(0).owner().rpc_address();
+    const auto page = run.world.Await<proto::MarkerPage>(
+        [&](auto done) { client->Call<proto::MarkerPage>(address, request, 5s, done); });
+    *request.mutable_known_state() = page.value().listed_state();
+    return page->markers_size();
+  };
+  ASSERT_TRUE(IngestTitle(run, "first", run.first_content));
+  EXPECT_EQ(count_listed_markers(), 1);
+  EXPECT_EQ(count_listed_markers(), 0);
+  ASSERT_TRUE(IngestTitle(run, "second", run.second_content));
+  EXPECT_EQ(count_listed_markers(), 1);
+  run.cluster.EraseMetadata();
+  EXPECT_EQ(count_listed_markers(), 2);
 }
 
 // Version 0.1.0 left no stamps on the nodes. The parameter is whether etcd has a snapshot from before the removal.
