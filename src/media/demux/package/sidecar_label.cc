@@ -80,10 +80,9 @@ TrailingLabel ParseTrailingLabel(const std::string& stem, std::span<const std::s
         !word.empty() && word.size() <= 3 && absl::ascii_isupper(word[0]) && absl::ascii_islower(word.back());
     if (word.empty() || IsFlag(word) || ParseLanguage(word).empty() || (is_short_word && word.size() == 2)) return 0;
     if (&word == &flags[-1]) return 3;
-    // Before further words, a language must follow the film's name or be a code of two letters, as in "a.en.Signs".
-    const bool is_code = absl::ascii_islower(word[0]) && word.substr(0, word.find('-')).size() == 2;
-    if (is_code) return 2;
-    return name_size > 0 && (absl::ascii_islower(word[0]) || !is_short_word || &word == &*first) ? 1 : 0;
+    if (&word > words.data() && absl::EqualsIgnoreCase(*(&word - 1), "the")) return 0;
+    if (absl::ascii_islower(word[0])) return 2;
+    return is_short_word && &word != &*first ? 0 : 1;
   };
   const auto language =
       std::ranges::max_element(std::reverse_iterator(flags), std::reverse_iterator(first), {}, rank_language);

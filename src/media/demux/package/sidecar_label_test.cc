@@ -16,6 +16,7 @@ TEST(SidecarLabelTest, TakesNoTagFromTheNameOfAnUnknownFilm) {
                                    {"It.hi", "hi"},
                                    {"a.b.German.forced", "de.forced"},
                                    {"other.en.Signs", "en.Signs"},
+                                   {"other.English.Signs", "en.Signs"},
                                    {"other.Signs", "Signs"},
                                    {"en", "en"}}) {
     EXPECT_EQ(ParseTrailingLabel(stem, {}).label.ShortDebugString(), ParseSidecarLabel(tags).ShortDebugString())
