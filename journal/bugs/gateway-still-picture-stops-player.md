@@ -23,7 +23,7 @@ page now extends its buffer after 1 s. Joining that segment with the next was re
 
 **A regression of that fix.** A further independent model-run test found that a slide show, in which every keyframe follows a still picture, became one segment of 1,191 s, so the page
 did not start at 25 Mbit/s. A segment now joins at most one GOP: that film has segments of 20 s and starts in 2.1 s. `RenditionTest.JoinsAtMostTwoGopsOfASlideShow` failed before, as did
-`players/slow/slide_show_becomes_one_segment.py`. Every second such segment is thus still listed too early (`RenditionTest.ExpectedFailure*`). In one run with three still pictures, the page's
+`players/slow/slide_show_becomes_one_segment.py`. Every second such segment was thus still listed too early, until [M4](gateway-segment-times.md). In one run with three still pictures, the page's
 stored position did not jump, but neither did it before both changes.
 
 **Cost.** Such titles have other segment boundaries than before, without a new ingest.

@@ -39,6 +39,7 @@ Result<> DescriptionBuilder::AddUnit(ByteSpan unit, std::span<const TrackTiming>
     ++track;
   }
   description_.add_unit_offsets(length_);
+  video_frames_.units.emplace_back();
   Result<std::vector<TrackFragment>> fragments = demuxer_->DemuxUnit(unit, length_);
   if (!fragments) return ForwardError(fragments);
   length_ += unit.size();
@@ -78,14 +79,8 @@ Result<> DescriptionBuilder::CheckFrames(const TrackFragment& fragment, const pr
 void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::MediaTrack& track) {
   const int unit = track.decode_times_size() - 1;
   const int64_t decode_time = fragment.decode_time.value_or(track.end_decode_time());
-  TrackStart& start =
-      starts_
-          .try_emplace(track.track_id(), TrackStart{decode_time, decode_time + fragment.samples[0].composition_offset})
-          .first->second;
-  for (int64_t time = decode_time; const Sample& sample : fragment.samples) {
-    start.last_composition_time = std::max(start.last_composition_time, time + sample.composition_offset);
-    time += sample.duration;
-  }
+  starts_.try_emplace(track.track_id(), TrackStart{decode_time, decode_time + fragment.samples[0].composition_offset});
+  if (&track == &description_.tracks(kVideoTrack)) AddVideoFrames(fragment, decode_time);
   for (const ByteSpan sample : track.sample_rate() > 0 ? fragment.SplitSamples() : std::vector<ByteSpan>()) {
     constexpr uint64_t kFnvPrime = 0x100000001b3;
     track.set_sample_checksum((track.sample_checksum() ^ ComputeChecksum(sample)) * kFnvPrime + 1);
@@ -101,6 +96,17 @@ void DescriptionBuilder::AddFragment(const TrackFragment& fragment, proto::Media
   if (!fragment.encryption_sizes.empty()) byte_count += fragment.encryption_sizes.size() + 2 * kMaxBoxHeaderSize;
   track.set_byte_counts(unit, byte_count);
   track.set_end_decode_time(std::min(decode_time + fragment.GetDuration(), kMaxTicks));
+}
+
+void DescriptionBuilder::AddVideoFrames(const TrackFragment& fragment, int64_t decode_time) {
+  UnitFrames& unit = video_frames_.units.back();
+  if (!unit.min_composition_time) unit.starts_with_keyframe = fragment.samples.front().is_keyframe();
+  for (const Sample& sample : fragment.samples) {
+    const int64_t time = std::exchange(decode_time, decode_time + sample.duration) + sample.composition_offset;
+    unit.min_composition_time = std::min(unit.min_composition_time.value_or(time), time);
+    video_frames_.max_composition_time = std::max(video_frames_.max_composition_time, time);
+    video_frames_.last_duration = sample.duration;
+  }
 }
 
 // Frames before time 0 are pre-roll that an edit list hides.
@@ -121,24 +127,24 @@ Duration DescriptionBuilder::FindFirstPresentationTime() const {
 void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) const {
   const MovieTrack& movie_track = *movie_.FindTrack(track.track_id());
   const TrackStart& start = starts_.at(track.track_id());
-  int64_t shift = movie_track.edit_offset - ConvertDurationToTicks(origin, movie_track.timescale);
+  const int64_t shift = movie_track.edit_offset - ConvertDurationToTicks(origin, movie_track.timescale);
   track.set_edit_media_time(std::max<int64_t>(0, -(start.decode_time + shift)));
   track.set_presentation_offset(start.composition_time - start.decode_time - track.edit_media_time());
-  const int64_t delay =
-      start.last_composition_time - (track.end_decode_time() + start.composition_time - start.decode_time);
-  if (delay >= 0 && movie_track.is_video())
+  const int64_t end_time = track.end_decode_time() + start.composition_time - start.decode_time;
+  const int64_t decode_shift = shift + track.edit_media_time();
+  for (int64_t& decode_time : *track.mutable_decode_times()) decode_time += decode_shift;
+  track.set_end_decode_time(track.end_decode_time() + decode_shift);
+  if (&track != &description_.tracks(kVideoTrack)) return;
+  if (const int64_t delay = video_frames_.max_composition_time - end_time; delay >= 0)
     track.set_end_delay(delay + ConvertDurationToTicks(kDelayedFrameDuration, movie_track.timescale));
-  shift += track.edit_media_time();
-  for (int64_t& decode_time : *track.mutable_decode_times()) decode_time += shift;
-  track.set_end_decode_time(track.end_decode_time() + shift);
+  FillSegmentTimes(video_frames_, shift, movie_track.timescale, track);
 }
 
 void DescriptionBuilder::AddSubtitles(Duration origin, proto::SubtitleTrack track) {
   Duration end_time{};
   for (const proto::MediaTrack& other : description_.tracks()) {
-    end_time = std::max(
-        end_time, ConvertTicksToDuration(other.end_decode_time() + other.presentation_offset() + other.end_delay(),
-                                         movie_.FindTrack(other.track_id())->timescale));
+    end_time = std::max(end_time, ConvertTicksToDuration(GetSegmentTime(other, other.decode_times_size()),
+                                                         movie_.FindTrack(other.track_id())->timescale));
   }
   size_t hidden_count = 0;
   for (proto::SubtitleCue& cue : *track.mutable_cues()) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "media/codecs/frame_inspector.h"
+#include "media/timeline/segment_timing.h"
 #include "media/unit_demuxer.h"
 #include "media/validation/frame_damage.h"
 
@@ -36,16 +37,16 @@ class DescriptionBuilder {
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
-  // The times of a track's first sample, and the latest composition time of any.
+  // The times of a track's first sample.
   struct TrackStart {
     int64_t decode_time = 0;
     int64_t composition_time = 0;
-    int64_t last_composition_time = INT64_MIN;
   };
 
   [[nodiscard]] Result<> CheckFrames(const TrackFragment& fragment, const proto::MediaTrack& track) const;
   [[nodiscard]] double GetUnitSeconds(const proto::MediaTrack& track) const;
   void AddFragment(const TrackFragment& fragment, proto::MediaTrack& track);
+  void AddVideoFrames(const TrackFragment& fragment, int64_t decode_time);
   [[nodiscard]] Duration GetStartTime(uint32_t track_id) const;
   void ShiftTrack(Duration origin, proto::MediaTrack& track) const;
   void AddSubtitles(Duration origin, proto::SubtitleTrack track);
@@ -54,6 +55,7 @@ class DescriptionBuilder {
   Movie movie_;
   std::unique_ptr<UnitDemuxer> demuxer_;
   std::map<uint32_t, TrackStart> starts_;  // By track id.
+  VideoFrames video_frames_;
   std::deque<FrameInspector> inspectors_;  // One for each track.
   std::vector<std::string> warnings_;
   uint64_t length_ = 0;

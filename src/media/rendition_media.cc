@@ -5,6 +5,7 @@
 #include "media/codecs/header_properties.h"
 #include "media/mp4/fragment_writer.h"
 #include "media/mpegts/ts_packet.h"
+#include "media/timeline/segment_timing.h"
 
 namespace stripecast {
 namespace {
@@ -87,6 +88,7 @@ Result<std::unique_ptr<const RenditionMedia>> RenditionMedia::Parse(const std::s
   const auto is_consistent = [&](const proto::MediaTrack& track) {
     return movie->FindTrack(track.track_id()) != nullptr && track.decode_times_size() == entry_count &&
            track.sample_counts_size() == entry_count && track.byte_counts_size() == entry_count &&
+           (track.segment_times().empty() || track.segment_times_size() == entry_count + 1) &&
            std::ranges::count(track.sample_counts(), 0U) < entry_count;
   };
   if (description.unit_offsets_size() != entry_count || !std::ranges::all_of(description.tracks(), is_consistent) ||
@@ -107,8 +109,9 @@ const MovieTrack& RenditionMedia::GetMovieTrack(TrackIndex track) const {
 }
 
 std::string RenditionMedia::WriteTrackInitSegment(TrackIndex track) const {
-  return WriteInitSegment(AsBytes(description_.movie_header()),
-                          {{GetTrack(track).track_id(), GetTrack(track).edit_media_time()}});
+  return WriteInitSegment(
+      AsBytes(description_.movie_header()),
+      {{GetTrack(track).track_id(), GetSegmentEditTime(GetTrack(track), GetMovieTrack(track).timescale)}});
 }
 
 TrackExtractor::TrackExtractor(const RenditionMedia& media)
@@ -121,21 +124,22 @@ Result<std::vector<BufferList>> TrackExtractor::ExtractTracks(UnitIndex unit, co
   lacks_earlier_unit_ = false;
   std::vector<BufferList> outputs(media_.track_count());
   for (TrackIndex track = 0; track < outputs.size(); ++track) {
-    const std::vector<TrackFragment> fragments = SelectFragments(*unit_fragments, media_.GetTrack(track), index);
+    std::vector<TrackFragment> fragments = SelectFragments(*unit_fragments, media_.GetTrack(track), index);
     if (track != kVideoTrack && media_.description().ts_stride() != 0) {
       const size_t byte_count = fragments.empty() ? 0 : fragments.front().data.front().size();
       lacks_earlier_unit_ |= byte_count != media_.GetTrack(track).byte_counts(index);
     }
     if (fragments.empty()) continue;
-    if (track == kVideoTrack) {
-      outputs[track] = media_.description().ts_stride() == 0 ? SliceMovieFragment(unit + 1, fragments, unit_data)
-                                                             : BufferList{WriteMovieFragment(unit + 1, fragments)};
-      continue;
+    const uint32_t timescale = media_.GetMovieTrack(track).timescale;
+    RetimeFragments(media_.GetTrack(track), timescale, index, fragments);
+    if (track != kVideoTrack) {
+      for (const TrackFragment& fragment : std::exchange(fragments, {}))
+        AppendSplitAtGaps(fragment, timescale, fragments);
     }
-    std::vector<TrackFragment> runs;
-    for (const TrackFragment& fragment : fragments)
-      AppendSplitAtGaps(fragment, media_.GetMovieTrack(track).timescale, runs);
-    outputs[track] = {WriteMovieFragment(unit + 1, runs)};
+    PrependLeadingGap(media_.GetTrack(track), timescale, index, fragments);
+    outputs[track] = track == kVideoTrack && media_.description().ts_stride() == 0
+                         ? SliceMovieFragment(unit + 1, fragments, unit_data)
+                         : BufferList{WriteMovieFragment(unit + 1, fragments)};
   }
   return outputs;
 }

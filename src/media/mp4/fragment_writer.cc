@@ -67,8 +67,9 @@ size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
   writer.BeginFullBox("tfhd", 0, 0x2002a);  // Relative to `moof`; has a description index, a duration and flags.
   writer.WriteInteger(fragment.track_id, 4);
   writer.WriteInteger(fragment.description_index, 4);
-  writer.WriteInteger(fragment.samples.front().duration, 4);
-  writer.WriteInteger(fragment.samples.front().flags, 4);
+  const Sample first_sample = fragment.samples.empty() ? Sample() : fragment.samples.front();
+  writer.WriteInteger(first_sample.duration, 4);
+  writer.WriteInteger(first_sample.flags, 4);
   writer.EndBox();
   writer.BeginFullBox("tfdt", 1, 0);
   writer.WriteInteger(*fragment.decode_time, 8);

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/sha256.h"
 #include "media/mp4/fragment_writer.h"
+#include "media/timeline/segment_timing.h"
 
 namespace stripecast {
 namespace {
@@ -46,7 +47,8 @@ uint64_t EstimateUncountedSize(const proto::MediaDescription& description, const
 }
 
 // With B-frames, the last frames that are decoded before a still picture are presented after it. A segment that started
-// with one would be listed too early by the picture's duration, and hls.js would shift its clock.
+// with one would leave the decoder waiting during the picture. In a title from before 0.4, which has no
+// `segment_times`, it would also be listed too early by the picture's duration.
 bool MayStartAfterStillPicture(const proto::MediaTrack& video, uint32_t timescale, int unit) {
   constexpr uint32_t kMaxReorderCount = 4;
   if (video.edit_media_time() + video.presentation_offset() <= 0 || video.sample_counts(unit) > kMaxReorderCount)
@@ -98,7 +100,7 @@ std::vector<Segment> ListSegments(const proto::MediaDescription& description, co
   for (int unit = 0; unit < std::ssize(starts); ++unit) {
     is_start_due = is_start_due || starts[unit];
     if (track.sample_counts(unit) == 0) continue;
-    const int64_t ticks = std::max<int64_t>(0, track.decode_times(unit) + track.presentation_offset());
+    const int64_t ticks = std::max<int64_t>(0, GetSegmentTime(track, unit));
     if (segments.empty() || (is_start_due && ticks > segments.back().start_ticks)) {
       if (!segments.empty()) segments.back().end_ticks = ticks;
       segments.push_back({.first_unit = static_cast<UnitIndex>(unit), .start_ticks = segments.empty() ? 0 : ticks});
@@ -108,8 +110,9 @@ std::vector<Segment> ListSegments(const proto::MediaDescription& description, co
     segments.back().size += track.byte_counts(unit) + kUnitOverhead + kMaxSampleOverhead * track.sample_counts(unit) +
                             EstimateUncountedSize(description, track, unit);
   }
-  segments.back().end_ticks = std::max(track.end_decode_time() + track.presentation_offset() + track.end_delay(),
-                                       segments.back().start_ticks + 1);
+  segments.front().size += kMaxTrackFragmentOverhead;  // For a leading gap.
+  segments.back().end_ticks =
+      std::max(GetSegmentTime(track, track.decode_times_size()), segments.back().start_ticks + 1);
   return segments;
 }
 
@@ -258,11 +261,14 @@ std::map<Duration, Duration> Presentation::ListLongGops() const {
   for (const RenditionIndex index : ListRenditions()) {
     const Rendition& rendition = *renditions[index];
     const Timeline& timeline = rendition.timeline;
+    const RenditionMedia& media = *rendition.media;
+    const uint32_t timescale = media.GetMovieTrack(kVideoTrack).timescale;
     for (const Segment& segment : std::span(rendition.tracks[kVideoTrack].segments).subspan(1)) {
       if (timeline.StartsOnKeyframe(segment.first_unit)) continue;
-      const Duration start_time = timeline.GetStartTime(timeline.FindPreRollStart(segment.first_unit));
-      Duration& end_time = gops[rendition.ConvertToPresentationTime(start_time)];
-      end_time = std::max(end_time, rendition.ConvertToPresentationTime(timeline.GetEndTime(segment.last_unit)));
+      const auto keyframe_unit = static_cast<int>(timeline.FindPreRollStart(segment.first_unit));
+      const int64_t start_ticks = std::max<int64_t>(0, GetSegmentTime(media.GetTrack(kVideoTrack), keyframe_unit));
+      Duration& end_time = gops[ConvertTicksToDuration(start_ticks, timescale)];
+      end_time = std::max(end_time, ConvertTicksToDuration(segment.end_ticks, timescale));
     }
   }
   return gops;

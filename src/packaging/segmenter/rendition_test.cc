@@ -1,6 +1,5 @@
 #include "packaging/segmenter/rendition.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packaging/segmenter/test_movie_header.h"
@@ -50,10 +49,13 @@ std::vector<Segment> ListStillPictureSegments(int picture_count) {
   for (int64_t unit = 0; const uint32_t sample_count : sample_counts) {
     timeline.AddUnit(2s, /*starts_on_keyframe=*/unit == 0 || unit % 3 == 1);
     description.add_unit_offsets(unit);
+    // The keyframe of a unit with two frames is presented 3 s after it is decoded.
+    track.add_segment_times(2 * unit + (sample_count == 2 ? 3 : sample_count == 0 ? 2 : 0));
     track.add_decode_times(2 * unit++);
     track.add_sample_counts(sample_count);
     track.add_byte_counts(sample_count);
   }
+  track.add_segment_times(track.end_decode_time());
   return Rendition::Create(timeline, description.SerializeAsString()).value()->tracks[kVideoTrack].segments;
 }
 
@@ -67,10 +69,10 @@ TEST(RenditionTest, JoinsAtMostTwoGopsOfASlideShow) {
   for (const Segment& segment : ListStillPictureSegments(20)) EXPECT_LT(segment.last_unit - segment.first_unit, 6);
 }
 
-// A known issue: such a segment is listed too early by the picture's duration.
-TEST(RenditionTest, ExpectedFailureStartsNoSegmentBeforeTheSecondOfTwoStillPictures) {
-  const std::vector<Segment> segments = ListStillPictureSegments(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(segments.at(1).first_unit, 4), "first_unit");
+TEST(RenditionTest, ListsASegmentAfterTheSecondOfTwoStillPicturesAtItsKeyframe) {
+  const Segment segment = ListStillPictureSegments(2).at(1);
+  EXPECT_EQ(segment.first_unit, 4);
+  EXPECT_EQ(segment.start_ticks, 11);
 }
 
 }  // namespace
