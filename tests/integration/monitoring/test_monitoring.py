@@ -5,6 +5,7 @@ import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import urlsplit
 from urllib.parse import urlencode
 
 import pytest
@@ -13,6 +14,7 @@ from tests.support.fixture_types import MakeFilm
 from tests.support.local_cluster import LocalCluster
 from tests.support.polling import wait_until
 from tests.support.programs import REPOSITORY
+from tests.support.stream_records import get_metrics_url
 
 RULE_FILE = REPOSITORY / "packaging" / "prometheus" / "alerts.yml"
 
@@ -21,7 +23,9 @@ RULE_FILE = REPOSITORY / "packaging" / "prometheus" / "alerts.yml"
 def prometheus_url(cluster: LocalCluster, tmp_path: Path) -> Iterator[str]:
     status = cluster.get_status()
     targets = [
-        server["url"].removeprefix("http://") for kind in ("nodes", "headends", "gateways") for server in status[kind]
+        urlsplit(get_metrics_url(cluster, kind, server)).netloc
+        for kind in ("nodes", "headends", "gateways")
+        for server in status[kind]
     ]
     config = {
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
