@@ -4,9 +4,9 @@
   history_recorder.py check DIRECTORY/history.jsonl
   history_recorder.py mutate DIRECTORY/history.jsonl     # Falsifies responses; the checker must report each kind.
 
-Run it as root from a checkout's root. It needs nft, and enters private network and mount namespaces. The seed fixes
-the choices of the clients and faults, but not their interleaving. At most one node of each group is faulty, except
-during OUTAGE_FAULTS, and at most one loses data. It exits 1 if the checker reports a violation.
+Run it as root from a checkout's root, which must be in PYTHONPATH. It needs nft, and enters private network and mount
+namespaces. The seed fixes the choices of the clients and faults, but not their interleaving. At most one node of each
+group is faulty, except during OUTAGE_FAULTS, and at most one loses data. It exits 1 if the checker reports a violation.
 `check` needs a finished record: a fault round is recorded at its end, so failures in an unfinished one have no excuse.
 """
 import argparse
@@ -29,9 +29,11 @@ import sys
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from urllib.parse import quote, urljoin
 
+from history_limits import ACCOUNT_PREFIX, LimitChecker, LimitedClient
 from local_cluster import (
     BINARY_DIRECTORY,
     START_TIME,
@@ -41,6 +43,8 @@ from local_cluster import (
     send_request,
     wait_until,
 )
+
+from tests.support.subscription import SUBSCRIBED_FIELD, send_subscription
 
 HANG_TIMEOUT_S, FAILOVER_TIMEOUT_S, RECOVERY_TIMEOUT_S = 60, 4, 100
 NODE_FAULTS = "kill_node pause_node isolate_node partition_node wipe_node old_disk replace_node corrupt_node".split()
@@ -77,8 +81,8 @@ def list_payloads(content):
 class Recorder:
     """Runs the clients and the faults, and appends one JSON line for each request to history.jsonl."""
 
-    def __init__(self, cluster, options):
-        self.cluster, self.options = cluster, options
+    def __init__(self, cluster, options, tls_context):
+        self.cluster, self.options, self.tls_context = cluster, options, tls_context
         self.history_file = open(options.output_directory / "history.jsonl", "w", buffering=1)
         self.history_lock, self.topology_lock, self.stop_event = threading.Lock(), threading.Lock(), threading.Event()
         self.nodes = [f"node-{index}" for index in range(options.groups * options.group_size + options.spares)]
@@ -338,7 +342,9 @@ class Recorder:
         admission = next((event for event in events if event.get("event") == "admitted"), {})
         error = " ".join(event["message"] for event in events if event.get("event") == "error")
         status = 0 if is_hanging else 200 if exit_status in (None, 0) else 503 if exit_status == 1 else 500
-        if status == 503 and re.search("does not exist|deleted or replaced|" + DELETED_FILM_ERROR, error):
+        if status == 503 and re.search(
+            'title ".*" not found|does not exist|deleted or replaced|' + DELETED_FILM_ERROR, error
+        ):
             status = 404
         return self.record_event(
             "play",
@@ -355,15 +361,38 @@ class Recorder:
             **fields,
         )
 
+    def run_limited_client(self, generator, index):
+        for account_number in range(10**6):
+            if self.stop_event.is_set():
+                return
+            LimitedClient(self, generator, f"{ACCOUNT_PREFIX}{index}-{account_number}", get_time).run_session()
+
+    def use_grant(self, grant):
+        """Connects to the group as the viewer of `grant`. Returns True once all nodes but one have accepted it."""
+        slots, accepted_count = grant["group"]["slots"], 0
+        executor = ThreadPoolExecutor(len(slots))
+        answers = [
+            executor.submit(
+                send_subscription, slot["viewer_address"], grant["ticket"], FAILOVER_TIMEOUT_S, self.tls_context
+            )
+            for slot in slots
+        ]
+        executor.shutdown(wait=False)
+        for answer in as_completed(answers):
+            accepted_count += not answer.exception() and answer.result() == SUBSCRIBED_FIELD
+            if accepted_count == len(slots) - 1:
+                return True
+        return False
+
     def run_limited_account(self, generator, index):
-        """Admits streams with max_streams and an idempotency_key, and repeats each request on another head-end."""
+        """Admits streams with max_streams and an idempotency_key, repeats each request, and then uses the grant."""
         for account_number in range(10**6):
             account, max_streams, stream_ids = f"limited-{index}-{account_number}", generator.randint(1, 2), []
             for key in range(max_streams + 2):
                 title = generator.choice(self.static_titles)
                 body = {"title": title, "account": account, "max_streams": max_streams, "idempotency_key": str(key)}
-                success_count = 0
-                while success_count < 2:
+                success_count, is_used = 0, False
+                while not is_used:
                     if self.stop_event.wait(0.3):
                         return
                     status, grant = self.call_headend(
@@ -378,6 +407,7 @@ class Recorder:
                         describe=lambda grant: {"stream_id": grant["stream_id"]},
                     )
                     success_count += status == 200
+                    is_used = status == 200 and success_count >= 2 and self.use_grant(grant)
                 stream_ids.append(grant["stream_id"])
             start = get_time()
             time.sleep(2)
@@ -692,6 +722,7 @@ class Recorder:
             self.run_gateway_client: 8,
             self.run_player: 8,
             self.run_limited_account: 2,
+            self.run_limited_client: self.options.limited_clients,
             self.run_crowd: 1,
             self.run_operator: 1,
             self.run_long_player: self.options.long_players,
@@ -810,7 +841,11 @@ class GatewayClient:
         is_link_given = bool(link)
         if not is_link_given and (not self.links or self.generator.random() < 0.3):
             status, link = self.call_headend(
-                "sign_link", "POST", "/v1/urls", {"account": self.account}, lambda link: {"link_id": link["link_id"]}
+                "sign_link",
+                "POST",
+                "/v1/urls",
+                {"account": self.account, "all_titles": True},
+                lambda link: {"link_id": link["link_id"]},
             )
             if status != 200:
                 return None
@@ -987,6 +1022,8 @@ class Checker:
                 continue
             self.check_condition("no hang", status != 0 or event["end"] - event["start"] < HANG_TIMEOUT_S - 1, event)
             self.check_condition("API-1 status", status in (0, 200, 403, 404, 409, 503, 504), event)
+            if status == 0 and event.get("may_abort"):
+                continue
             if operation in ("operate", "change_groups") or re.search(
                 "resource_exhausted|no capacity", event.get("error", "")
             ):
@@ -1200,7 +1237,10 @@ class Checker:
         self.check_responses()
         self.check_limits()
         events_by_account = collections.defaultdict(list)
+        limit_checkers = collections.defaultdict(lambda: LimitChecker(self, set(NODE_FAULTS)))
         for event in self.history:
+            if event.get("account", "").startswith(ACCOUNT_PREFIX):
+                limit_checkers[event["account"]].check_event(event)
             if event.get("account", "").startswith(("web-", "player-")):
                 events_by_account[event["account"]].append(event)
         for events in events_by_account.values():
@@ -1241,6 +1281,16 @@ def check_mutations(path):
         "API-4 positions omit no title": ("list_positions", lambda event: event.update(streams=[])),
         "API-4 active stream is listed": ("list_streams", lambda event: event.update(streams=[])),
         "API-6 newest streams stay": ("limit_result", lambda event: event["states"].reverse()),
+        "API-6 only later viewers displace a viewer": ("limited_lookup", lambda event: event.update(state="revoked")),
+        "API-6 limit of viewers": (
+            "limited_result",
+            lambda event: event.update(states=dict.fromkeys(event["states"], "playing")),
+        ),
+        "API-4 positions list the latest viewer": ("limited_positions", lambda event: event.update(streams=[])),
+        "ADM-6 stopped stream stays stopped": (
+            "limited_lookup",
+            lambda event: event["start"] % 2 < 1 and event.update(state="playing"),
+        ),
         "ADM-3 idempotency": ("admit_limited", lambda event: event.update(stream_id=event["start"])),
         "BRIEF-1 no stall": ("play", lambda event: event.update(stalls=[event["end"]])),
         "BRIEF-2 segment bytes": ("segment", lambda event: event.update(films=[])),
@@ -1265,7 +1315,7 @@ def check_mutations(path):
 
 
 def enable_client_tls(cluster):
-    """Makes send_request and etcdctl use TLS with the cluster's authority."""
+    """Makes send_request and etcdctl use TLS with the cluster's authority. Returns the TLS context."""
     os.environ["ETCDCTL_CACERT"] = str(next(cluster.directory.glob("secrets/**/ca.crt")))
     context = ssl.create_default_context(cafile=os.environ["ETCDCTL_CACERT"])
     connect_socket = http.client.HTTPConnection.connect
@@ -1276,6 +1326,7 @@ def enable_client_tls(cluster):
 
     http.client.HTTPConnection.connect = connect_with_tls
     cluster.headend_addresses = [address.removeprefix("https://") for address in cluster.headend_addresses]
+    return context
 
 
 def main():
@@ -1295,6 +1346,7 @@ def main():
         "spare-delay-s": 6,
         "example-count": 2,
         "long-players": 6,
+        "limited-clients": 8,
         "metadata-members": 1,
     }
     for name, default in defaults.items():
@@ -1338,9 +1390,7 @@ def main():
             options.metadata_members,
             *["--with-tls"] * options.with_tls,
         ) as cluster:
-            if options.with_tls:
-                enable_client_tls(cluster)
-            Recorder(cluster, options).record_history()
+            Recorder(cluster, options, enable_client_tls(cluster) if options.with_tls else None).record_history()
         options.history = options.output_directory / "history.jsonl"
     return print_report(options.history, options.example_count)
 

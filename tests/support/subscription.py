@@ -1,6 +1,7 @@
 """The first message of the viewer protocol."""
 
 import socket
+import ssl
 import struct
 from typing import Any
 
@@ -19,11 +20,16 @@ def encode_field(field_number: int, value: int | bytes) -> bytes:
     return encode_varint(field_number << 3 | 2) + encode_varint(len(value)) + value
 
 
-def send_subscription(address: str, ticket: str) -> int:
+def send_subscription(
+    address: str, ticket: str, timeout_s: float = 30, tls_context: ssl.SSLContext | None = None
+) -> int:
     """Returns the field number of the answer. Nothing may follow a rejection."""
     message = encode_field(1, encode_field(1, PROTOCOL_VERSION) + encode_field(2, ticket.encode()))
     host, port = address.split(":")
-    with socket.create_connection((host, int(port)), timeout=30) as connection, connection.makefile("rb") as reader:
+    connection = socket.create_connection((host, int(port)), timeout=timeout_s)
+    if tls_context:
+        connection = tls_context.wrap_socket(connection, server_hostname=host)
+    with connection, connection.makefile("rb") as reader:
         connection.sendall(struct.pack("<II", len(message), 0) + message)
         answer_length, _ = struct.unpack("<II", reader.read(8))
         field_number = reader.read(answer_length)[0] >> 3
