@@ -599,7 +599,15 @@ components:
               error:
                 type: object
                 required: [code, message]
-                properties: {code: {type: string}, message: {type: string}, retry_after_s: {type: number}}
+                properties:
+                  code: {type: string}
+                  message: {type: string}
+                  retry_after_s: {type: number}
+                  reason:
+                    type: string
+                    description: >-
+                      With `failed_precondition` for a stream. After `superseded_request`, a later request has changed
+                      the stream; look it up before you try again.
   schemas:
     RevocationList:
       type: object
@@ -827,6 +835,7 @@ components:
         has_player_report: {type: boolean, description: The player of a gateway's stream has reported since its start or resume.}
         has_started_download: {type: boolean, description: That player has fetched a segment and has never reported.}
         has_finished_download: {type: boolean, description: Its latest video segment was also the last of the title.}
+        admission_id: {type: string, description: "That of the admission which started the viewer, or 0 if several processes share it."}
         renditions:
           type: array
           description: The renditions that an adaptive ticket covers, from the highest bitrate down.

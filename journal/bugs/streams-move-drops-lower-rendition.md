@@ -9,7 +9,8 @@
 **Fix.** If a new reservation loses a rendition whose replica is withdrawn while another serves it, the head-end reserves the stream again, up to four times. A reservation that
 a resume continues is never given up for that.
 
-**Not covered.** A start in the same moment of an `ingest --replace` still gets the old version without its lower renditions in other groups.
+**A replacement.** A start in the same moment of an `ingest --replace` got the old version without its lower renditions in other groups. It is now reserved again in the current version, and gets 404 if
+its request named the old one, after which a gateway starts again. `SplitTitleTest.AStartDuringAReplacementGetsEveryRenditionOfOneVersion` forces that order.
 
 **Cost.** Such a start takes a second reservation, which can be refused, and up to 0.75 s more.
 

@@ -14,6 +14,7 @@ Result<proto::Ticket> ParseTicket(const Result<std::string>& payload) {
   if (!payload) return ForwardError(payload);
   proto::Ticket ticket;
   if (!ticket.ParseFromString(*payload)) return MakeError(ErrorCode::kUnauthenticated, "the ticket is malformed");
+  ticket.DiscardUnknownFields();  // A node stores the ticket, where they would be taken for a LegacyTicket's.
   return ticket;
 }
 

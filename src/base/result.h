@@ -20,11 +20,16 @@ enum class ErrorCode : uint8_t {
   kAlreadyExists = 4,
   kUnauthenticated = 5,
   kPermissionDenied = 6,
-  kFailedPrecondition = 7,  // Includes a lost compare-and-swap and a stale epoch.
+  kFailedPrecondition = 7,  // Includes a lost compare-and-swap.
   kResourceExhausted = 8,   // No capacity, a full disk or a rate limit.
   kUnavailable = 9,         // A retry may succeed.
   kTimeout = 10,
   kDataLoss = 11,  // A checksum mismatch or an unrecoverable unit.
+  // The failed preconditions of streams. Each has its own remedy.
+  kReplicaWithdrawn = 12,   // The replica takes no new streams: choose another.
+  kSupersededRequest = 13,  // A later request has changed the stream: look it up, and decide again.
+  kStaleTicket = 14,        // The ticket has no reservation, or a successor: renew it.
+  kNeedsTakeover = 15,      // A gateway's sessions have ended: take the stream over again.
 };
 
 struct Error {

@@ -10,6 +10,7 @@ struct ErrorMapping {
   ErrorCode code;
   std::string_view name;
   unsigned http_status;
+  std::string_view reason;  // Tells apart the codes that share a name.
 };
 
 constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
@@ -24,6 +25,10 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kUnavailable, "unavailable", 503},
     {ErrorCode::kTimeout, "timeout", 504},
     {ErrorCode::kDataLoss, "data_loss", 500},
+    {ErrorCode::kReplicaWithdrawn, "failed_precondition", 409, "replica_withdrawn"},
+    {ErrorCode::kSupersededRequest, "failed_precondition", 409, "superseded_request"},
+    {ErrorCode::kStaleTicket, "failed_precondition", 409, "stale_ticket"},
+    {ErrorCode::kNeedsTakeover, "failed_precondition", 409, "needs_takeover"},
 });
 
 // Returns the mapping of kInternal for an unknown `value`.
@@ -48,6 +53,7 @@ HttpResponse EncodeApiResult(const ApiResult& result) {
   const ApiError& error = result.error();
   const ErrorMapping& mapping = FindMapping(&ErrorMapping::code, error.code);
   Json details = {{"code", mapping.name}, {"message", error.message}};
+  if (!mapping.reason.empty()) details["reason"] = mapping.reason;
   if (error.retry_after > 0s) details["retry_after_s"] = ToSeconds(error.retry_after);
   HttpResponse response = MakeJsonResponse(mapping.http_status, {{"error", details}});
   if (response.status == 503) {
@@ -64,7 +70,10 @@ ApiResult DecodeApiResult(const HttpResponse& response) {
     Json body = Json::parse(text);
     if (response.status / 100 == 2) return body;
     const Json& details = body.at("error");
-    const ErrorCode code = FindMapping(&ErrorMapping::name, details.at("code").get<std::string_view>()).code;
+    const bool has_reason = details.contains("reason");
+    const ErrorCode code = FindMapping(has_reason ? &ErrorMapping::reason : &ErrorMapping::name,
+                                       details.at(has_reason ? "reason" : "code").get<std::string_view>())
+                               .code;
     return std::unexpected(ApiError{{code, details.at("message")}, FromSeconds(details.value("retry_after_s", 0.0))});
   } catch (const Json::exception&) {
     const ErrorCode code = response.status >= 500 ? ErrorCode::kUnavailable : ErrorCode::kInternal;

@@ -25,6 +25,13 @@ auto GetVersionedPosition(const proto::StreamRecord& record) {
   return std::pair(GetPositionVersion(record), record.position_us());
 }
 
+auto GetViewerVersion(const proto::StreamRecord& record) {
+  const proto::StreamViewer& viewer = record.viewer();
+  // The others only break ties, which a repeated write of one resume epoch can cause.
+  return std::tuple(viewer.has_ticket_epoch() ? viewer.ticket_epoch() : record.ticket().resume_epoch(),
+                    viewer.start_epoch(), viewer.has_several_holders(), !viewer.is_stopping());
+}
+
 auto GetMonotonicFields(const proto::StreamRecord& record) {
   return std::tuple(record.viewer_epoch(), record.released_epoch(), record.is_revoked(), record.update_unix_ms(),
                     record.link_revocation_unix_ms(), record.forwarded_epoch(), record.used_epoch(),
@@ -74,6 +81,10 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   const bool was_pointer = target.is_pointer();
   const auto epoch_order = source.ticket().resume_epoch() <=> target.ticket().resume_epoch();
   if (std::is_gteq(epoch_order)) target.set_is_pointer(source.is_pointer() && (std::is_gt(epoch_order) || was_pointer));
+  const auto viewer_version = std::max(GetViewerVersion(source), GetViewerVersion(target));
+  const bool has_newer_viewer = viewer_version != GetViewerVersion(target);
+  if (has_newer_viewer) target.clear_viewer();
+  if (has_newer_viewer && source.has_viewer()) *target.mutable_viewer() = source.viewer();
   const bool is_newer = !target.has_ticket() || GetVersion(source) > GetVersion(target);
   if (is_newer) {
     *target.mutable_ticket() = source.ticket();
@@ -83,6 +94,11 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
     target.set_download_state(source.download_state());
   }
   SetPositionVersion(position.first, target);
+  if (const uint64_t epoch = std::get<0>(viewer_version); epoch != target.ticket().resume_epoch()) {
+    target.mutable_viewer()->set_ticket_epoch(epoch);
+  } else if (target.has_viewer()) {
+    target.mutable_viewer()->clear_ticket_epoch();
+  }
   target.set_position_us(position.second);
   const auto previous_fields = GetMonotonicFields(target);
   target.set_viewer_epoch(std::max(target.viewer_epoch(), source.viewer_epoch()));
@@ -95,7 +111,7 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
   if (source.has_used_start_epoch())
     target.set_used_start_epoch(std::max(target.used_start_epoch(), source.used_start_epoch()));
   target.set_limit_ballot(std::max(target.limit_ballot(), source.limit_ballot()));
-  return is_newer || position != previous_position || target.is_pointer() != was_pointer ||
+  return is_newer || has_newer_viewer || position != previous_position || target.is_pointer() != was_pointer ||
          GetMonotonicFields(target) != previous_fields;
 }
 
@@ -108,7 +124,7 @@ Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epo
 Result<> CheckTicketEpoch(const proto::StreamRecord& record, uint64_t resume_epoch) {
   if (auto checked = CheckViewerEpoch(record, resume_epoch); !checked) return checked;
   if (resume_epoch >= record.ticket().resume_epoch() && resume_epoch > record.released_epoch()) return {};
-  return MakeError(ErrorCode::kFailedPrecondition, "the ticket of stream {} with epoch {} has no reservation; renew it",
+  return MakeError(ErrorCode::kStaleTicket, "the ticket of stream {} with epoch {} has no reservation; renew it",
                    FormatId(GetStreamId(record)), resume_epoch);
 }
 

@@ -3,6 +3,7 @@
 #include <compare>
 #include <map>
 
+#include "base/hash.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "protocol/position.pb.h"
@@ -46,6 +47,17 @@ inline bool HasPlayerReport(const proto::StreamRecord& record) {
 // Call it after a change of the record's resume epoch, generation or sequence, from which the default version derives.
 void SetPositionVersion(PositionVersion version, proto::StreamRecord& record);
 
+// Returns StreamViewer.resume_id for the fields of a ResumeRequest, or 0 if `client_id` is 0.
+inline uint64_t MakeResumeId(uint64_t client_id, uint64_t sequence) {
+  return client_id == 0 ? 0 : MixHash(client_id, sequence);
+}
+// `request` has the two flags of an AdmitRequest.
+proto::StreamViewer::Audio GetAudioReservation(const auto& request) {
+  if (!request.has_separate_audio()) return proto::StreamViewer::SAME_RENDITION;
+  return request.needs_any_two_renditions() ? proto::StreamViewer::ANY_RENDITION
+                                            : proto::StreamViewer::LOWEST_RENDITION;
+}
+
 inline StreamId GetStreamId(const proto::StreamRecord& record) { return StreamId{record.ticket().stream_id()}; }
 inline bool IsLinkRevocation(const proto::StreamRecord& record) { return record.link_revocation_unix_ms() != 0; }
 uint32_t HashAccount(std::string_view account);
@@ -61,7 +73,7 @@ bool MergeStreamRecord(const proto::StreamRecord& source, proto::StreamRecord& t
 
 // Fails with kPermissionDenied if the viewer that holds a ticket of `resume_epoch` has lost the stream for good.
 Result<> CheckViewerEpoch(const proto::StreamRecord& record, uint64_t resume_epoch);
-// Also fails, with kFailedPrecondition, if that ticket needs renewal.
+// Also fails, with kStaleTicket, if that ticket needs renewal.
 Result<> CheckTicketEpoch(const proto::StreamRecord& record, uint64_t resume_epoch);
 
 }  // namespace stripecast

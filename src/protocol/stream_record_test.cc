@@ -1,9 +1,13 @@
 #include "protocol/stream_record.h"
 
+#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <numeric>
+
+#include "protocol/legacy_record.h"
+#include "protocol/legacy_record.pb.h"
 
 namespace stripecast {
 namespace {
@@ -51,14 +55,59 @@ TEST(StreamRecordTest, CopyInALaterTicketLosesToAPositionThatWasStoredMeanwhile)
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(StreamRecordTest, ATicketFromAViewerNeverReplacesWhatAnOwnerWroteAboutThatViewer) {
+  std::vector records{MakeRecord(1, 0, 0, 0), MakeRecord(2, 0, 0, 0), MakeRecord(2, 0, 5, 50), MakeRecord(0, 0, 0, 0)};
+  records[0].mutable_viewer()->set_max_streams(1);
+  records[1].mutable_viewer()->set_max_streams(2);
+  records[2].mutable_viewer()->set_ticket_epoch(0);  // Of a node that missed the write of records[1].
+  std::vector<size_t> order{0, 1, 2, 3};
+  do {
+    proto::StreamRecord first_half;
+    proto::StreamRecord merged;
+    for (const size_t index : {0, 1}) MergeStreamRecord(records[order[index]], first_half);
+    for (const size_t index : {2, 3}) MergeStreamRecord(records[order[index]], merged);
+    MergeStreamRecord(first_half, merged);
+    EXPECT_EQ(merged.viewer().SerializeAsString(), records[1].viewer().SerializeAsString());
+    EXPECT_EQ(merged.position_us(), 50);
+    for (const auto& record : records) EXPECT_FALSE(MergeStreamRecord(record, merged));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(StreamRecordTest, TheUpgradeMovesEveryFieldOfALegacyTicket) {
+  proto::LegacyTicket legacy;
+  legacy.mutable_resume_request()->set_client_id(7);
+  legacy.mutable_resume_request()->set_sequence(2);
+  legacy.set_has_separate_audio(true);
+  legacy.set_needs_any_two_renditions(true);
+  legacy.set_max_streams(3);
+  legacy.set_admission_id(4);
+  legacy.set_start_epoch(5);
+  legacy.set_has_several_holders(true);
+  legacy.set_is_stopping(true);
+  legacy.set_has_replaced_link(true);
+  proto::StreamRecord record = MakeRecord(9, 1, 2, 30);
+  ASSERT_TRUE(record.mutable_ticket()->MergeFromString(legacy.SerializeAsString()));
+
+  proto::StreamRecord expected = MakeRecord(9, 1, 2, 30);
+  ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(
+      "ticket { first_link_id: 0 } viewer { start_epoch: 5 max_streams: 3 admission_id: 4 audio: ANY_RENDITION "
+      "has_several_holders: true is_stopping: true }",
+      &expected));
+  expected.mutable_viewer()->set_resume_id(MakeResumeId(7, 2));
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    UpgradeStreamRecord(record);
+    EXPECT_EQ(record.DebugString(), expected.DebugString());
+  }
+}
+
 TEST(StreamRecordTest, DistinguishesAnotherViewerFromARenewedTicket) {
   proto::StreamRecord record = MakeRecord(7, 0, 0, 0);
   record.set_viewer_epoch(5);
   EXPECT_EQ(CheckTicketEpoch(record, 4).error().code, ErrorCode::kPermissionDenied);
-  EXPECT_EQ(CheckTicketEpoch(record, 5).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(CheckTicketEpoch(record, 5).error().code, ErrorCode::kStaleTicket);
   EXPECT_TRUE(CheckTicketEpoch(record, 7));
   record.set_released_epoch(7);
-  EXPECT_EQ(CheckTicketEpoch(record, 7).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(CheckTicketEpoch(record, 7).error().code, ErrorCode::kStaleTicket);
   EXPECT_TRUE(CheckTicketEpoch(record, 8));
 }
 

@@ -117,8 +117,8 @@ MUTATIONS = [
     Mutation(
         "no fencing of a delayed resume",
         "Continuity|Position",
-        "src/headend/streams/stream_coordinator.cc",
-        r"expected_epoch < record\.viewer_epoch\(\)",
+        "src/headend/streams/stream_transition.cc",
+        r"resume\.viewer_epoch\(\) < record_\.viewer_epoch\(\)",
         "false",
     ),
     Mutation(

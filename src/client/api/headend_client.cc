@@ -54,11 +54,7 @@ class HeadendClientImpl final : public HeadendClient {
 
   [[nodiscard]] TimePoint GetMonotonicTime() const override { return loop_.Now(); }
 
-  proto::RequestId GenerateRequestId() override {
-    if (last_request_id_.client_id() == 0) last_request_id_.set_client_id(loop_.GenerateRandom());
-    last_request_id_.set_sequence(last_request_id_.sequence() + 1);
-    return last_request_id_;
-  }
+  uint64_t GenerateRequestId() override { return loop_.GenerateRandom(); }
 
   void SetToken(std::string token) override { token_ = std::move(token); }
 
@@ -219,7 +215,6 @@ class HeadendClientImpl final : public HeadendClient {
   size_t current_index_ = 0;
   std::map<uint64_t, PendingCall> calls_;
   uint64_t last_call_id_ = 0;
-  proto::RequestId last_request_id_;
 };
 
 }  // namespace

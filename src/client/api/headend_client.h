@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "auth/ticket.pb.h"
 #include "io/runtime.h"
 #include "protocol/api_error.h"
 
@@ -45,8 +44,8 @@ class HeadendClient {
   // `done` may take a Result<Json> if it has no use for the retry delay.
   virtual void Call(ApiRequest request, Callback<ApiResult> done) = 0;
 
-  // Returns an id for the body of a request that is not idempotent without one.
-  virtual proto::RequestId GenerateRequestId() = 0;
+  // Returns a random idempotency token, for the body of a request that is not idempotent without one.
+  virtual uint64_t GenerateRequestId() = 0;
 
   [[nodiscard]] virtual TimePoint GetMonotonicTime() const = 0;
 

@@ -2,7 +2,6 @@
 
 #include "auth/credentials.h"
 #include "auth/signed_url.h"
-#include "base/hash.h"
 #include "client/api/typed_call.h"
 #include "protocol/proto_json.h"
 
@@ -14,6 +13,8 @@ constexpr int kMaxResumeAttemptCount = 5;
 constexpr Duration kResumeAttemptTimeout = 2s;
 // That of a stream that was never resumed. Assuming it saves a lookup.
 constexpr uint64_t kInitialViewerEpoch = 1;
+
+enum class RequestToken : uint64_t {};
 
 std::string GetStreamPath(StreamId id) { return "/v1/streams/" + FormatId(id); }
 
@@ -39,7 +40,8 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    {grant.renditions().begin(), grant.renditions().end()},
                    grant.is_paused(),
                    grant.has_player_report(),
-                   GetDownloadState(grant)};
+                   GetDownloadState(grant),
+                   grant.admission_id()};
 }
 
 void RequestGrant(HeadendClient& client, std::string target, Json body, const std::function<bool()>& is_aborted,
@@ -54,13 +56,6 @@ void RequestGrant(HeadendClient& client, std::string target, Json body, const st
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
-// A repeated idempotency key returns a stream whose phase admission has checked at another time.
-bool IsNewStream(const proto::AdmitRequest& request, const StreamGrant& grant) {
-  if (request.idempotency_key().empty()) return true;
-  const auto ticket = ReadUnverifiedTicket(grant.ticket);
-  return ticket && ticket->admission_id() == request.admission_id() && !ticket->has_several_holders();
-}
-
 Json DescribeAdaptivity(Adaptivity adaptivity) {
   return {{"is_adaptive", adaptivity.is_adaptive},
           {"has_separate_audio", adaptivity.has_separate_audio},
@@ -72,12 +67,11 @@ Json DescribeAdaptivity(Adaptivity adaptivity) {
 // again.
 void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint64_t viewer_epoch, int attempt_count,
                    const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
-  Json body = ConvertMessageToJson(client.GenerateRequestId());
-  body["viewer_epoch"] = viewer_epoch;
-  body["age_ms"] = 0;
+  Json body = {
+      {"client_id", FormatId(RequestToken{client.GenerateRequestId()})}, {"viewer_epoch", viewer_epoch}, {"age_ms", 0}};
   body.update(fields);
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
-    const bool has_conflict = !result && result.error().code == ErrorCode::kFailedPrecondition;
+    const bool has_conflict = !result && result.error().code == ErrorCode::kSupersededRequest;
     if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
@@ -94,7 +88,7 @@ void AttemptRenewal(HeadendClient& client, StreamId id, Json body, uint64_t stop
                     const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
   body["stopped_epoch"] = stopped_epoch;
   auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
-    if (result || result.error().code != ErrorCode::kFailedPrecondition) return done(std::move(result));
+    if (result || result.error().code != ErrorCode::kSupersededRequest) return done(std::move(result));
     if (attempt_count == kMaxResumeAttemptCount) {
       return done(std::unexpected(ApiError{{ErrorCode::kUnavailable, result.error().message}}));
     }
@@ -117,8 +111,7 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_account(request.account);
   message.set_link_id(request.link_id);
   message.set_link_signed_unix_ms(request.link_signed_unix_ms);
-  const proto::RequestId request_id = client_.GenerateRequestId();
-  message.set_admission_id(MixHash(request_id.client_id(), request_id.sequence()));
+  message.set_admission_id(client_.GenerateRequestId());
   message.set_max_streams(request.max_streams);
   message.set_idempotency_key(request.idempotency_key);
   message.set_has_prefix_xor(request.has_prefix_xor);
@@ -127,7 +120,9 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
   RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), request.is_aborted,
                [&client = client_, message, done = std::move(done)](AdmissionResult result) mutable {
-                 if (result && IsNewStream(message, *result)) result->admission_time = client.GetMonotonicTime();
+                 // A repeated idempotency key returns a stream whose phase admission has checked at another time.
+                 if (result && (message.idempotency_key().empty() || result->admission_id == message.admission_id()))
+                   result->admission_time = client.GetMonotonicTime();
                  done(std::move(result));
                });
 }

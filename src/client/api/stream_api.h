@@ -57,6 +57,7 @@ struct Admission : StreamGrant {
   bool is_paused = false;
   bool has_player_report = false;
   proto::DownloadState download_state = proto::DOWNLOAD_STATE_NONE;
+  uint64_t admission_id = 0;
 };
 
 // kResourceExhausted is a refusal, which carries a retry delay: no replica has capacity.

@@ -65,6 +65,8 @@ struct SessionOptions {
   // A paused session whose ticket is fenced disconnects, and asks for a renewal only when it continues, seeks or
   // stores a durable position.
   bool suspends_when_fenced = true;
+  // False if another session may have stored a later position than the grant's, which this one must then not store.
+  bool stores_granted_position = true;
   // How long the caller has had the grant. That part of the ticket's connect_delay_ms is over.
   Duration grant_age{};
 };
@@ -111,10 +113,10 @@ class StreamSession {
   // For such a session too. Later positions carry `state`.
   virtual void SetDownloadState(proto::DownloadState state) = 0;
   // Orders the following positions by `version`, across tickets and sessions, instead of by the order of the calls.
-  // Epoch 0 loses to every stored position. It may precede OnOpened, and then applies to the granted position.
   virtual void SetPositionVersion(std::optional<PositionVersion> version) = 0;
-  // Stores `unit` as the position for a resume. With `is_durable`, OnPositionDurable follows.
-  virtual void SetPosition(UnitIndex unit, bool is_durable) = 0;
+  // Stores `unit` as the position for a resume. Without it, only the pause and the download state are stored. With
+  // `is_durable`, OnPositionDurable follows.
+  virtual void SetPosition(std::optional<UnitIndex> unit, bool is_durable) = 0;
 
   // Ends the reservation and keeps the position. No event follows, and the session may be destroyed at once.
   virtual void Close() = 0;

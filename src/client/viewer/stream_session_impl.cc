@@ -77,10 +77,10 @@ void StreamSessionImpl::Prefetch(UnitIndex end_unit) {
   hedging_.StartTimer();
 }
 
-void StreamSessionImpl::SetPosition(UnitIndex unit, bool is_durable) {
+void StreamSessionImpl::SetPosition(std::optional<UnitIndex> unit, bool is_durable) {
   state_.SetPosition(unit, is_durable);
   // Only the granted position is on a quorum already.
-  if (is_durable || unit != start_unit_) links_.OpenDeferredLinks();
+  if (is_durable || unit.value_or(start_unit_) != start_unit_) links_.OpenDeferredLinks();
   if (!is_durable) return reporter_.QueueForQuorum();
   if (links_.is_suspended()) links_.SetSuspended(false);
   reporter_.QueueForAll();
@@ -206,7 +206,8 @@ void StreamSessionImpl::HandleSubscribed(const proto::Subscribed& subscribed) {
   if (!timeline) return Fail(timeline.error());
   state_.SetTimeline(std::move(*timeline));
   start_unit_ = GetTimeline().FindUnit(start_time_);
-  state_.SetPosition(start_unit_, /*is_durable=*/false);
+  state_.SetPosition(options_.stores_granted_position ? std::optional(start_unit_) : std::nullopt,
+                     /*is_durable=*/false);
   media_description_ = subscribed.media_description();
   observer_.OnOpened();
 }
@@ -218,12 +219,12 @@ void StreamSessionImpl::HandleRejection(const Error& error) {
   // A stream whose reservation has lapsed during a long pause takes a new one only when its caller waits for the nodes.
   const bool is_awaited =
       startup_.is_waiting() || startup_.start_delay().is_reconnecting() || state_.needs_acknowledgement();
-  if (error.code == ErrorCode::kFailedPrecondition && state_.schedule().state() == proto::Schedule::PAUSED &&
+  if (error.code == ErrorCode::kStaleTicket && state_.schedule().state() == proto::Schedule::PAUSED &&
       options_.suspends_when_fenced && !is_awaited) {
     startup_.start_delay().HandleLapse();
     return links_.SetSuspended(true);
   }
-  if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kFailedPrecondition ||
+  if (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kStaleTicket ||
       error.code == ErrorCode::kNotFound) {
     renewal_.RequestRenewal(is_urgent);
   }

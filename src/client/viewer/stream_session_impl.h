@@ -24,7 +24,7 @@ class StreamSessionImpl final : public StreamSession, private GroupLinks::Observ
   void SetPlayerPaused(bool is_paused) override { state_.SetPlayerPaused(is_paused); }
   void SetDownloadState(proto::DownloadState state) override { state_.SetDownloadState(state); }
   void SetPositionVersion(std::optional<PositionVersion> version) override { state_.SetPositionVersion(version); }
-  void SetPosition(UnitIndex unit, bool is_durable) override;
+  void SetPosition(std::optional<UnitIndex> unit, bool is_durable) override;
   void Close() override;
 
  private:

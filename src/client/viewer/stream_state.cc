@@ -86,8 +86,8 @@ void StreamState::SetPositionVersion(std::optional<PositionVersion> version) {
   version ? version->ToProto(*position_.mutable_version()) : position_.clear_version();
 }
 
-void StreamState::SetPosition(UnitIndex unit, bool is_durable) {
-  position_.set_unit(unit);
+void StreamState::SetPosition(std::optional<UnitIndex> unit, bool is_durable) {
+  unit ? position_.set_unit(*unit) : position_.clear_unit();
   position_.set_sequence(position_.sequence() + 1);
   if (!is_durable) return;
   position_.set_generation(position_.generation() + 1);

@@ -44,7 +44,7 @@ class StreamState {
   void SetPlayerPaused(bool is_paused) { position_.set_is_player_paused(is_paused); }
   void SetDownloadState(proto::DownloadState state) { position_.set_download_state(state); }
   void SetPositionVersion(std::optional<PositionVersion> version);
-  void SetPosition(UnitIndex unit, bool is_durable);
+  void SetPosition(std::optional<UnitIndex> unit, bool is_durable);
   // Returns true if this acknowledgement completes a quorum for the latest durable position.
   bool AcknowledgePosition(SlotIndex slot, uint64_t generation);
 

@@ -57,7 +57,7 @@ ApiError MakeUncoveredRenditionError() {
 
 template <typename T>
 bool NeedsTakeover(const Retryable<T>& result) {
-  return !result && result.error().code == ErrorCode::kFailedPrecondition;
+  return !result && result.error().code == ErrorCode::kNeedsTakeover;
 }
 
 }  // namespace
@@ -112,7 +112,7 @@ void Playback::OpenRenditions(RenditionMask renditions, RenditionMask substitute
   };
   if (connection_ && connection_->files && lacks_rendition() && !is_stopping_ &&
       loop_.Now() >= connection_->restore_time) {
-    Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}});
+    Disconnect({{ErrorCode::kNeedsTakeover, "the stream's ticket lacks a rendition"}});
   }
   waiter.done = [lacks_rendition, done = std::move(waiter.done)](const Retryable<PresentationFiles*>& files) mutable {
     files&& lacks_rendition() ? done(std::unexpected(MakeUncoveredRenditionError())) : done(files);
@@ -305,7 +305,7 @@ void Playback::DisconnectIfFenced() {
     if (!stream) return;
     const bool has_reservation = stream->state() == "playing" || stream->state() == "paused";
     if (!has_reservation || stream->resume_epoch() != GetResumeEpoch(connection_->pool.admission())) {
-      Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket is fenced"}});
+      Disconnect({{ErrorCode::kNeedsTakeover, "the stream's ticket is fenced"}});
     }
   });
   StreamApi(context_.headend).LookUpStream(StreamId{claims_.stream_id()}, std::move(handle_stream));
@@ -317,7 +317,7 @@ void Playback::RenewIfNeeded() {
       !connection.fetcher || connection.fetcher->HasRequests() || !connection.position_waiters.empty();
   if (connection.needs_renewal && is_stopping_) {
     // Only a report that already has its sessions starts again.
-    const ErrorCode code = connection.fetcher ? ErrorCode::kFailedPrecondition : ErrorCode::kUnavailable;
+    const ErrorCode code = connection.fetcher ? ErrorCode::kNeedsTakeover : ErrorCode::kUnavailable;
     return loop_.Post(
         lifetime_.Bind([this, code] { Disconnect({{code, "the nodes have not accepted the stream's ticket"}}); }));
   }
@@ -343,7 +343,7 @@ void Playback::HandleRenewal(const AdmissionResult& admission) {
   } else if (GetResumeEpoch(*admission) != GetResumeEpoch(pool.admission()) ||
              (!connection_->fetcher && !CoversAllRenditions(*admission))) {
     // Another gateway may hold the new ticket too.
-    return Disconnect({{ErrorCode::kFailedPrecondition, "the stream has another ticket"}});
+    return Disconnect({{ErrorCode::kNeedsTakeover, "the stream has another ticket"}});
   }
   pool.CompleteRenewal(admission);
   if (!connection_->fetcher) return;
@@ -355,15 +355,15 @@ void Playback::RestoreNeededRenditions() {
   if (!connection_->fetcher->NeedsUncoveredRendition()) return;
   if (loop_.Now() < connection_->restore_time)
     return connection_->fetcher->FailUncoveredRequests(MakeUncoveredRenditionError());
-  loop_.Post(lifetime_.Bind(
-      [this] { Disconnect({{ErrorCode::kFailedPrecondition, "the stream's ticket lacks a rendition"}}); }));
+  loop_.Post(
+      lifetime_.Bind([this] { Disconnect({{ErrorCode::kNeedsTakeover, "the stream's ticket lacks a rendition"}}); }));
 }
 
 // Posted, because a session must not be destroyed inside its events.
 void Playback::OnError(const Error& error) {
   loop_.Post(lifetime_.Bind([this, error] {
     spdlog::info("stream {} has ended: {}", FormatId(StreamId{claims_.stream_id()}), error.message);
-    // A repetition would fail in the same way.
+    // Players repeat a request after status 409, and this one would fail in the same way.
     Disconnect({{error.code == ErrorCode::kFailedPrecondition ? ErrorCode::kInternal : error.code, error.message}});
   }));
 }

@@ -59,7 +59,7 @@ class Playback final : private SessionPool::Observer {
   void CheckTimeouts(TimePoint now);
   // Ends the stream's reservation and keeps its position.
   void CloseStream();
-  // Frees all that the gateway holds and fails the waiting operations. After kFailedPrecondition they start again.
+  // Frees all that the gateway holds and fails the waiting operations. After kNeedsTakeover they start again.
   void Disconnect(const ApiError& error);
 
  private:

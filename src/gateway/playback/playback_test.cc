@@ -13,7 +13,7 @@ struct SilentHeadend final : HeadendClient {
     last_request = std::move(request);
     calls.push_back(std::move(done));
   }
-  proto::RequestId GenerateRequestId() override { return {}; }
+  uint64_t GenerateRequestId() override { return {}; }
   [[nodiscard]] TimePoint GetMonotonicTime() const override { return {}; }
   void SetToken(std::string /*token*/) override {}
 

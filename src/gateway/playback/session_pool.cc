@@ -115,9 +115,9 @@ SessionPool::Session* SessionPool::OpenSession(RenditionIndex rendition, const S
                                .rendition = rendition,
                                .session_index = index,
                                .suspends_when_fenced = false,
+                               .stores_granted_position = !is_takeover_,
                                .grant_age = context_.runtime.loop.Now() - admission_time_};
   session.stream = StreamSession::Open(context_.runtime, grant, renew_grant, options, session);
-  if (is_takeover_) session.stream->SetPositionVersion(PositionVersion{});
   // The schedule of one download says nothing about the player. Only the group with the position stores a pause.
   session.stream->SetPlayerPaused(is_player_paused_ && session.group == admission_.group.group());
   if (session.group == admission_.group.group()) session.stream->SetDownloadState(download_state_);
@@ -144,11 +144,9 @@ void SessionPool::CloseIdleSessions(TimePoint now) {
 
 void SessionPool::StorePosition(Duration presentation_time, std::optional<PositionVersion> version, bool is_paused,
                                 bool is_durable) {
-  position_version_ = version;
-  unwritten_position_ = presentation_time;
+  unwritten_report_ = {presentation_time, version, is_durable};
   is_player_paused_ = is_paused;
   download_state_ = proto::DOWNLOAD_STATE_NONE;
-  is_position_durable_ = is_durable;
   WritePosition();
 }
 
@@ -160,9 +158,7 @@ UnitIndex SessionPool::FindUnit(Duration presentation_time) const {
 void SessionPool::StoreInferredState(bool is_paused, proto::DownloadState download_state) {
   if (is_paused == is_player_paused_ && download_state == download_state_) return;
   // The write at the first segment spares the start a sync and the connections to the remaining nodes.
-  is_position_durable_ = is_paused != is_player_paused_ || download_state_ != proto::DOWNLOAD_STATE_NONE;
-  position_version_ = PositionVersion{};
-  unwritten_position_ = Duration();
+  unwritten_report_ = {.is_durable = is_paused != is_player_paused_ || download_state_ != proto::DOWNLOAD_STATE_NONE};
   is_player_paused_ = is_paused;
   download_state_ = download_state;
   WritePosition();
@@ -171,18 +167,21 @@ void SessionPool::StoreInferredState(bool is_paused, proto::DownloadState downlo
 // The latest session writes, so that older ones can be closed.
 void SessionPool::WritePosition() {
   Session* session = FindLatestSession(admission_.group.group());
-  if (!unwritten_position_ || session == nullptr) return;
+  if (!unwritten_report_ || session == nullptr) return;
   if (std::exchange(position_writer_, session) != session) session->stream->ClaimPosition(++position_term_);
   // The session that holds the reservation may be of a rendition that the presentation does not list.
   const std::vector<RenditionIndex> listed = presentation_.ListRenditions();
   const RenditionIndex rendition = std::ranges::count(listed, session->rendition) > 0 ? session->rendition : listed[0];
-  // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
-  const Duration media_time = presentation_.renditions[rendition]->ConvertToMediaTime(*unwritten_position_) + 1ms;
+  const Report report = *std::exchange(unwritten_report_, std::nullopt);
+  const auto find_unit = [&](Duration presentation_time) {
+    // The margin keeps a resumed position, which is the start of a unit, from being rounded into the unit before.
+    const Duration media_time = presentation_.renditions[rendition]->ConvertToMediaTime(presentation_time) + 1ms;
+    return session->stream->GetTimeline().FindUnit(media_time);
+  };
   session->stream->SetPlayerPaused(is_player_paused_);
   session->stream->SetDownloadState(download_state_);
-  session->stream->SetPositionVersion(position_version_);
-  session->stream->SetPosition(session->stream->GetTimeline().FindUnit(media_time), is_position_durable_);
-  unwritten_position_.reset();
+  session->stream->SetPositionVersion(report.version);
+  session->stream->SetPosition(report.presentation_time.transform(find_unit), report.is_durable);
 }
 
 void SessionPool::CompleteRenewal(const Result<Admission>& admission) {

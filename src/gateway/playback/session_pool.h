@@ -85,6 +85,12 @@ class SessionPool {
   void CloseStream();
 
  private:
+  struct Report {
+    std::optional<Duration> presentation_time;  // Absent if only the player's state has changed.
+    std::optional<PositionVersion> version;
+    bool is_durable = false;
+  };
+
   [[nodiscard]] StreamGrant MakeGrant(RenditionIndex rendition) const;
   [[nodiscard]] Session* FindLatestSession(GroupIndex group);
   // Makes room in the group if needed.
@@ -106,11 +112,9 @@ class SessionPool {
   std::list<Session> sessions_;
   std::vector<std::pair<RenditionIndex, Completion<StreamGrant>>> renewals_;
 
-  std::optional<Duration> unwritten_position_;
-  std::optional<PositionVersion> position_version_;
+  std::optional<Report> unwritten_report_;
   bool is_player_paused_ = false;
   proto::DownloadState download_state_ = admission_.download_state;
-  bool is_position_durable_ = false;
   Session* position_writer_ = nullptr;  // It stays open.
   uint32_t position_term_ = 0;
   Lifetime lifetime_;

@@ -31,8 +31,11 @@ void KeepCoveredStreams(const proto::StreamRecord& revocation, RecordList& recor
 
 Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records, uint64_t limit_ballot) {
   std::vector<Task<proto::StreamRecord>> lookups;
+  Operation operation;
+  operation.mutable_look_up()->set_limit_ballot(limit_ballot);
   for (const proto::StreamRecord& record : records) {
-    lookups.push_back(SendOperation(record.ticket().group(), Operation::LOOK_UP, record, limit_ballot));
+    operation.set_stream_id(record.ticket().stream_id());
+    lookups.push_back(router_.SendOperation(record.ticket().group(), operation));
   }
   SearchResult result;
   for (size_t index = 0; index < records.size(); ++index) {
@@ -49,7 +52,7 @@ Task<SearchResult> AccountDirectory::ConfirmActiveStreams(RecordList records, ui
 // After a loss of etcd, the cluster's view may lack groups.
 Task<> AccountDirectory::ConfirmGroups() {
   if (context_.cluster.IsLoaded() && context_.catalog.CheckComplete()) co_return {};
-  co_return co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+  co_return co_await router_.ConfirmCatalog();
 }
 
 Task<RecordList> AccountDirectory::FindStreams(proto::FindStreams request) {
@@ -91,22 +94,13 @@ Task<RevocationSet> AccountDirectory::ReadRevocationSet(std::vector<StreamId> id
   co_return set;
 }
 
-Task<proto::StreamRecord> AccountDirectory::SendOperation(GroupIndex group, Operation::Kind kind,
-                                                          const proto::StreamRecord& record, uint64_t limit_ballot) {
-  Operation operation;
-  operation.set_limit_ballot(limit_ballot);
-  operation.set_kind(kind);
-  *operation.mutable_record() = record;
-  return CallAsync<proto::StreamRecord>(&StreamRouter::SendOperation, router_, group, std::move(operation));
-}
-
 Task<> AccountDirectory::RevokeStream(proto::StreamRecord record, uint64_t limit_ballot) {
-  const auto revoked = co_await SendOperation(record.ticket().group(), Operation::REVOKE, record, limit_ballot);
-  if (!revoked) co_return ForwardError(revoked);
-  const auto synchronized =
-      co_await CallAsync<proto::StreamRecord>(&StreamRouter::SynchronizeGroups, router_, *revoked);
-  if (!synchronized) co_return ForwardError(synchronized);
-  co_return {};
+  Operation operation;
+  operation.set_stream_id(record.ticket().stream_id());
+  operation.mutable_revoke()->set_limit_ballot(limit_ballot);
+  auto revoked = co_await router_.SendOperation(record.ticket().group(), operation);
+  if (revoked) revoked = co_await router_.SynchronizeGroups(*revoked);
+  co_return revoked ? Result<>() : ForwardError(revoked);
 }
 
 Task<> AccountDirectory::RevokeStreams(RecordList records, uint64_t limit_ballot) {
@@ -185,7 +179,9 @@ Task<RecordList> AccountDirectory::RevokeAccess(proto::FindStreams request, int6
 
 Task<RecordList> AccountDirectory::RevokeInGroup(GroupIndex group, proto::StreamRecord revocation) {
   // From here on, the owner refuses the covered streams, including those whose admission is in progress.
-  const auto stored = co_await SendOperation(group, Operation::SYNCHRONIZE, revocation);
+  Operation operation;
+  *operation.mutable_store_revocation() = revocation;
+  const auto stored = co_await router_.SendOperation(group, operation);
   if (!stored) co_return ForwardError(stored);
   const GroupView* view = context_.cluster.FindGroup(group);
   if (view == nullptr)
@@ -201,7 +197,7 @@ Task<RecordList> AccountDirectory::RevokeInGroup(GroupIndex group, proto::Stream
   KeepCoveredStreams(revocation, streams);
   std::vector<Task<proto::StreamRecord>> writes;
   for (const proto::StreamRecord& record : streams)
-    writes.push_back(SendOperation(group, Operation::SYNCHRONIZE, record));
+    writes.push_back(router_.SendOperation(group, MakeSynchronization(record)));
   const auto written = co_await CollectResults(std::move(writes));
   if (!written) co_return ForwardError(written);
   if (const auto checked = CheckGroupRead(context_.cluster, group, *read); !checked) co_return ForwardError(checked);

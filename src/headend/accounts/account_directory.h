@@ -28,15 +28,13 @@ class AccountDirectory {
   Task<int64_t> ChooseSigningTime(std::string account);
 
   // Has the owners read each of `records` again, also from the nodes' archives, and returns the active ones. One that
-  // cannot be read is returned as it is, and makes the result incomplete. See StreamOperation.limit_ballot.
+  // cannot be read is returned as it is, and makes the result incomplete. See StreamRecord.limit_ballot.
   Task<SearchResult> ConfirmActiveStreams(RecordList records, uint64_t limit_ballot = 0);
   Task<> RevokeStreams(RecordList records, uint64_t limit_ballot);
 
  private:
   Task<> ConfirmGroups();
   Task<RevocationSet> ReadRevocationSet(std::vector<StreamId> ids);
-  Task<proto::StreamRecord> SendOperation(GroupIndex group, proto::StreamOperation::Kind kind,
-                                          const proto::StreamRecord& record, uint64_t limit_ballot = 0);
   Task<> RevokeStream(proto::StreamRecord record, uint64_t limit_ballot);
   // Stores `revocation` in `group` and ends the reservations there that it covers. Returns those streams.
   Task<RecordList> RevokeInGroup(GroupIndex group, proto::StreamRecord revocation);

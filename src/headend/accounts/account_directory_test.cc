@@ -40,7 +40,7 @@ class AccountTest : public StreamServiceTest {
     return admission;
   }
   void ReportDownload(const Admission& admission, proto::DownloadState state) {
-    ReportPosition(admission, {.generation = 1, .version = PositionVersion{}, .download_state = state});
+    ReportPosition(admission, {.generation = 1, .media_time = std::nullopt, .download_state = state});
   }
   Result<Admission> TakeOverStream(const Admission& admission) {
     return world.Await<Admission>(
@@ -351,7 +351,7 @@ TEST_F(AccountTest, APauseWithoutConnectionsEndsWithAnUnpauseThatNoPollHasSeen) 
 TEST_F(AccountTest, APlayerWithoutReportsKeepsItsReservationForOnePauseWithoutConnections) {
   ReportPosition(AdmitWithLink(SignLink()).value(), {});  // It has fetched only playlists.
   ReportPosition(AdmitWithLink(SignLink()).value(),
-                 {.generation = 1, .version = PositionVersion{}, .download_state = proto::DOWNLOAD_STATE_STARTED});
+                 {.generation = 1, .media_time = std::nullopt, .download_state = proto::DOWNLOAD_STATE_STARTED});
   world.RunFor(35s);
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(28min + 25s);

@@ -16,9 +16,6 @@
 namespace stripecast {
 namespace {
 
-// A later time could not have come from GET .../revocation-time, and would outlast its record.
-constexpr Duration kMaxRevocationLead = 24h;
-
 Result<proto::FindStreams> ParseAccount(const ApiCall& call) {
   proto::FindStreams request;
   request.set_account(call.GetParameter("account"));
@@ -88,7 +85,7 @@ Task<Json> AccountRoutes::ListPositions(ApiCall call) {
     return title == nullptr || (!HasCurrentVersion(title) && record.ticket().title_version() > title->last_version());
   };
   if (std::ranges::any_of(*records, is_newer_than_catalog)) {
-    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    const Result<> confirmed = co_await router_.ConfirmCatalog();
     if (!confirmed) co_return ForwardError(confirmed);
   }
   SortByLatestUse(*records);
@@ -150,7 +147,7 @@ Task<Json> AccountRoutes::SignLink(ApiCall call) {
   auto link = ParseLinkRequest(call, context_.loop);
   if (!link) co_return ForwardError(link);
   if (!link->title().empty() && !context_.catalog.LookUpTitle(link->title())) {
-    const Result<> confirmed = co_await CallAsync(&StreamRouter::ConfirmCatalog, router_);
+    const Result<> confirmed = co_await router_.ConfirmCatalog();
     const auto title = context_.catalog.LookUpTitle(link->title());
     if (!title) co_return confirmed ? ForwardError(title) : ForwardError(confirmed);
   }

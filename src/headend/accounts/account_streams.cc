@@ -9,14 +9,14 @@ namespace {
 // Returns true if the stream may stem from an attempt of an admission whose response nobody received.
 bool MayBeDuplicate(const proto::StreamRecord& record) {
   // A report raises the sequence, and a renewal sets the position's version.
-  return record.ticket().admission_id() != 0 && record.used_epoch() == 0 && record.sequence() == 0 &&
+  return record.viewer().admission_id() != 0 && record.used_epoch() == 0 && record.sequence() == 0 &&
          record.viewer_epoch() <= 1 && !record.has_position_version();
 }
 
 }  // namespace
 
-uint64_t GetStartEpoch(const proto::Ticket& ticket) {
-  return ticket.start_epoch() != 0 ? ticket.start_epoch() : ticket.resume_epoch();
+uint64_t GetStartEpoch(const proto::StreamRecord& record) {
+  return record.viewer().start_epoch() != 0 ? record.viewer().start_epoch() : record.ticket().resume_epoch();
 }
 
 bool IsStreamInUse(const proto::StreamRecord& record) {
@@ -26,12 +26,12 @@ bool IsStreamInUse(const proto::StreamRecord& record) {
 
 uint64_t GetUsedStartEpoch(const proto::StreamRecord& record) {
   const bool has_connected = !record.has_used_start_epoch() || record.used_epoch() >= record.viewer_epoch();
-  return std::max(record.used_start_epoch(), has_connected ? GetStartEpoch(record.ticket()) : 0);
+  return std::max(record.used_start_epoch(), has_connected ? GetStartEpoch(record) : 0);
 }
 
 void SortByLatestStart(RecordList& records) {
   std::ranges::sort(records, std::greater(), [](const proto::StreamRecord& record) {
-    return std::pair(GetStartEpoch(record.ticket()), GetStreamId(record));
+    return std::pair(GetStartEpoch(record), GetStreamId(record));
   });
 }
 
@@ -41,26 +41,26 @@ void RemoveDuplicateAdmissions(RecordList& records) {
   std::set<uint64_t> viewed_ids;
   std::map<uint64_t, uint64_t> first_epochs;
   for (const proto::StreamRecord& record : records) {
-    const proto::Ticket& ticket = record.ticket();
-    if (!MayBeDuplicate(record)) viewed_ids.insert(ticket.admission_id());
-    uint64_t& first_epoch = first_epochs.try_emplace(ticket.admission_id(), ticket.start_epoch()).first->second;
-    first_epoch = std::min(first_epoch, ticket.start_epoch());
+    const proto::StreamViewer& viewer = record.viewer();
+    if (!MayBeDuplicate(record)) viewed_ids.insert(viewer.admission_id());
+    uint64_t& first_epoch = first_epochs.try_emplace(viewer.admission_id(), viewer.start_epoch()).first->second;
+    first_epoch = std::min(first_epoch, viewer.start_epoch());
   }
   std::erase_if(records, [&](const proto::StreamRecord& record) {
-    return MayBeDuplicate(record) && viewed_ids.contains(record.ticket().admission_id());
+    return MayBeDuplicate(record) && viewed_ids.contains(record.viewer().admission_id());
   });
   for (proto::StreamRecord& record : records) {
-    if (MayBeDuplicate(record)) record.mutable_ticket()->set_start_epoch(first_epochs[record.ticket().admission_id()]);
+    if (MayBeDuplicate(record)) record.mutable_viewer()->set_start_epoch(first_epochs[record.viewer().admission_id()]);
   }
   SortByLatestStart(records);
 }
 
 RecordList SelectExcessStreams(RecordList records) {
-  std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.ticket().is_stopping(); });
+  std::erase_if(records, [](const auto& record) { return !IsStreamActive(record) || record.viewer().is_stopping(); });
   SortByLatestStart(records);
   records.erase(records.begin(), std::ranges::find_if(records, IsStreamInUse));
   if (records.empty()) return {};
-  const size_t max_streams = records.front().ticket().max_streams();
+  const size_t max_streams = records.front().viewer().max_streams();
   // Such a player has left or needs no further segment, unless it seeks.
   std::stable_partition(records.begin() + 1, records.end(), [](const proto::StreamRecord& record) {
     return record.download_state() != proto::DOWNLOAD_STATE_FINISHED;

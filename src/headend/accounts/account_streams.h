@@ -13,8 +13,8 @@ inline bool IsStreamActive(const proto::StreamRecord& record) {
   return HasReservation(record, record.ticket().group());
 }
 
-// Returns Ticket.start_epoch, which 0.2.0 did not set.
-uint64_t GetStartEpoch(const proto::Ticket& ticket);
+// Returns StreamViewer.start_epoch, which 0.2.0 did not set.
+uint64_t GetStartEpoch(const proto::StreamRecord& record);
 
 // Returns whether a viewer has connected since the stream last got a new viewer or continued after a stop. Until then,
 // the request may be one that its client has abandoned.

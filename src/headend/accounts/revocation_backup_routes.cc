@@ -8,10 +8,6 @@
 namespace stripecast {
 namespace {
 
-// A later time is from no head-end whose clock the others tolerate, and would revoke the URLs that are signed until
-// then.
-constexpr Duration kMaxRevocationLead = 24h;
-
 Result<StreamRecordMap> MakeRecords(const proto::RevocationList& list, WallTime now) {
   StreamRecordMap records;
   for (const proto::RevocationList::Entry& entry : list.revocations()) {
@@ -111,15 +107,14 @@ Task<std::optional<size_t>> RevocationBackupRoutes::CountMissingRecords(const St
 
 Task<> RevocationBackupRoutes::StoreRecords(const StreamRecordMap& records) {
   proto::StreamOperation operation;
-  operation.set_kind(proto::StreamOperation::SYNCHRONIZE);
   // One group at a time bounds the calls in flight. A group that is added meanwhile has the highest index, and is
   // included.
   for (auto group = context_.cluster.GetGroups().begin(); group != context_.cluster.GetGroups().end();) {
     const GroupIndex index = group->first;
     std::vector<Task<proto::StreamRecord>> writes;
     for (const auto& [id, record] : records) {
-      *operation.mutable_record() = record;
-      writes.push_back(CallAsync<proto::StreamRecord>(&StreamRouter::SendOperation, router_, index, operation));
+      *operation.mutable_store_revocation() = record;
+      writes.push_back(router_.SendOperation(index, operation));
     }
     const auto written = co_await CollectResults(std::move(writes));
     if (!written) co_return ForwardError(written);

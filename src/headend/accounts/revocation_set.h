@@ -8,6 +8,10 @@
 
 namespace stripecast {
 
+// A revocation whose time is further ahead is from no head-end whose clock the others tolerate. It would revoke the
+// URLs that are signed until then, and outlast its record.
+constexpr Duration kMaxRevocationLead = 24h;
+
 // Returns the id of the record that revokes `link_id`, or else `account`. Exactly one of them is set.
 StreamId GetRevocationId(uint64_t link_id, std::string_view account);
 

@@ -15,7 +15,7 @@ constexpr Duration kRecheckDelay = 200ms;
 
 bool MayExceedLimit(const RecordList& streams) {
   return std::ranges::any_of(streams, [&](const proto::StreamRecord& record) {
-    return record.ticket().max_streams() != 0 && record.ticket().max_streams() < streams.size();
+    return record.viewer().max_streams() != 0 && record.viewer().max_streams() < streams.size();
   });
 }
 
@@ -32,8 +32,8 @@ StreamLimiter::StreamLimiter(StreamContext context, AccountDirectory& directory,
         }
       })) {}
 
-void StreamLimiter::EnforceLimit(const proto::Ticket& ticket) {
-  if (ticket.max_streams() != 0) QueueAccount(ticket.account());
+void StreamLimiter::EnforceLimit(const proto::StreamRecord& record) {
+  if (record.viewer().max_streams() != 0) QueueAccount(record.ticket().account());
 }
 
 void StreamLimiter::ScheduleFullCheck() {
@@ -85,7 +85,7 @@ Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList stream
   for (const proto::StreamRecord& record : confirmed->streams) peers_.ObserveStartEpoch(record.limit_ballot());
   Result<> result = confirmed->completeness;
   if (result) result = co_await directory_.RevokeStreams(SelectExcessStreams(confirmed->streams), ballot);
-  if (!result && result.error().code != ErrorCode::kFailedPrecondition) {
+  if (!result && result.error().code != ErrorCode::kSupersededRequest) {
     ScheduleFullCheck();
   } else if (!result || !std::ranges::all_of(confirmed->streams, IsStreamInUse)) {
     co_await SleepFor(context_.loop, kRecheckDelay);

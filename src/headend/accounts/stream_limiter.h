@@ -21,8 +21,8 @@ class StreamLimiter {
   // The referents must outlive this object.
   StreamLimiter(StreamContext context, AccountDirectory& directory, PeerMonitor& peers, const GroupClaims& claims);
 
-  // Call it once `ticket` is stored, so that the last search after several concurrent admissions finds them all.
-  void EnforceLimit(const proto::Ticket& ticket);
+  // Call it once `record` is stored, so that the last search after several concurrent admissions finds them all.
+  void EnforceLimit(const proto::StreamRecord& record);
   // Soon checks every account that has a limited stream in an owned or claimed group, and repeats that until it
   // succeeds.
   void ScheduleFullCheck();

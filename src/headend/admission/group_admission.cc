@@ -126,8 +126,9 @@ void GroupAdmission::ReserveStream(proto::StreamRecord record, bool is_last_repl
   const Reservation* const held = FindReservation(GetStreamId(record));
   const std::optional<Reservation> previous = held == nullptr ? std::nullopt : std::optional(*held);
   // The holder of a stopping ticket only stores a position, which needs no capacity.
-  if (const auto resource =
-          ticket.is_stopping() ? std::nullopt : TryReplaceStream(GetStreamId(record), reservation, resources)) {
+  if (const auto resource = record.viewer().is_stopping()
+                                ? std::nullopt
+                                : TryReplaceStream(GetStreamId(record), reservation, resources)) {
     if (forecast_.IsAwaitingManifest()) {
       return done(MakeError(ErrorCode::kUnavailable, "group {} is reading the manifests of its titles; retry", group_));
     }
@@ -228,7 +229,7 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
   const WallTime now = context_.loop.GetWallTime();
   reservation.resume_epoch = GetNextEpoch(std::max(reservation.resume_epoch, record.ticket().resume_epoch()), now);
   reservation.phase = now - Duration(record.position_us());
-  reservation.pauses_without_connection = PausesWithoutConnection(record.ticket());
+  reservation.pauses_without_connection = PausesWithoutConnection(record);
   table_.PutReservation(GetStreamId(record), reservation);
   record.mutable_ticket()->set_resume_epoch(reservation.resume_epoch);
   record.mutable_ticket()->set_mirror_level(reservation.profile.mirror_level);
@@ -238,7 +239,7 @@ void GroupAdmission::ReissueTicket(proto::StreamRecord record, RecordCompletion 
 void GroupAdmission::AdoptTicket(proto::StreamRecord record, RecordCompletion done) {
   Reservation reservation = *FindReservation(GetStreamId(record));
   reservation.resume_epoch = std::max(reservation.resume_epoch, record.ticket().resume_epoch());
-  reservation.pauses_without_connection = PausesWithoutConnection(record.ticket());
+  reservation.pauses_without_connection = PausesWithoutConnection(record);
   table_.PutReservation(GetStreamId(record), reservation);
   StoreRecord(std::move(record), std::move(done));
 }

@@ -23,7 +23,7 @@ class GroupAdmission {
   // Without it, another head-end may have admitted streams that this one does not know.
   [[nodiscard]] bool HasLease() const { return tracker_.HasLease(); }
 
-  // Performs StreamOperation::RESERVE. It replaces the reservation that the stream has here, which a failure keeps.
+  // Performs StreamOperation.reserve. It replaces the reservation that the stream has here, which a failure keeps.
   void ReserveStream(proto::StreamRecord record, bool is_last_replica, RecordCompletion done);
 
   // Returns null if the stream has no reservation here.

@@ -23,7 +23,8 @@ void SetReplica(const proto::ReplicaInfo& replica, auto& target) {
 }
 
 // `renditions` starts with that of `ticket`.
-void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::Ticket& ticket) {
+void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::StreamViewer::Audio audio,
+                          proto::Ticket& ticket) {
   std::map<GroupIndex, double> rates{{ticket.group(), renditions.front().bits_per_second}};
   std::set<GroupIndex> audio_groups;  // Those whose rate includes a second rendition.
   for (const ServedRendition& rendition : renditions.subspan(1)) {
@@ -33,9 +34,9 @@ void CoverLowerRenditions(std::span<const ServedRendition> renditions, proto::Ti
          })->second;
     SetReplica(replica, *ticket.add_lower_renditions());
     const auto [rate, is_new_group] = rates.try_emplace(replica.group(), rendition.bits_per_second);
-    const bool may_supply_audio = ticket.needs_any_two_renditions() || &rendition == &renditions.back();
-    if (!is_new_group && ticket.has_separate_audio() && may_supply_audio &&
-        audio_groups.insert(replica.group()).second) {
+    const bool may_supply_audio = audio == proto::StreamViewer::ANY_RENDITION ||
+                                  (audio == proto::StreamViewer::LOWEST_RENDITION && &rendition == &renditions.back());
+    if (!is_new_group && may_supply_audio && audio_groups.insert(replica.group()).second) {
       rate->second += rendition.bits_per_second;
     }
   }
@@ -68,8 +69,9 @@ bool IsOfDeletedFilm(const proto::TitleRecord& title, const proto::Ticket& ticke
   return version != nullptr && ticket.title_version() < version->first_version();
 }
 
-std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::Ticket& ticket,
+std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title, const proto::StreamRecord& record,
                                                 const std::function<double(GroupIndex)>& get_load) {
+  const proto::Ticket& ticket = record.ticket();
   const proto::TitleInfo& version = *FindCurrentVersion(title);
   std::vector<uint32_t> indexes = ticket.is_adaptive() ? RankRenditions(version) : std::vector{ticket.rendition()};
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
@@ -89,7 +91,7 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
       SetReplica(*replica, candidate);
       candidate.clear_lower_renditions();
       candidate.clear_reserved_bits_per_second();
-      if (remaining.size() > 1) CoverLowerRenditions(remaining, candidate);
+      if (remaining.size() > 1) CoverLowerRenditions(remaining, record.viewer().audio(), candidate);
     }
   }
   return candidates;

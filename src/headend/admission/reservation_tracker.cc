@@ -51,7 +51,7 @@ Reservation MakeReservation(const proto::StreamRecord& record, const proto::Tick
                       .partial_saving = ticket.topology() == proto::TOPOLOGY_CHAIN ? rendition.partial_saving() : 0},
           .phase = GetUpdateTime(record) - Duration(record.position_us()),
           .covered_replicas = std::move(covered_replicas),
-          .pauses_without_connection = PausesWithoutConnection(ticket)};
+          .pauses_without_connection = PausesWithoutConnection(record)};
 }
 
 bool CoversTicket(const Reservation& reservation, const proto::Ticket& ticket) {

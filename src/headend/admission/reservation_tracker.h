@@ -12,8 +12,8 @@ const proto::RenditionInfo* FindRendition(const CatalogView& catalog, const prot
 
 // See Reservation::pauses_without_connection. Only a gateway's viewer has a link. Another holder's ticket disconnects a
 // paused viewer, which renews its own only to continue.
-inline bool PausesWithoutConnection(const proto::Ticket& ticket) {
-  return ticket.link_id() != 0 || ticket.has_several_holders();
+inline bool PausesWithoutConnection(const proto::StreamRecord& record) {
+  return record.ticket().link_id() != 0 || record.viewer().has_several_holders();
 }
 
 // Returns the reservation of `record` in one group. `ticket` is the result of SelectGroup for that group.

@@ -4,6 +4,7 @@
 #include "metadata/group_fence.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/group_config.h"
+#include "protocol/legacy_record.h"
 
 namespace stripecast {
 namespace {
@@ -138,6 +139,7 @@ Task<> HintStore::LoadHints() {
       disk_versions_->ParseFromString(entry.value);
       revision_ = entry.revision;
     } else if (proto::StreamRecord record; record.ParseFromString(entry.value) && record.has_ticket()) {
+      UpgradeStreamRecord(record);
       records.emplace(GetStreamId(record), record);
     }
   }

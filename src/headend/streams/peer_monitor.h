@@ -12,7 +12,7 @@ class PeerMonitor {
  public:
   PeerMonitor(StreamContext context, RpcServer& server);
 
-  // Returns a value for Ticket.start_epoch: the latest wall time of any head-end. It rises with each call.
+  // Returns a value for StreamViewer.start_epoch: the latest wall time of any head-end. It rises with each call.
   uint64_t ReadStartClock();
   // Makes the clock of every head-end exceed a stored `start_epoch`, which an earlier process may have issued.
   void ObserveStartEpoch(uint64_t start_epoch);

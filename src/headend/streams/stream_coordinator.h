@@ -4,14 +4,15 @@
 
 #include "headend/accounts/group_revocations.h"
 #include "headend/admission/group_admission.h"
+#include "headend/streams/stream_transition.h"
 
 namespace stripecast {
 
 // Performs the operations on the stream records of one owned group, one at a time for each stream.
 //
 // An operation reads the record from a quorum. If the stream has moved to another group, the operation follows that
-// pointer. A stream that has lost its reservation is admitted anew on any replica, and leaves a pointer here if that
-// replica is in another group. Destruction drops the pending completions. Not thread-safe.
+// pointer. Otherwise the coordinator runs the actions that DecideTransition returns. A stream that gets a reservation
+// in another group leaves a pointer here. Destruction drops the pending completions. Not thread-safe.
 class StreamCoordinator {
  public:
   // The referents must outlive this object.
@@ -26,43 +27,24 @@ class StreamCoordinator {
     RecordCompletion done;
   };
 
-  // Performs StreamOperation::RESERVE.
-  void AcceptReservation(proto::StreamOperation operation, RecordCompletion done);
-  void StartOperation(StreamId id);
-  // Continues the stream's current operation with this group's copy of its record.
-  void DispatchOperation(StreamId id, proto::StreamRecord record, bool has_searched = false);
-  // Finds a stream whose record or pointer was lost with an abandoned group, and sends its current operation there.
-  // An admission that finds none continues with `local_record`.
-  Task<> SearchOtherGroups(StreamId id, proto::StreamRecord local_record);
-  // Returns a completion that ends the stream's current operation.
-  RecordCompletion MakeOperationCompletion(StreamId id);
-  // Returns a completion that revokes a granted stream instead, if its link or account was revoked during its write.
-  RecordCompletion RejectIfRevoked(RecordCompletion done);
-  void RevokeAndReject(proto::StreamRecord record, RecordCompletion done);
+  Task<proto::StreamRecord> AcceptReservation(proto::StreamOperation::Reserve reserve);
+  Task<> ProcessQueue(StreamId id);
+  // Returns this group's copy of the stream's record, or a record that points to another group.
+  Task<proto::StreamRecord> LocateRecord(const proto::StreamOperation& operation);
+  [[nodiscard]] bool IsElsewhere(const proto::StreamRecord& record) const;
+  Task<proto::StreamRecord> FollowPointer(GroupIndex group, proto::StreamOperation operation);
+  Task<proto::StreamRecord> ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record);
+  Task<proto::StreamRecord> RunAction(StreamAction action, proto::StreamRecord record, bool may_change_renditions);
+  // Reserves any replica of the stream's title version; see Transition::may_change_renditions.
+  Task<proto::StreamRecord> ReserveVersion(proto::StreamRecord record, bool may_change_renditions);
+  Task<proto::StreamRecord> ReserveReplica(proto::StreamRecord record, bool may_downgrade);
+  // Ends the reservations of `ticket` in its groups that `successor` does not cover, without waiting.
+  void ReleaseGroups(const proto::Ticket& ticket, const proto::Ticket* successor);
+  // Succeeds once every later owner of this group will issue higher resume epochs than that of `ticket`.
+  Task<> GuardEpoch(const proto::Ticket& ticket);
+  Task<proto::StreamRecord> WriteRecord(const proto::StreamRecord& record);
   // Ends the recovered reservations that a revocation covers, since an earlier owner may have stored only that.
   Task<> EndRevokedReservations();
-  // Removes the stream's current operation and starts its next one.
-  PendingOperation PopOperation(StreamId id);
-  void FollowPointer(const proto::StreamRecord& pointer, PendingOperation pending);
-  void ApplyOperation(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
-  // Performs a resume, a renewal or a repeated admission of the existing stream `record`.
-  void GrantStream(const proto::StreamOperation& operation, proto::StreamRecord record, RecordCompletion done);
-  // Performs StreamOperation::SYNCHRONIZE. `record` is this group's copy.
-  void SynchronizeStream(const proto::StreamRecord& source, proto::StreamRecord record, RecordCompletion done);
-  void RevokeStream(proto::StreamRecord record, RecordCompletion done);
-  // Calls IssueTicket, unless the title of a reserved stream is still being restored after a loss of etcd.
-  void ContinueStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  // Uses the existing reservation, or else a new one.
-  void IssueTicket(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  // Ends the stream's reservations only once it has new ones. If it gets none, the same viewer keeps them.
-  void ReplaceReservation(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  void ReleaseGroups(const std::set<GroupIndex>& groups, const proto::Ticket& ticket);
-  // Calls ReserveStream, for a new viewer with the title's current version.
-  void ReserveVersion(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  // Only a new viewer may get fewer renditions than `record` has.
-  void ReserveStream(proto::StreamRecord record, bool is_new_viewer, RecordCompletion done);
-  // Lets `ticket` go to its group only if every later owner of this group will issue higher resume epochs.
-  void GuardEpoch(const proto::Ticket& ticket, Completion<> done);
 
   StreamContext context_;
   GroupIndex group_;
@@ -70,8 +52,7 @@ class StreamCoordinator {
   PositionQuorum& quorum_;
   GroupAdmission& admission_;
   GroupRevocations& revocations_;
-  std::map<StreamId, std::list<PendingOperation>> queues_;
-  Lifetime lifetime_;
+  std::map<StreamId, std::list<PendingOperation>> queues_;  // Each has a ProcessQueue in `tasks_`.
   TaskGroup tasks_;
 };
 

@@ -51,7 +51,7 @@ bool IsPositionLost(const ClusterView& cluster, const proto::StreamRecord& recor
   // The pointers of 0.2.0 lack is_pointer.
   const proto::GroupEntry* entry = FindGroupEntry(cluster.GetCatalogStamp(), record.ticket().group());
   if (record.is_pointer() || IsGroupAbandoned(cluster, record.ticket().group())) return true;
-  if (record.ticket().start_epoch() != 0 || (entry != nullptr && entry->removal_command() != 0)) return false;
+  if (record.viewer().start_epoch() != 0 || (entry != nullptr && entry->removal_command() != 0)) return false;
   // 0.2.0 did not record its abandonments, but it removed a group only after the end of every reservation. A secondary
   // group's copy is released too, and has generation 0 because a player's reports went only to ticket.group. A record
   // that a removal handed over without a report since its last resume looks the same, so neither can be trusted.

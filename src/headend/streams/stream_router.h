@@ -10,13 +10,12 @@
 
 namespace stripecast {
 
-// Sends stream operations to the owners of groups, and chooses among a title's replicas. Completions may run inside
-// the call. Not thread-safe.
+// Sends stream operations to the owners of groups, and chooses among a title's replicas. Not thread-safe.
 class StreamRouter {
  public:
   using Executor = std::function<void(proto::StreamOperation, RecordCompletion)>;
   // Runs before a ticket with a new resume epoch is sent to its group, which waits for its success.
-  using EpochGuard = std::function<void(const proto::Ticket&, Completion<>)>;
+  using EpochGuard = std::function<Task<>(const proto::Ticket&)>;
 
   // `execute_locally` gets the operations for groups that this head-end owns or has claimed. `peers` and `claims` must
   // outlive the router.
@@ -24,34 +23,32 @@ class StreamRouter {
                Executor execute_locally);
 
   // Sends `operation` to `group`, or to its successor if it was removed.
-  void SendOperation(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
+  Task<proto::StreamRecord> SendOperation(GroupIndex group, proto::StreamOperation operation);
 
   // Reserves capacity for `record` on a replica of its title version and rendition, from the least loaded group on.
   // With `may_downgrade`, an adaptive stream gets the highest rendition that fits, from its own down; a short outage
   // of a higher one is an error.
   // Fails with kResourceExhausted if none has capacity, and with kNotFound if the version is not the current one.
   // `guard` may be empty only for a stream that has no id yet.
-  void ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard, RecordCompletion done);
+  Task<proto::StreamRecord> ReserveStream(proto::StreamRecord record, bool may_downgrade, EpochGuard guard);
 
   // Sends `record` to its secondary groups. Returns it without the renditions of those that have no capacity or replica
   // for it, or are down. It waits for any other group, such as one whose owner is changing, and fails if that takes too
   // long. For a revoked `record`, it fails unless every group has stored that.
-  void SynchronizeGroups(const proto::StreamRecord& record, RecordCompletion done);
-  // As SynchronizeGroups, for a start or resume. If `record` has just been reserved with a replica that a move has
-  // withdrawn, it is reserved again, so that it keeps all its renditions.
-  void SynchronizeStart(const proto::StreamRecord& record, RecordCompletion done);
+  Task<proto::StreamRecord> SynchronizeGroups(proto::StreamRecord record);
+  // As SynchronizeGroups, for a start or resume. If `record` has just been reserved with a replica that a move or a
+  // new version has withdrawn, it is reserved again, so that it has all renditions of one version.
+  Task<proto::StreamRecord> SynchronizeStart(proto::StreamRecord record);
 
   // Refreshes the catalog. Fails with kUnavailable while titles or groups may be missing after a loss of etcd, so that
   // their absence proves nothing. It must precede kNotFound, which ends a stream.
-  void ConfirmCatalog(Completion<> done);
+  Task<> ConfirmCatalog();
   // Succeeds if ResolveGroup is right for `group`: at once if it is known, and otherwise as ConfirmCatalog does.
-  void ConfirmGroup(GroupIndex group, Completion<> done);
+  Task<> ConfirmGroup(GroupIndex group);
 
  private:
-  // The state of one call of ReserveStream.
-  struct ReplicaSearch;
-
-  void SendToOwner(GroupIndex group, proto::StreamOperation operation, RecordCompletion done);
+  // Returns the tickets to try for `record`, in order; at least one.
+  Task<std::vector<proto::Ticket>> ListCandidates(proto::StreamRecord record, bool may_downgrade);
   [[nodiscard]] double GetLoadScore(GroupIndex group) const;
   void CountOutageDurations();
   // Returns true if `error` of `group` will probably last, so that a viewer is better off without its renditions.
@@ -60,14 +57,6 @@ class StreamRouter {
   [[nodiscard]] bool IsCatalogBeingRestored() const;
   // Returns whether `group` has a reservation for `record` afterwards.
   Task<bool> SynchronizeGroup(GroupIndex group, proto::StreamRecord record);
-  Task<> RunSynchronization(proto::StreamRecord record, RecordCompletion done);
-  Task<> RunStartSynchronization(proto::StreamRecord record, RecordCompletion done);
-  // Tries the first of the remaining candidates, and then the others.
-  void TryCandidates(std::unique_ptr<ReplicaSearch> search);
-  void SendReservation(std::unique_ptr<ReplicaSearch> search);
-  // Chooses again after an owner has found a replica withdrawn, unless a refreshed catalog still has it serving.
-  void RestartSearch(std::unique_ptr<ReplicaSearch> search, const Error& error);
-  void HandleReservationError(std::unique_ptr<ReplicaSearch> search, const Error& error);
 
   StreamContext context_;
   const PeerMonitor& peers_;
@@ -77,11 +66,10 @@ class StreamRouter {
   std::map<GroupIndex, Duration> outage_durations_;  // Of the groups with several faulty slots.
   Duration incomplete_duration_{};                   // Of the catalog.
   std::unique_ptr<Timer> outage_timer_;
-  Lifetime lifetime_;
-  TaskGroup synchronizations_;
 };
 
-bool IsReplicaServing(const CatalogView& catalog, ReplicaId id);
+proto::StreamOperation MakeSynchronization(const proto::StreamRecord& record);
+
 // Returns whether every replica that `ticket` names in `group` takes new streams.
 bool AreReplicasServing(const CatalogView& catalog, const proto::Ticket& ticket, GroupIndex group);
 

@@ -14,26 +14,25 @@ class StreamRoutes {
   StreamRoutes(HeadendContext headend, StreamContext context, StreamRouter& router, PeerMonitor& peers);
 
  private:
-  void HandleAdmission(const ApiCall& call);
-  void AdmitStream(const ApiCall& call, const proto::AdmitRequest& request, proto::StreamRecord record);
-  // Performs `kind` on the stream in the call's path.
-  void SendForPath(const ApiCall& call, proto::StreamOperation::Kind kind, RecordCompletion done);
+  Task<proto::StreamRecord> AdmitStream(ApiCall call);
+  Task<proto::StreamRecord> ResumeStream(ApiCall call);
+  Task<proto::StreamRecord> RenewStream(ApiCall call);
+  Task<proto::StreamRecord> LookUpStream(ApiCall call);
+  Task<proto::StreamRecord> RevokeStream(ApiCall call);
+  // Reserves a new stream, or joins that of the request's idempotency key.
+  Task<proto::StreamRecord> SendAdmission(const proto::AdmitRequest& request, proto::StreamOperation::Admit admit);
+  // Performs `operation` on the stream in the call's path.
+  Task<proto::StreamRecord> SendForPath(const ApiCall& call, proto::StreamOperation operation);
 
-  // Returns a completion that passes a record to `done` through StreamRouter::SynchronizeGroups.
-  RecordCompletion SynchronizeGroups(RecordCompletion done, bool is_start = false);
-  RecordCompletion ReplyWithGrant(const ApiCall& call, prometheus::Counter& success_count);
-  // With `needs_title`, it fails while the title's name may be missing from the catalog.
-  RecordCompletion ReplyWithInfo(const ApiCall& call, bool needs_title);
+  Task<> ReplyWithGrant(ApiCall call, Task<proto::StreamRecord> task, prometheus::Counter& success_count);
+  Task<> ReplyWithInfo(ApiCall call, Task<proto::StreamRecord> task);
 
   StreamContext context_;
   const KeyRing& keys_;
   StreamRouter& router_;
   PeerMonitor& peers_;
-  prometheus::Counter& admission_count_;
-  prometheus::Counter& resume_count_;
-  prometheus::Counter& renewal_count_;
   prometheus::Registry& metrics_;
-  Lifetime lifetime_;
+  TaskGroup calls_;
 };
 
 // Returns the JSON form of the StreamInfo of `record`.

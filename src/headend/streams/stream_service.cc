@@ -131,14 +131,13 @@ class StreamServiceImpl final : public StreamService {
     OwnedGroup* group = FindRecoveredGroup(operation.group());
     if (group == nullptr || group->exporter.IsFrozen()) return done(MakeNoOwnerError(operation.group()));
     const auto entry = group->completions.insert(group->completions.end(), std::move(done));
-    const bool may_activate =
-        operation.kind() != proto::StreamOperation::LOOK_UP && operation.kind() != proto::StreamOperation::SYNCHRONIZE;
+    const bool may_activate = !operation.has_look_up() && !operation.has_synchronize();
     const GroupIndex index = operation.group();
     group->coordinator.ExecuteOperation(std::move(operation), [=, this](Result<proto::StreamRecord> record) {
       RecordCompletion completion = std::move(*entry);
       group->completions.erase(entry);
       if (record && may_activate && record->ticket().group() == index && IsStreamActive(*record))
-        limiter_.EnforceLimit(record->ticket());
+        limiter_.EnforceLimit(*record);
       completion(std::move(record));
     });
   }

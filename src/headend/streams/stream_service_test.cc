@@ -110,6 +110,27 @@ TEST_F(SplitTitleTest, ATakeoverForOtherReplicasEndsTheReservationsThatItReplace
   }
 }
 
+TEST_F(SplitTitleTest, AStartDuringAReplacementGetsEveryRenditionOfOneVersion) {
+  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(true);
+  std::optional<AdmissionResult> result;
+  api.AdmitStream({.title = "film", .adaptivity = {.is_adaptive = true}},
+                  [&](AdmissionResult granted) { result = std::move(granted); });
+  ASSERT_TRUE(world.RunUntil([&] { return CountReservations() == 1; }));
+  (*catalog.title.add_versions() = catalog.title.versions(0)).set_version(2);
+  catalog.title.set_current_version(2);
+  for (const int index : {0, 1}) {
+    proto::ReplicaRecord& successor = *catalog.title.add_replicas() = catalog.title.replicas(index);
+    successor.set_version(2);
+    successor.mutable_info()->set_group(0);
+    successor.mutable_info()->set_replica_id(3 + index);
+    catalog.title.mutable_replicas(index)->set_state(proto::REPLICA_STATE_RETIRING);
+  }
+  for (const SlotIndex slot : {0, 1, 2, 3, 4}) nodes[0][slot]->process.SetPaused(false);
+  ASSERT_TRUE(world.RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(result->value().renditions.size(), 2);
+  EXPECT_EQ(CountReservations(), 1);
+}
+
 TEST_F(SplitTitleTest, ARefusedResumeThatNeedsAHigherRateLeavesTheViewerItsReservation) {
   const Admission admission = AdmitAdaptiveStream();
   for (auto& replica : *catalog.title.mutable_replicas()) replica.set_state(proto::REPLICA_STATE_RETIRING);
@@ -159,7 +180,7 @@ TEST_F(StreamServiceTest, DelayedResumeDoesNotEvictALaterViewerAfterAChangeOfOwn
     RestartNodes(kAllSlots);
     SetOwner(0, 1);
 
-    EXPECT_EQ(SendRequest(request).error().code, ErrorCode::kFailedPrecondition);
+    EXPECT_EQ(SendRequest(request).error().code, ErrorCode::kSupersededRequest);
     world.RunFor(1s);
     EXPECT_TRUE(AttachViewer(later_admission));
   }
@@ -504,7 +525,7 @@ TEST_F(StreamServiceTest, ReservationLapsesAfterTheGraceAndRenewalIsRepeatable) 
   EXPECT_EQ(CountReservations(), 1);
   world.RunFor(5s);
   EXPECT_EQ(CountReservations(), 0);
-  EXPECT_EQ(AttachViewer(admission).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(AttachViewer(admission).error().code, ErrorCode::kStaleTicket);
   EXPECT_TRUE(RenewTicket(admission));
   EXPECT_TRUE(AttachViewer(RenewTicket(admission).value()));
   EXPECT_EQ(CountReservations(), 1);
@@ -753,7 +774,7 @@ TEST_F(StreamServiceTest, EachProcessOfARepeatedKeyStoresItsPositions) {
   last_sequence = 0;
   ReportPosition(AdmitStream("order-1").value(), {.generation = 8, .media_time = 20s});
   EXPECT_EQ(LookUpStream(first).value().position_s(), 20);
-  EXPECT_EQ(AttachViewer(first).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(AttachViewer(first).error().code, ErrorCode::kStaleTicket);
   ReportPosition(RenewTicket(first).value(), {.generation = 7, .media_time = 502s});
   EXPECT_EQ(LookUpStream(first).value().position_s(), 502);
 }
@@ -856,7 +877,6 @@ TEST_F(StreamServiceTest, OnlyAReleasedRecordOfAGroupThatLeftWithoutACommandIsAP
     *record.mutable_ticket() = ticket;
     record.mutable_ticket()->set_stream_id((is_released ? 2 : 1) << 20);
     record.mutable_ticket()->set_group(1);
-    record.mutable_ticket()->clear_start_epoch();
     record.set_viewer_epoch(1);
     record.set_position_us(10'000'000);
     if (is_released) record.set_released_epoch(ticket.resume_epoch());
@@ -894,7 +914,7 @@ TEST_F(StreamServiceTest, ADelayedAttemptDoesNotRestartAStreamThatHasPlayedAndSt
     grant.ticket = SendRequest(request).value().at("ticket");  // No viewer has used the first grant.
     ReportPosition(grant, {.is_closed = true});
     const Result<Json> delayed = SendRequest(request);
-    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kFailedPrecondition);
+    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kSupersededRequest);
     world.RunFor(2s);
     EXPECT_EQ(CountReservations(), 0);
   }
@@ -909,7 +929,7 @@ TEST_F(StreamServiceTest, ADelayedRenewalDoesNotRestartAStoppedStream) {
     const Result<Json> delayed = SendRequest({"POST",
                                               fmt::format("/v1/streams/{}/renew", FormatId(admission.stream_id)),
                                               {{"resume_epoch", epoch}, {"stopped_epoch", stopped_epoch}}});
-    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kFailedPrecondition);
+    EXPECT_TRUE(!delayed && delayed.error().code == ErrorCode::kSupersededRequest);
   }
   world.RunFor(2s);
   EXPECT_EQ(CountReservations(), 0);
@@ -947,7 +967,6 @@ TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosit
     record.mutable_ticket()->set_stream_id((is_handed_over ? 2 : 1) << 20);
     record.mutable_ticket()->set_group(1);
     record.mutable_ticket()->add_lower_renditions()->set_group(0);
-    record.mutable_ticket()->clear_start_epoch();
     record.set_viewer_epoch(1);
     record.set_sequence(2);
     record.set_released_epoch(ticket.resume_epoch());
@@ -972,8 +991,7 @@ TEST_F(StreamServiceTest, AResumeOfAnArchivedStreamGetsAReplicaIfAReservationArr
   ReportPosition(admission, {.media_time = 10s, .is_closed = true});
   world.RunFor(3min);
   proto::StreamOperation operation;
-  operation.set_kind(proto::StreamOperation::RESERVE);
-  proto::Ticket& ticket = *operation.mutable_record()->mutable_ticket() = ReadTicket(admission);
+  proto::Ticket& ticket = *operation.mutable_reserve()->mutable_record()->mutable_ticket() = ReadTicket(admission);
   ticket.set_resume_epoch(ticket.resume_epoch() + 1);
   std::optional<AdmissionResult> result;
   for (const SlotIndex slot : {0, 1, 2}) nodes[0][slot]->process.SetPaused(true);

@@ -7,14 +7,16 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "protocol/legacy_record.h"
 #include "protocol/stream_record.h"
 
 namespace stripecast {
 namespace {
 
 constexpr uint32_t kMinFormatVersion = 1;
-constexpr uint32_t kLogFormatVersion = 3;
-constexpr uint32_t kArchiveFormatVersion = 4;
+constexpr uint32_t kLogFormatVersion = 5;
+constexpr uint32_t kArchiveFormatVersion = 6;
+constexpr uint32_t kLegacyArchiveFormatVersion = 4;  // The first with relative times.
 constexpr size_t kChecksumLength = 8;
 constexpr size_t kHeaderLength = kChecksumLength + 4;
 
@@ -129,7 +131,8 @@ void ToggleRelativeTimes(proto::StreamRecord& record) {
   if (epoch == 0) return;
   proto::Ticket& ticket = *record.mutable_ticket();
   ticket.set_admission_unix_us(ToggleRelativeTime(ticket.admission_unix_us(), epoch));
-  ticket.set_start_epoch(ToggleRelativeTime(ticket.start_epoch(), epoch));
+  if (record.has_viewer())
+    record.mutable_viewer()->set_start_epoch(ToggleRelativeTime(record.viewer().start_epoch(), epoch));
   ticket.set_issue_unix_ms(ToggleRelativeTime(ticket.issue_unix_ms(), epoch / 1000));
   record.set_released_epoch(ToggleRelativeTime(record.released_epoch(), epoch));
   record.set_forwarded_epoch(ToggleRelativeTime(record.forwarded_epoch(), epoch));
@@ -182,6 +185,7 @@ Result<proto::StreamRecord> DecodeRecord(const EncodedRecord& encoded) {
   if (!record.ParseFromArray(encoded.bytes.data(), static_cast<int>(encoded.bytes.size()))) {
     return MakeError(ErrorCode::kDataLoss, "the archived record of stream {} is malformed", FormatId(encoded.id));
   }
+  UpgradeStreamRecord(record);
   if (encoded.has_relative_times) ToggleRelativeTimes(record);
   return record;
 }
@@ -201,6 +205,7 @@ Result<proto::PositionFrame> ConsumePositionFrame(ByteSpan& bytes) {
     return MakeCorruptionError();
   if (const auto checked = CheckFormatVersion(frame.format_version(), kLogFormatVersion); !checked)
     return ForwardError(checked);
+  for (proto::StreamRecord& record : *frame.mutable_records()) UpgradeStreamRecord(record);
   bytes = bytes.subspan(kHeaderLength + message->size());
   return frame;
 }
@@ -215,7 +220,8 @@ Result<std::vector<EncodedRecord>> ListEncodedRecords(ByteSpan bytes) {
   const auto message = VerifyFrame(bytes);
   if (!message || !VisitFields(*message, add_field)) return MakeCorruptionError();
   if (const auto checked = CheckFormatVersion(version, kArchiveFormatVersion); !checked) return ForwardError(checked);
-  for (EncodedRecord& record : records) record.has_relative_times = version == kArchiveFormatVersion;
+  for (EncodedRecord& record : records)
+    record.has_relative_times = version == kArchiveFormatVersion || version == kLegacyArchiveFormatVersion;
   if (!std::ranges::all_of(records, DecodeSearchFields)) return MakeCorruptionError();
   return records;
 }

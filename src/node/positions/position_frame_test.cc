@@ -23,8 +23,8 @@ proto::StreamRecord MakeEndedRecord(uint64_t epoch) {
   ticket.set_has_prefix_xor(true);
   ticket.set_admission_unix_us(static_cast<int64_t>(epoch - 700));
   ticket.set_issue_unix_ms(static_cast<int64_t>(epoch / 1000) - (2h / 1ms));
-  ticket.set_admission_id(1);
-  ticket.set_start_epoch(epoch - 900);
+  record.mutable_viewer()->set_admission_id(1);
+  record.mutable_viewer()->set_start_epoch(epoch - 900);
   record.set_sequence(300);
   record.set_position_us(600'000'000);
   record.set_viewer_epoch(1);
@@ -57,7 +57,7 @@ TEST(PositionFrameTest, EveryTimeSurvivesBothFormatsOfTheArchive) {
       proto::StreamRecord record = MakeEndedRecord(epoch);
       record.mutable_ticket()->set_admission_unix_us(static_cast<int64_t>(time));
       record.mutable_ticket()->set_issue_unix_ms(static_cast<int64_t>(time));
-      record.mutable_ticket()->set_start_epoch(time);
+      record.mutable_viewer()->set_start_epoch(time);
       record.mutable_position_version()->set_epoch(time);
       record.mutable_ticket()->add_lower_renditions();
       record.set_released_epoch(time);

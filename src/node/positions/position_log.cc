@@ -102,7 +102,7 @@ PositionLog::EntryHandle PositionLog::FindEntry(StreamId id) const {
 
 PositionLog::EntryHandle PositionLog::MergeRecord(const proto::StreamRecord& record) {
   const EntryHandle& entry = GetOrCreateEntry(entries_, GetStreamId(record));
-  ObserveStartEpoch(record.ticket().start_epoch());
+  ObserveStartEpoch(record.viewer().start_epoch());
   if (MergeStreamRecord(record, entry->record)) MarkChanged(entry);
   return entry;
 }

@@ -35,8 +35,9 @@ bool ApplyReport(const proto::Ticket& ticket, const PositionReport& report, prot
   record.mutable_ticket()->set_mirror_level(mirror_level);
   record.set_generation(report.generation);
   record.set_sequence(sequence);
-  if (version >= stored_version) record.set_position_us(report.media_time.count());
-  SetPositionVersion(std::max(version, stored_version), record);
+  const bool has_later_position = report.media_time && version >= stored_version;
+  if (has_later_position) record.set_position_us(report.media_time->count());
+  SetPositionVersion(has_later_position ? version : stored_version, record);
   record.set_is_paused(report.is_paused);
   record.set_download_state(report.download_state);
   return true;
@@ -130,8 +131,7 @@ class PositionServiceImpl final : public PositionService {
     if (record.ticket().resume_epoch() == ticket.resume_epoch() && ApplyReport(ticket, report, record)) {
       record.ticket().mirror_level() == mirror_level ? log_.MarkPositionChanged(entry) : log_.MarkChanged(entry);
     }
-    const bool has_position = !report.version || report.version->epoch != 0;
-    if (checked && has_position) replica_.ConfirmRecord(attachment.stream_id);
+    if (checked && report.media_time) replica_.ConfirmRecord(attachment.stream_id);
     attachment.state = EncodeViewerState(record);
     if (report.new_phase && checked) {
       attachment.phase = report.new_phase;
@@ -173,6 +173,7 @@ class PositionServiceImpl final : public PositionService {
     *initial_record.mutable_ticket() = ticket;
     initial_record.mutable_ticket()->clear_expiry_unix_s();
     initial_record.set_is_pointer(ticket.group() != membership_.GetGroupConfig().group());
+    initial_record.mutable_viewer()->set_ticket_epoch(0);  // Only an owner's write has the viewer.
     SetPositionVersion({}, initial_record);
     attachment.entry = log_.MergeRecord(initial_record);
     EvictFencedViewers(attachment.stream_id);

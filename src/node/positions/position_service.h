@@ -15,7 +15,8 @@ namespace stripecast {
 struct PositionReport {
   uint64_t generation = 0;
   uint64_t sequence = 0;
-  Duration media_time{};                   // The start of the unit that is playing.
+  // The start of the unit that is playing. Without it, the stored position stays.
+  std::optional<Duration> media_time = Duration();
   std::optional<PositionVersion> version;  // Of `media_time`; see proto::ViewerPosition.
   bool is_paused = false;                  // By the user; a stall or a seek is no pause.
   bool is_closed = false;                  // The viewer has left, so its reservation ends.
@@ -44,7 +45,7 @@ class PositionService {
   [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
 
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
-  // revoked or resumed by another viewer, which is final, and with kFailedPrecondition if its reservation has ended,
+  // revoked or resumed by another viewer, which is final, and with kStaleTicket if its reservation has ended,
   // so that the ticket needs renewal.
   virtual Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) = 0;
   // Fails as AttachViewer does if only the archive has the record that fences `ticket`. Send no media before it has

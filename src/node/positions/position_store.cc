@@ -140,9 +140,8 @@ void PositionStore::FindRecords(const proto::FindStreams& request, Completion<pr
   }
 
   constexpr uint32_t kFirstFileCursor = PositionArchive::kBucketCount;
-  const uint32_t file_count =
-      PositionArchive::kRecentFileCount + (request.omits_buckets() ? 0 : PositionArchive::kBucketCount);
-  const uint32_t end_cursor = kFirstFileCursor + (request.includes_archive() ? file_count : 0);
+  constexpr uint32_t kFileCount = PositionArchive::kRecentFileCount + PositionArchive::kBucketCount;
+  const uint32_t end_cursor = kFirstFileCursor + (request.includes_archive() ? kFileCount : 0);
   uint32_t cursor = request.cursor() < kFirstFileCursor ? FindResidentRecords(request, page) : request.cursor();
   FileSet files;
   for (; cursor >= kFirstFileCursor && cursor < end_cursor && files.size() < kPageFileCount; ++cursor) {
@@ -169,7 +168,7 @@ uint32_t PositionStore::FindResidentRecords(const proto::FindStreams& request, p
     if (MatchesAccountOrLink(request, ticket.account(), {ticket.link_id(), ticket.first_link_id()}) ||
         (request.matches_revocations() && IsLinkRevocation(record)) ||
         (request.matches_reservations() && IsReserved(record)) ||
-        (request.matches_limited_reservations() && ticket.max_streams() != 0 && IsReserved(record))) {
+        (request.matches_limited_reservations() && record.viewer().max_streams() != 0 && IsReserved(record))) {
       *page.add_records() = record;
     }
   }

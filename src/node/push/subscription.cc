@@ -192,15 +192,11 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
 void Subscription::ApplyMessage(const proto::ViewerMessage& message) {
   if (message.has_experience()) context_.experience_inbox.AddReport(ticket_, message.experience());
   const proto::Schedule& schedule = message.schedule();
-  if (message.has_position() && message.position().unit() < pusher_->timeline().unit_count()) RecordPosition(message);
-  if (schedule.state() == proto::Schedule::CLOSED) {
-    if (!message.has_position()) {  // The viewer has closed before it had the timeline.
-      proto::ViewerMessage report = message;
-      PositionVersion().ToProto(*report.mutable_position()->mutable_version());  // It keeps the stored position.
-      RecordPosition(report);
-    }
-    return End();
-  }
+  const bool is_closed = schedule.state() == proto::Schedule::CLOSED;
+  // A viewer that closes before it has the timeline sends no position.
+  if ((message.has_position() || is_closed) && message.position().unit() < pusher_->timeline().unit_count())
+    RecordPosition(message);
+  if (is_closed) return End();
   if (const auto applied = pusher_->ApplyMessage(message); !applied) return Reject(applied.error());
 
   const uint32_t available_level = GetAvailableMirrorLevel();
@@ -241,12 +237,14 @@ void Subscription::RecordPosition(const proto::ViewerMessage& message) {
     new_phase = channel_.last_receive_time() -
                 std::clamp(Duration(schedule.playhead_us()), Duration::zero(), pusher_->timeline().duration());
   }
+  const auto media_time =
+      position.has_unit() ? std::optional(pusher_->timeline().GetStartTime(position.unit())) : std::nullopt;
   const auto version =
       position.has_version() ? std::optional(PositionVersion::FromProto(position.version())) : std::nullopt;
   context_.positions.RecordPosition(*attachment_id_, signed_ticket_,
                                     {.generation = position.generation(),
                                      .sequence = position.sequence(),
-                                     .media_time = pusher_->timeline().GetStartTime(position.unit()),
+                                     .media_time = media_time,
                                      .version = version,
                                      .is_paused = is_paused,
                                      .is_closed = schedule.state() == proto::Schedule::CLOSED,

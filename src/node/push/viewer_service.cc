@@ -95,8 +95,7 @@ Result<> ViewerService::ClaimStream(Subscription& subscription) {
   if (holder != nullptr && !is_resume && holder->id() > subscription.id()) return std::unexpected(duplicate_error);
   if (Subscription* const previous = std::exchange(holder, &subscription)) {
     // Only the stream's record tells another viewer from a renewal or takeover of the same one.
-    previous->Reject(is_resume ? Error{ErrorCode::kFailedPrecondition, "the stream has a later ticket"}
-                               : duplicate_error);
+    previous->Reject(is_resume ? Error{ErrorCode::kStaleTicket, "the stream has a later ticket"} : duplicate_error);
   }
   return {};
 }

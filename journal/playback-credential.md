@@ -1,0 +1,142 @@
+# The playback credential, the stored record and the segment map
+
+Status: the split of the first two sections is built. The later sections settle the fields for direct delivery, the [gateway's cache](gateway-cache.md),
+[account shards](account-shards.md) and viewing records. A field enters the code with its first user, under the number given here.
+
+## Problem
+
+`Ticket` had 31 fields, and was a credential, a request and a stored row. It was signed whole because a node that has missed the owner's write rebuilds the record from the
+viewer's ticket. So each new fact about a viewer became one more signed flag, which direct delivery would repeat in the URL of every unit.
+
+## The split
+
+| Message | Has | Written by |
+|---|---|---|
+| `Ticket` (21 fields) | Identity: `stream_id`, `resume_epoch`, `expiry_unix_s`. Authority: `account`, `link_id`, `first_link_id`, `issue_unix_ms`. Content: title, version, replicas and seeds. Price: rate, mirror level, prefix XOR, topology, admission time | A head-end signs it, and stores it without its expiry. A node stores it from a viewer |
+| `StreamViewer` | `start_epoch`, `max_streams`, the idempotency tokens, the audio reservation, the kind of holder | Only the owner |
+| The rest of `StreamRecord` | The position and its version, and the epochs and marks that only rise | Nodes and the owner |
+| `StreamOperation`, `ViewerRequest` | What a request asks for | Never stored |
+
+The rule for a new field: it goes in `Ticket` only if a node or a viewer acts on it.
+
+A node that learns a ticket from a viewer has no `StreamViewer` for it, and its copy has the highest sequence. So that message has its own version, the epoch of the ticket with which an
+owner wrote it. A granted ticket was on a write quorum first, so every read quorum finds it.
+
+| Option | Result |
+|---|---|
+| The owner's part as opaque bytes in the ticket | No change of the merge, but also no shorter credential |
+| Only stream, epoch, group, replicas, rate and expiry | My first plan. A search by account or URL would skip the nodes that have only a viewer's copy, which may be the ones with the latest position. And losing the owner's copies would take a stream out of its URL's revocation |
+| The four fields of authority stay (chosen) | Losing every copy of a `StreamViewer` costs only the stream's order, limit and idempotency |
+| A second message type for the disk, converted in both directions | One more copy of each logged record, and two definitions to extend. Instead, `UpgradeStreamRecord` converts the records of earlier releases as they are read |
+
+The log has format 5 and the archive 6, so that 0.3.0 refuses them instead of dropping limits. URLs hold `LinkClaims` and `PlaybackClaims`, which did not change.
+
+## The credential to come
+
+There stays one credential for pushed units, unit requests and leases. Only head-ends sign it, with the cluster key.
+
+```proto
+message Ticket {
+  // Present fields, without lower_renditions and its groups once a version's tracks share a group. Then replica_id and
+  // seed are those of the version, and these two replace `rendition`:
+  uint32 track_revision = 21;  // A playback keeps it, so an added dub changes no name under a player.
+  bytes track_mask = 22;       // A bit for each track of that revision. A signed URL's highest resolution clears bits.
+
+  enum Delivery {
+    PUSH = 0;      // The viewer library. Subscribe accepts only this value, once gateways no longer use it.
+    GATEWAY = 1;   // Unit requests from gateways, under a lease.
+    DIRECT = 2;    // Unit requests from a loader, and from gateways as its last resort.
+    CDN = 3;       // reserved_bits_per_second is 0; misses are charged to the CDN's own stream.
+    DOWNLOAD = 4;  // Spare capacity only, and not counted by max_streams.
+  }
+  Delivery delivery = 23;  // It replaces is_adaptive: all but PUSH may fetch any covered track in any order.
+}
+```
+
+- **Tracks are a mask, not ids.** Six renditions and eight languages would take 126 bytes of ids. The node has the revision's list, and a request names the id.
+- **`expiry_unix_s` is the playback's expiry** for every delivery but `PUSH`, because no head-end may be needed to continue. The request states it, and the head-end limits it to the title's
+  availability window and the URL's hard end. Nodes, gateways and CDN authorizations then enforce those rights with the check that they already make.
+- **A unit request is checked against the viewer, not the ticket.** A node serves it if `CheckViewerEpoch` passes, and its record, if it has one, has a reservation in its group on the ticket's
+  replica. `CheckTicketEpoch` exists so that two processes do not number reports in one epoch, and a unit request carries no report. A takeover or a renewal thus interrupts no loader, and a
+  playback URL keeps its ticket until the stream moves. `CheckArchivedFence` must apply the same rule.
+- **The playback's token carries it,** as `bytes ticket = 17` in `PlaybackClaims`, so that any gateway can present it. The claims that repeat it are then dropped from new tokens. A token without
+  it, or with an expired key, costs one renewal at a head-end.
+- **The prefix XOR, mirror level and topology stay** for `PUSH`. They are 0 otherwise, and take no bytes.
+
+## The unit request
+
+```
+GET /units/TICKET/TRACK/UNIT?deadline_ms=4000&avoid=5      Range: bytes=OFFSET-
+```
+
+| Part | Meaning |
+|---|---|
+| `TICKET` | The signed text, which is base64url. It is in the path because a header would cost a CORS preflight |
+| `TRACK` | A track id in 16 hexadecimal digits. For an interleaved title, `RENDITION.TRACK.PACKAGING_VERSION`, or `RENDITION` for the stored unit |
+| `UNIT` | Its index. The bytes of one `TRACK` and `UNIT` never change, so ranges from different nodes join |
+| `deadline_ms` | From the request's arrival, so that no clocks need agree. It orders requests within the reservation, and earns nothing beyond it |
+| `avoid` | A decimal mask of slots. The node reconstructs the unit without them unless it holds it |
+
+| Status and `reason` | The loader |
+|---|---|
+| 401 | Refreshes the map, which renews the ticket |
+| 403 | Ends: the stream was revoked or resumed elsewhere, or the ticket lacks the track |
+| 409 `stale_ticket` | Refreshes the map, which reserves again or follows the stream to another group |
+| 404, 416 | Fails: there is no such unit or offset |
+| 500 `data_loss` | Fails once an alternate agrees |
+| 503, or silence | Asks an alternate for the rest |
+
+A node attaches the stream at its first request and calls `RecordUse`. It keeps the attachment for 10 s after the last one, so the owner's polls keep the reservation as they do for a connection.
+A loader requests one unit in about 2 s from some node of the group, so that suffices. Pauses and positions go through a gateway.
+
+## The segment map
+
+`GET /playbacks/TOKEN/maps/TRACK` returns this message as JSON. It is columnar, so that a film of 3,600 units takes about 40 kB before compression (estimated).
+
+```proto
+message SegmentMap {
+  string ticket = 1;              // The current one. It may be later than the token's.
+  uint32 group = 2;
+  uint64 group_version = 3;       // Nodes return it in a CORS-exposed header; a higher one makes the loader refresh.
+  repeated string node_urls = 4;  // By slot.
+  uint32 unavailable_slots = 5;   // A hint for the first value of `avoid`.
+  uint32 parity_count = 6;        // The most slots that `avoid` may name.
+  repeated uint32 unit_lengths = 7;  // Of the responses. They allow resuming, and detect a truncated one.
+  repeated uint32 holders = 8;       // The slot of each unit.
+  repeated uint32 alternates = 9;    // parity_count slots for each unit, in the order in which to ask them.
+  repeated uint32 segment_first_units = 10;  // Segment i is the units up to the next entry, in order.
+}
+```
+
+The map lists slots instead of a seed, so the loader computes no layout, and a new parity scheme needs no new loader. An alternate is the sender that `UnitPlanner` chooses for a reconstruction, so
+loaders and library viewers share chains. It has no checksums: the node verifies, TLS protects the rest, and a CRC-64 in JavaScript would cost a television more than it finds. A redirect for each
+segment was rejected in the probe, for its round trip. `segment_first_units` goes away once a segment's name states its unit range.
+
+## The record to come
+
+```proto
+message StreamRecord {
+  // Gateway's cache. From the copy with the highest (epoch, generation, sequence); it replaces download_state.
+  int64 fetched_until_us = 17;  // A player without reports loses its reservation 60 s after it would have played this.
+
+  // Account shards. Set only in a shard's copy, whose ticket names the serving group.
+  uint64 final_epoch = 18;      // Maximum. The copy is final while this equals ticket.resume_epoch, so an admission ends that by itself.
+  fixed64 key_hash = 19;        // Of the idempotency key. Stream ids then no longer derive from it.
+
+  // Viewing records. One entry for each viewer_epoch, merged by the maximum of each field.
+  message Viewing {
+    uint64 viewer_epoch = 1;
+    uint64 title_version = 2;
+    int64 start_unix_ms = 3;
+    uint64 reported_ms = 4;     // A running total, so that a repeated or lost report changes no sum.
+    uint64 estimated_ms = 5;    // Never added to reported_ms.
+    bool is_exported = 6;       // The entry may then be dropped. The ledger's key is (stream_id, viewer_epoch).
+  }
+  repeated Viewing viewings = 24;
+}
+```
+
+Each of these merges by a maximum or with an existing version, so the merge stays independent of order and repetition. Finality is an epoch rather than a flag, because a flag could not be cleared
+by a merge. A gateway that takes over a playback continues the total that it reads from the record. A move is a `Renew` with the scope `REPLICAS`, which already reserves before it releases; it needs
+only a position from the viewer, `optional int64 position_us = 7`, for a lost group. `is_stopping`, `report_sequence` and `stopped_epoch` of gateways exist for takeovers, and go with them.
+A revocation of a title's streams is one more revocation record, with `ticket.title_id`, which the credential already has.

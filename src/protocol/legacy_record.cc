@@ -1,0 +1,25 @@
+#include "protocol/legacy_record.h"
+
+#include "protocol/legacy_record.pb.h"
+#include "protocol/stream_record.h"
+
+namespace stripecast {
+
+void UpgradeStreamRecord(proto::StreamRecord& record) {
+  if (proto::Ticket::GetReflection()->GetUnknownFields(record.ticket()).empty()) return;
+  proto::Ticket& ticket = *record.mutable_ticket();
+  proto::LegacyTicket legacy;
+  legacy.ParseFromString(ticket.SerializeAsString());
+  ticket.DiscardUnknownFields();
+  if (legacy.has_replaced_link()) ticket.set_first_link_id(ticket.first_link_id());
+  proto::StreamViewer& viewer = *record.mutable_viewer();
+  viewer.set_start_epoch(legacy.start_epoch());
+  viewer.set_max_streams(legacy.max_streams());
+  viewer.set_admission_id(legacy.admission_id());
+  viewer.set_resume_id(MakeResumeId(legacy.resume_request().client_id(), legacy.resume_request().sequence()));
+  viewer.set_audio(GetAudioReservation(legacy));
+  viewer.set_has_several_holders(legacy.has_several_holders());
+  viewer.set_is_stopping(legacy.is_stopping());
+}
+
+}  // namespace stripecast

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "protocol/position.pb.h"
+
+namespace stripecast {
+
+// Converts a record that was parsed from the position files or hints of 0.1.0 to 0.3.0, whose ticket also held the
+// fields of StreamViewer. It does not change a record of a later release.
+void UpgradeStreamRecord(proto::StreamRecord& record);
+
+}  // namespace stripecast
