@@ -113,6 +113,13 @@ def test_resume_positions(events: Events, crash_s: float, allowed_units: set[int
         assert list_broken_promises(events + make_reconnect(crash_s, unit)) == expected
 
 
+@pytest.mark.parametrize("player, allowed_units", [("http_tuned", {11, 12, 13, 14}), ("library", {13, 14})])
+def test_outage_of_all_gateways_allows_the_positions_since_its_start(player: str, allowed_units: set[int]) -> None:
+    for unit in range(16):
+        report = check_events(make_start(5, player) + make_reconnect(9, unit), Observations(gateway_outages=[(5, 8)]))
+        assert report["position_violations"] == (unit not in allowed_units)
+
+
 @pytest.mark.parametrize("group, expected_count", [(0, 0), (1, 1)])
 def test_stall_is_excused_only_in_the_group_that_was_looked_up(group: int, expected_count: int) -> None:
     report = check_events([*make_start(2), (0.05, f"group {group}")], Observations(double_faults=[(0, 3, 30)]))

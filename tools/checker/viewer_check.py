@@ -169,10 +169,14 @@ class ViewerCheck:
             self._report(self._time, "wrong_units", f"a node sent wrong bytes for unit {unit}")
 
     def handle_crash(self) -> None:
-        """Allows the unit that played last, a seek in progress, and any position since the group lost its quorum."""
+        """Allows the unit that played last, a seek in progress, and any position since the viewer could store none."""
         first_time = self._play_times[-1]
-        for group, start, end in self._context.observations.quorum_losses:
-            if self._group in (group, None) and start <= self._time <= end + RECONTACT_S:
+        observations = self._context.observations
+        outages = [(start, end) for group, start, end in observations.quorum_losses if self._group in (group, None)]
+        if self._session.player != "library":
+            outages += observations.gateway_outages
+        for start, end in outages:
+            if start <= self._time <= end + RECONTACT_S:
                 first_time = min(first_time, max((time for time in self._play_times if time < start), default=0))
         units = [unit for time, unit in self._positions if time >= first_time]
         self._allowed_first_units = {unit - offset for unit in units for offset in (0, 1)}
