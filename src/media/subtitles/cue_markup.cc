@@ -35,8 +35,8 @@ bool IsOverrideBlock(std::string_view text, CueMarkup markup) {
 // `content` is the text between angle brackets. Returns nullopt if it is not a tag.
 std::optional<std::string> ConvertHtmlTag(std::string_view content) {
   constexpr std::string_view kIgnoredNames =
-      " a big body c center del div font img ins lang nobr p rb rp rt ruby s sami small span strike sub sup sync table "
-      "td tr tt v ";
+      " a big blink body c center del div font h1 h2 h3 h4 h5 h6 img ins lang marquee nobr p rb rp s sami small span "
+      "strike sub sup sync table td tr tt v ";
   std::string name = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(content)));
   const bool is_end_tag = name.starts_with('/');
   const bool has_attributes = name.contains('=');
@@ -47,7 +47,8 @@ std::optional<std::string> ConvertHtmlTag(std::string_view content) {
   absl::StripAsciiWhitespace(&name);
   if (name == "em") name = "i";
   if (name == "strong") name = "b";
-  if (name == "i" || name == "b" || name == "u") return fmt::format("<{}{}>", is_end_tag ? "/" : "", name);
+  if (name == "i" || name == "b" || name == "u" || name == "ruby" || name == "rt")
+    return fmt::format("<{}{}>", is_end_tag ? "/" : "", name);
   if (name == "br") return "\n";
   return !name.contains(' ') && kIgnoredNames.contains(" " + name + " ") ? std::optional<std::string>("")
                                                                          : std::nullopt;
@@ -115,6 +116,11 @@ std::string ConvertToCueText(std::string_view text, CueMarkup markup, bool& has_
       output += ConvertOverrides(rest.substr(0, size), is_drawing);
       has_drawing |= is_drawing;
       converted = "";
+    } else if (text[offset] == '{' && markup == CueMarkup::kSubRip) {
+      size = rest.substr(0, 3).find('}');  // SubRip also has {i} for <i>.
+      const std::string_view tag = rest.substr(0, size);
+      if (size != std::string_view::npos && std::string_view(" b /b i /i u /u ").contains(fmt::format(" {} ", tag)))
+        converted = fmt::format("<{}>", tag);
     } else if (text[offset] == '<' && markup != CueMarkup::kAss) {
       size = rest.substr(0, kMaxTagSize).find_first_of("<>");
       if (size != std::string_view::npos && rest[size] == '>') {

@@ -109,7 +109,8 @@ std::string RemoveComments(std::string_view text) {
 // Returns an empty string for a paragraph that only clears the screen.
 std::string ConvertParagraph(std::string_view content) {
   // Many files omit the semicolon of this reference.
-  std::string html = absl::StrReplaceAll(std::string(content), {{"&nbsp;", " "}, {"&nbsp", " "}, {"\n", " "}});
+  std::string html = absl::StrReplaceAll(
+      std::string(content), {{"&nbsp;", " "}, {"&nbsp", " "}, {"&NBSP;", " "}, {"&NBSP", " "}, {"\n", " "}});
   absl::RemoveExtraAsciiWhitespace(&html);
   bool has_drawing = false;
   std::string text;

@@ -18,6 +18,7 @@ std::vector<std::string> DescribeDocument(const std::string& text) {
       lines.push_back(fmt::format("track {}/{}", label.language(), label.name()));
     for (const proto::SubtitleCue& cue : list.track.cues())
       lines.push_back(fmt::format("{}-{} {}", cue.start_us() / 1000, cue.end_us() / 1000, cue.text()));
+    if (list.drawing_count > 0) lines.push_back(fmt::format("{} drawings", list.drawing_count));
     if (list.malformed_count > 0) lines.push_back(fmt::format("{} malformed", list.malformed_count));
   }
   return lines;
@@ -87,6 +88,8 @@ TEST(SubtitleDocumentTest, ConvertsEachTimeExpressionOfTtml) {
   constexpr const char* kNtsc = R"(ttp:frameRate="30" ttp:frameRateMultiplier="1000 1001")";
   for (const auto& [attributes, time, expected_ms] : std::vector<std::tuple<std::string, std::string, int>>{
            {"", "00:01:02.5", 62'500},
+           {"", "01:02.5", 62'500},
+           {"", "00:01:02:500", 62'500},
            {"", "1.5m", 90'000},
            {"", "250ms", 250},
            {R"(ttp:tickRate="10000000")", "15000000t", 1500},
@@ -112,6 +115,39 @@ TEST(SubtitleDocumentTest, FollowsTheStructureOfTtml) {
               ElementsAre("track fr/", "11000-12000 Tom &amp; <i>Anna</i>\n2 &lt; 3", "13000-14000 One",
                           "14000-15000 One <b>two</b>", "1 malformed", "track de/", "0-1000 Eins", "1000-2000 Zwei"));
   EXPECT_THAT(DescribeDocument(FormatTtml("", "<body>")), ElementsAre(HasSubstr("not well-formed XML")));
+}
+
+TEST(SubtitleDocumentTest, CountsTheTimecodesOfTtmlFromTheStartOfTheFilm) {
+  const std::string timecode = R"(ttp:timeBase="smpte" ttp:frameRate="25")";
+  const auto format_body = [](std::string_view attributes) {
+    return fmt::format(R"(<body><div {}><p begin="01:00:01:00" end="01:00:02:05">A</p></div></body>)", attributes);
+  };
+  EXPECT_THAT(DescribeDocument(FormatTtml(timecode, format_body(R"(begin="-01:00:00:00")"))),
+              ElementsAre("1000-2200 A"));
+  const std::string head =
+      "<head><metadata><documentMetadata><documentStartOfProgramme>01:00:00:00</documentStartOfProgramme>"
+      "</documentMetadata></metadata></head>";
+  EXPECT_THAT(DescribeDocument(FormatTtml(timecode + R"( ttp:markerMode="discontinuous")",
+                                          head + format_body(R"(begin="01:00:00:00")"))),
+              ElementsAre("1000-2200 A"));
+}
+
+TEST(SubtitleDocumentTest, KeepsOrCountsAllContentOfTtml) {
+  const std::string content = R"(<body><div>
+      <p begin="1s" end="2s">One<BR/><i>two</i> <font color="red">three</font></p>
+      <p begin="3s" end="4s"><span tts:ruby="container"><span tts:ruby="base">字</span><span
+        tts:ruby="delimiter">[</span><span tts:ruby="text">じ</span></span></p>
+    </div><div begin="5s" end="6s" backgroundImage="1.png"/></body>)";
+  EXPECT_THAT(DescribeDocument(FormatTtml("", content)),
+              ElementsAre("1000-2000 One\n<i>two</i> three", "3000-4000 字(じ)", "1 drawings"));
+}
+
+TEST(SubtitleDocumentTest, ConvertsRareMarkupOfSubRipAndSami) {
+  EXPECT_THAT(DescribeDocument("1\n00:00:01,000 --> 00:00:02,000\n{i}A{/i} {x} {}"),
+              ElementsAre("1000-2000 <i>A</i> {x} {}"));
+  EXPECT_THAT(
+      DescribeDocument("<SAMI><SYNC Start=1000><P><H1><RUBY>字<RT>じ</RT></RUBY></H1><SYNC Start=2000><P>&NBSP"),
+      ElementsAre("1000-2000 <ruby>字<rt>じ</rt></ruby>"));
 }
 
 }  // namespace

@@ -46,8 +46,12 @@ class TimeParser {
 
   [[nodiscard]] std::optional<Duration> ParseTime(const std::string& text) const {
     constexpr double kMaxSeconds = 1e6;
-    const std::optional<double> seconds = text.contains(':') ? ParseClockTime(text) : ParseOffsetTime(text);
-    return seconds && *seconds <= kMaxSeconds ? std::optional(std::lround(*seconds * 1000) * 1ms) : std::nullopt;
+    // Final Cut Pro cancels the timecode of a film's start with a division that begins at a negative time.
+    const bool is_negative = text.starts_with('-');
+    const std::string magnitude = text.substr(is_negative ? 1 : 0);
+    const std::optional<double> seconds = text.contains(':') ? ParseClockTime(magnitude) : ParseOffsetTime(magnitude);
+    if (!seconds || !(*seconds <= kMaxSeconds)) return std::nullopt;
+    return std::lround(*seconds * (is_negative ? -1000 : 1000)) * 1ms;
   }
 
  private:
@@ -59,11 +63,16 @@ class TimeParser {
       if (!value) return std::nullopt;
       fields.push_back(*value);
     }
-    if (fields.size() < 3 || fields.size() > 4) return std::nullopt;
+    if (fields.size() == 2) return 60 * fields[0] + fields[1];
+    if (fields.size() > 4) return std::nullopt;
     const double minutes = 60 * fields[0] + fields[1];
     const double seconds = 60 * minutes + fields[2];
     if (fields.size() == 3 && (!is_timecode_ || text.contains('.'))) return seconds;
     const double frame_count = fields.size() == 4 ? fields[3] : 0;
+    // Some editors write milliseconds in place of frames. Those have three digits only at rates above 100.
+    const std::string last_field = text.substr(text.find_last_of(":;") + 1);
+    if (last_field.size() == 3 && !last_field.contains('.') && nominal_frame_rate_ <= 100)
+      return seconds + frame_count / 1000;
     if (!is_timecode_) return seconds + frame_count / frame_rate_;
     // A timecode counts frames, so its seconds are longer than a clock's at a rate such as 24000/1001.
     const double dropped_count = drops_frames_ ? 2 * (minutes - std::floor(minutes / 10)) : 0;
@@ -88,6 +97,10 @@ class TimeParser {
 
 // Whether each WebVTT tag, by its name, applies. A tag without an entry is inherited.
 using Style = std::map<char, bool>;
+// A key of Style that is no tag: the text annotates the text before it, and is shown in parentheses.
+constexpr char kRubyText = '(';
+// A key of Style that is no tag: the text is not shown.
+constexpr char kHidden = '-';
 
 // What an element passes on to its children.
 struct Scope {
@@ -107,13 +120,14 @@ struct Run {
 
 std::string FormatRun(const xmlNode& node, const Scope& scope) {
   std::string text;
+  if (scope.style.contains(kHidden) && scope.style.at(kHidden)) return text;
   for (const char character : EscapeCueText(reinterpret_cast<const char*>(node.content))) {
     const bool is_collapsed = !scope.preserves_space && absl::ascii_isspace(character);
     if (!is_collapsed || !text.ends_with(' ')) text += is_collapsed ? ' ' : character;
   }
   if (absl::StripAsciiWhitespace(text).empty()) return text;
   for (const auto& [tag, is_applied] : scope.style) {
-    if (is_applied) text = fmt::format("<{0}>{1}</{0}>", tag, text);
+    if (is_applied) text = tag == kRubyText ? "(" + text + ")" : fmt::format("<{0}>{1}</{0}>", tag, text);
   }
   return text;
 }
@@ -148,7 +162,10 @@ void AddParagraph(std::span<const Run> runs, CueList& list) {
 
 class TtmlParser {
  public:
-  explicit TtmlParser(const XmlElement& root) : time_parser_(root) {
+  explicit TtmlParser(const XmlElement& root)
+      : time_parser_(root),
+        has_absolute_times_(root.GetAttribute("timeBase") == "smpte" &&
+                            root.GetAttribute("markerMode") == "discontinuous") {
     for (const XmlElement& style : root.MergeChildren("head").MergeChildren("styling").ListChildren("style")) {
       Style values;
       ApplyStyle(style, values);
@@ -159,15 +176,19 @@ class TtmlParser {
   // Returns the element's end time. `previous_end_time` is that of its previous sibling if they are in a sequence.
   // libxml2 limits the depth of the recursion.
   Duration ReadElement(const xmlNode& node, const Scope& parent, Duration previous_end_time) {
-    const std::string_view name = reinterpret_cast<const char*>(node.name);
+    const std::string name = absl::AsciiStrToLower(reinterpret_cast<const char*>(node.name));
     if (name == "br") runs_.push_back({parent.start_time, parent.end_time, "\n"});
-    if (!std::string_view(" tt body div p span ").contains(fmt::format(" {} ", name))) return previous_end_time;
     const XmlElement element({&node});
-    const std::optional<Scope> scope = EnterElement(element, name, parent, previous_end_time);
+    if (name == "image" || !element.GetAttribute("backgroundImage").empty()) ++lists_[parent.list_index].drawing_count;
+    // Many files have HTML's inline elements, which TTML lacks.
+    const bool is_inline = std::string_view(" span a b em font i strong u ").contains(" " + name + " ");
+    if (!is_inline && !std::string_view(" tt body div p ").contains(" " + name + " ")) return previous_end_time;
+    std::optional<Scope> scope = EnterElement(element, is_inline || name == "p", parent, previous_end_time);
     if (!scope) {
       ++lists_[parent.list_index].malformed_count;
       return previous_end_time;
     }
+    if (name == "i" || name == "b" || name == "u") scope->style[name.front()] = true;
     const bool is_sequence = element.GetAttribute("timeContainer") == "seq";
     Duration end_time = scope->start_time;
     for (const xmlNode* child = node.children; child != nullptr; child = child->next) {
@@ -177,22 +198,33 @@ class TtmlParser {
         runs_.push_back({scope->start_time, scope->end_time, FormatRun(*child, *scope)});
       }
     }
-    if (name != "span") AddParagraph(std::exchange(runs_, {}), lists_[scope->list_index]);
+    if (!is_inline) AddParagraph(std::exchange(runs_, {}), lists_[scope->list_index]);
     return element.GetAttribute("end").empty() && element.GetAttribute("dur").empty() ? end_time : scope->end_time;
   }
 
-  std::vector<CueList> TakeLists() {
-    std::erase_if(lists_, [](const CueList& list) { return list.track.cues().empty() && list.malformed_count == 0; });
+  std::vector<CueList> TakeLists(const XmlElement& root) {
+    std::erase_if(lists_, [](const CueList& list) {
+      return list.track.cues().empty() && list.malformed_count == 0 && list.drawing_count == 0;
+    });
+    // EBU-TT states the timecode of the film's first frame.
+    const XmlElement metadata = root.MergeChildren("head").MergeChildren("metadata");
+    const XmlElement start =
+        metadata.InheritFrom(metadata.MergeChildren("documentMetadata")).MergeChildren("documentStartOfProgramme");
+    if (start.is_present() && root.GetAttribute("timeBase") == "smpte") {
+      for (CueList& list : lists_) list.ShiftCues(-time_parser_.ParseTime(start.GetText()).value_or(0s));
+    }
     return std::move(lists_);
   }
 
  private:
   // Returns nullopt if a time is malformed.
-  std::optional<Scope> EnterElement(const XmlElement& element, std::string_view name, Scope scope, Duration origin) {
+  std::optional<Scope> EnterElement(const XmlElement& element, bool is_in_paragraph, Scope scope, Duration origin) {
+    if (has_absolute_times_ && !element.GetAttribute("begin").empty()) origin = 0s;
     const std::optional<Duration> begin = time_parser_.ParseTime(element.GetAttribute("begin", "0s"));
     if (!begin) return std::nullopt;
     scope.start_time = std::min(origin + *begin, kIndefiniteTime);
-    for (const auto& [attribute, base_time] : {std::pair("end", origin), {"dur", scope.start_time}}) {
+    for (const auto& [attribute, base_time] :
+         {std::pair("end", has_absolute_times_ ? 0s : origin), {"dur", scope.start_time}}) {
       const std::string text = element.GetAttribute(attribute);
       const std::optional<Duration> time = time_parser_.ParseTime(text);
       if (!text.empty() && !time) return std::nullopt;
@@ -204,7 +236,7 @@ class TtmlParser {
       scope.preserves_space = space == "preserve";
     // A paragraph in another language, such as one foreign line, belongs to the track of its division.
     const std::string language = element.GetAttribute("lang");
-    if (language.empty() || name == "p" || name == "span") return scope;
+    if (language.empty() || is_in_paragraph) return scope;
     proto::TrackLabel label;
     SetLanguage(language, label);
     const auto get_language = [](const CueList& list) { return list.track.label().language(); };
@@ -224,9 +256,14 @@ class TtmlParser {
     if (const std::string value = element.GetAttribute("fontWeight"); !value.empty()) style['b'] = value == "bold";
     if (const std::string value = element.GetAttribute("textDecoration"); !value.empty())
       style['u'] = value.contains("underline");
+    if (const std::string value = element.GetAttribute("ruby"); !value.empty()) {
+      style[kRubyText] = value == "text";
+      style[kHidden] = value == "delimiter";
+    }
   }
 
   TimeParser time_parser_;
+  bool has_absolute_times_;              // They are labels of frames, and not offsets from the parent's start.
   std::map<std::string, Style> styles_;  // By id.
   std::vector<CueList> lists_{1};        // The first has no language.
   std::vector<Run> runs_;                // Of the current paragraph.
@@ -250,7 +287,7 @@ Result<std::vector<CueList>> ParseTtml(const std::string& text) {
   const xmlNode& root = *xmlDocGetRootElement(document.get());
   TtmlParser parser(XmlElement({&root}));
   parser.ReadElement(root, {}, 0s);
-  return parser.TakeLists();
+  return parser.TakeLists(XmlElement({&root}));
 }
 
 }  // namespace stripecast
