@@ -1,6 +1,7 @@
 #include "media/demux/container_metadata.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <unicode/unistr.h>
 
@@ -41,16 +42,27 @@ std::string ReadTrackName(ByteSpan user_data) {
   return "";
 }
 
-// Such names mention a handler, their muxer or device, or only the type of the track.
-bool IsDefaultHandlerName(std::string name) {
-  constexpr std::string_view kMuxerMarks[] = {"handl", "core media",  "iso media", "isomedia",  "gpac", "muxer", "#",
-                                              "@",     "mainconcept", "gopro",     "ambarella", "dji.", "lavf"};
-  constexpr std::string_view kTypeWords[] = {"audio", "sound", "soun", "track", "stream",   "media",     "aac",
-                                             "mp4",   "text",  "sbtl", "timed", "subtitle", "subtitles", "apple"};
+std::vector<std::string> SplitLowerCaseWords(const std::string& name) {
+  return absl::StrSplit(absl::AsciiStrToLower(name), absl::ByAnyChar(" -_.0123456789"), absl::SkipEmpty());
+}
+
+// Such names mention a handler, their muxer or device, or only the type of the track. An unknown muxer puts its name in
+// `video_name` too.
+bool IsDefaultHandlerName(std::string name, const std::string& video_name) {
+  constexpr std::string_view kMuxerMarks[] = {"handl",     "core media", "iso media", "isomedia",    "gpac",
+                                              "muxer",     "#",          "@",         "mainconcept", "gopro",
+                                              "ambarella", "dji.",       "lavf",      "apple",       "vireo"};
+  constexpr std::string_view kTypeWords[] = {"audio", "sound", "soun", "track", "stream",   "media",    "aac",
+                                             "mp4",   "text",  "sbtl", "timed", "subtitle", "subtitles"};
   absl::AsciiStrToLower(&name);
-  const std::vector<std::string> words = absl::StrSplit(name, absl::ByAnyChar(" -_0123456789"), absl::SkipEmpty());
+  // A muxer can also join its name with the track's type, as in "SnapVideo" and "SnapAudio".
+  const std::vector<std::string> video_words =
+      SplitLowerCaseWords(absl::StrReplaceAll(absl::AsciiStrToLower(video_name), {{"video", "audio"}}));
+  const auto is_default_word = [&](const std::string& word) {
+    return std::ranges::count(kTypeWords, word) > 0 || std::ranges::count(video_words, word) > 0;
+  };
   return std::ranges::any_of(kMuxerMarks, [&](std::string_view mark) { return name.contains(mark); }) ||
-         std::ranges::all_of(words, [&](const std::string& word) { return std::ranges::count(kTypeWords, word) > 0; });
+         std::ranges::all_of(SplitLowerCaseWords(name), is_default_word);
 }
 
 // Returns the payloads of the elements with `id` among those in `bytes`.
@@ -109,6 +121,13 @@ void AddMatroskaRotation(ByteSpan track_entry, AVStream& stream) {
   av_display_matrix_flip(matrix, is_mirrored ? 1 : 0, 0);
 }
 
+bool HasMatroskaCrop(ByteSpan track_entry) {
+  constexpr uint64_t kVideoId = 0xe0;
+  constexpr uint64_t kCropIds[] = {0x54aa, 0x54bb, 0x54cc, 0x54dd};  // Bottom, top, left and right.
+  return std::ranges::any_of(
+      kCropIds, [&](uint64_t id) { return ReadEbmlInteger(FindEbmlElement(track_entry, {kVideoId, id})) > 0; });
+}
+
 }  // namespace
 
 std::string ReadMovieHeader(const InputFile& file) {
@@ -152,15 +171,19 @@ void AddMatroskaMetadata(const InputFile& file, std::span<AVStream*> streams) {
       continue;
     }
     SetMetadata("language", std::string(AsText(FindEbmlElement(entry, {kLanguageTag}))), **stream);
+    if (HasMatroskaCrop(entry)) SetMetadata(kPixelCropKey, "1", **stream);
     AddMatroskaRotation(entry, **stream++);
   }
 }
 
-void AddTitleFromHandlerName(AVStream& stream) {
-  const std::string name = GetMetadata(stream, "handler_name");
-  if (stream.codecpar->codec_type != AVMEDIA_TYPE_VIDEO && GetMetadata(stream, "title").empty() &&
-      !IsDefaultHandlerName(name)) {
-    SetMetadata("title", name, stream);
+void AddTitlesFromHandlerNames(std::span<AVStream*> streams) {
+  const auto is_video = [](const AVStream* stream) { return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO; };
+  const auto video = std::ranges::find_if(streams, is_video);
+  const std::string video_name = video == streams.end() ? "" : GetMetadata(**video, "handler_name");
+  for (AVStream* stream : streams) {
+    const std::string name = GetMetadata(*stream, "handler_name");
+    if (!is_video(stream) && GetMetadata(*stream, "title").empty() && !IsDefaultHandlerName(name, video_name))
+      SetMetadata("title", name, *stream);
   }
 }
 

@@ -118,8 +118,8 @@ void Demuxer::AddContainerMetadata() {
   }
   for (AVStream* stream : streams()) {
     if (const MovieTrack* track = FindMovieTrack(*stream)) AddMovieTrackMetadata(*track, *stream);
-    AddTitleFromHandlerName(*stream);
   }
+  AddTitlesFromHandlerNames(streams());
 }
 
 int Demuxer::ReadInput(void* opaque, uint8_t* destination, int size) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "media/codecs/header_properties.h"
+#include "media/demux/container_metadata.h"
 #include "media/subtitles/subtitle_reader.h"
 
 namespace stripecast {
@@ -56,6 +57,10 @@ Result<std::vector<const AVStream*>> TrackSelection::FindMainStreams(const Demux
       streams.insert(streams.begin(), stream);
       if (GetMetadata(*stream, "alpha_mode") == "1")
         ReportOmission("the alpha channel of " + DescribeStream(*stream), "MP4 cannot hold it");
+      if (!GetMetadata(*stream, kPixelCropKey).empty()) {
+        ReportOmission("the cropping (PixelCrop) of " + DescribeStream(*stream),
+                       "players will show the whole picture; to crop it, encode it again");
+      }
     } else if (IsAudioStream(*stream)) {
       streams.push_back(stream);
     } else if (!IsTextSubtitle(*stream)) {

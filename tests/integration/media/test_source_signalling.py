@@ -104,11 +104,25 @@ def test_mp4_names_languages_and_roles_are_kept(
 
 def test_default_handler_names_are_not_track_names(cluster: LocalCluster, tmp_path: Path) -> None:
     names = ["SoundHandler", "Core Media Audio", "ISO Media file produced by X", "a.aac@GPAC2", "AAC audio", "Track 2"]
+    names += ["Gestionnaire de média sonore Apple", "Vireo Ears v2.5.3", "Acme Audio", "Acme.AAC", "AcmeAudio"]
     arguments = " ".join(f"-map 1 -metadata:s:a:{index} 'handler_name={name}'" for index, name in enumerate(names))
+    arguments += " -metadata:s:v 'handler_name=Acme AcmeVideo'"
     source = encode_media(tmp_path / "film.mp4", f"{H264} {AAC} -map 0 {arguments} -metadata:s:a language=eng", 1)
     assert all(
         name.startswith("eng") for name in map(str, ingest_title(cluster, source)[0].list_attribute("AUDIO", "NAME"))
     )
+
+
+def test_matroska_cropping_is_named_as_left_out(cluster: LocalCluster, tmp_path: Path) -> None:
+    source = encode_media(tmp_path / "film.mkv", f"{H264} {AAC} -color_range tv -colorspace bt709 -write_crc32 0", 1)
+    assert cluster.run("ingest", source, "--title", "whole").stderr == ""
+    # PixelCropTop replaces the Colour, and a Void element fills the rest.
+    content = source.read_bytes()
+    offset = content.index(b"\x55\xb0")
+    size = 3 + (content[offset + 2] & 0x7F)
+    crop = b"\x54\xbb\x81\x10" + bytes([0xEC, 0x80 + size - 6]) + bytes(size - 6)
+    source.write_bytes(content[:offset] + crop + content[offset + size :])
+    assert "the cropping (PixelCrop) of" in cluster.run("ingest", source, "--title", "cropped").stderr
 
 
 @pytest.mark.sanitized
