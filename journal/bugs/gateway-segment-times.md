@@ -9,13 +9,16 @@ time in hls.js and Shaka Player, for films of 20 s with B-frames, from their sta
 | Still pictures before two keyframes | hls.js moved the audio by 3.2 s | Exact |
 | The first frame lasts 4 s | Shaka put the video 2 s early; hls.js moved the audio and the cues by 2.2 s | Exact |
 | Audio 3 s late | Shaka played the first audio segment 3 s early | Unchanged; exact up to 0.9 s |
-| An edit list hides 1.4 s | Shaka moved all but the first segment by 1.4 s, and hls.js everything when it started at 14.5 s | Unchanged |
+| An edit list hides 1.4 s | Shaka moved all but the first segment by 1.4 s, and hls.js everything when it started at 14.5 s | Within 45 ms |
 
 **Cause.** Both players subtract a segment's first decode time from its listed time, and hls.js also ignores the edit list. A first segment was listed from 0, the
 decode times of late video omitted the delay of B-frames, and around a still picture decode times are seconds from presentation times.
 
 **Fix.** `segment_timing.h` makes the first decode time the listed time. A late track starts with a `traf` without samples at time 0. For still pictures, ingest
-stores each unit's earliest presentation time, and the extractor derives decode times from the presentation times. No frame, presentation time or segment boundary changes.
+stores each unit's earliest presentation time, and the extractor derives decode times from the presentation times. No shown frame, presentation time or segment boundary changes.
+
+Pre-roll has no decode time of 0 or more that equals its listed time. So the extractor compresses hidden video into 20 ms before time 0, and drops hidden audio
+except 2,112 samples. This needs no new ingest. Before, the page did not start a film with 7.7 s of pre-roll at all.
 
 **Failed attempts and rejected options.**
 
@@ -24,7 +27,8 @@ stores each unit's earliest presentation time, and the extractor derives decode 
 - Repeating the first frame at time 0 would add a frame that the source lacks. `EXT-X-GAP` needs a segment that players without it can fetch. Neither was tried.
 - The first edit of a retimed track was 0.35 s, and GStreamer 1.22, which ignores it, showed the video that late. It is now at most 85 ms, like an ordinary title's.
 - Negative composition offsets would remove the edit list, but FFmpeg 5.1 delays such a track.
-- Pre-roll has no decode time of 0 or more that equals its listed time. It would have to be compressed into a few milliseconds, and its audio dropped.
+- Hidden frames that filled all 20 ms before time 0 were too close to it: the playback comparison counted 18 of 192 as shown.
+- A sample of size 0 could fill a long gap before audio, but newer FFmpeg refuses one. It was not tried.
 
 **Cost.** Eight bytes or fewer for each unit of such a title. Titles with still pictures need a new ingest.
 

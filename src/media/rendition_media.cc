@@ -129,9 +129,9 @@ Result<std::vector<BufferList>> TrackExtractor::ExtractTracks(UnitIndex unit, co
       const size_t byte_count = fragments.empty() ? 0 : fragments.front().data.front().size();
       lacks_earlier_unit_ |= byte_count != media_.GetTrack(track).byte_counts(index);
     }
-    if (fragments.empty()) continue;
     const uint32_t timescale = media_.GetMovieTrack(track).timescale;
     RetimeFragments(media_.GetTrack(track), timescale, index, fragments);
+    if (fragments.empty()) continue;
     if (track != kVideoTrack) {
       for (const TrackFragment& fragment : std::exchange(fragments, {}))
         AppendSplitAtGaps(fragment, timescale, fragments);

@@ -62,6 +62,8 @@ def drop_frames(expression: str) -> str:
         ("very-late-video.mkv", drop_frames("lt(t,4)")),
         ("late-audio.mkv", "-af atrim=start=0.6"),
         ("two-stills.mp4", drop_frames("between(t,3,7.99)+between(t,9,13.99)") + " -force_key_frames 2,8,14"),
+        ("hidden-start.mp4", "-output_ts_offset -1.4"),
+        ("hidden-units.mov", "-g 250 -output_ts_offset -7.32"),
         ("first-still.mp4", drop_frames("between(t,0.01,4)")),
     ],
     ids=lambda value: "" if value.startswith("-") else value,
@@ -70,7 +72,8 @@ def test_tracks_and_cues_keep_their_times(
     start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, file_name: str, arguments: str
 ) -> None:
     cluster = start_cluster(group_size=3, spares=0)
-    path = encode_media(tmp_path / file_name, f"{H264} {AAC} -s 160x90 {arguments}", DURATION_S)
+    hidden_s = float(arguments.partition("-output_ts_offset -")[2] or 0)
+    path = encode_media(tmp_path / file_name, f"{H264} {AAC} -s 160x90 {arguments}", DURATION_S + hidden_s)
     path.with_suffix(".en.srt").write_text(f"1\n00:00:{CUE_TIME_S},000 --> 00:00:19,000\nText\n")
     cluster.run("ingest", path, "--title", "film")
     for (player, script), start_s in itertools.product(PLAYER_SCRIPTS.items(), (0, 14.5)):

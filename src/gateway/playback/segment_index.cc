@@ -28,9 +28,9 @@ Result<> CheckSegmentIndexes(const Presentation& presentation, const proto::Play
   for (const RenditionIndex rendition : presentation.ListRenditions()) {
     const Rendition& current = *presentation.renditions[rendition];
     const proto::SegmentIndex* index = FindSegmentIndex(claims, rendition);
-    if (index != nullptr ? index->checksum() != current.segment_checksum : current.has_still_pictures) {
+    if (index != nullptr ? index->checksum() != current.segment_checksum : current.has_revised_segments) {
       return MakeError(ErrorCode::kNotFound,
-                       "the playback was started by a release that may have divided rendition {} into other segments; "
+                       "the playback was started by a release that may have served other segments of rendition {}; "
                        "start or resume it again through its signed URL",
                        rendition);
     }

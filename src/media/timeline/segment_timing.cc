@@ -22,6 +22,13 @@ constexpr Duration kMaxEditTime = 500ms;
 constexpr Duration kMaxShortGap = 900ms;
 // A frame is reordered across at most this many units with frames. The bound contains a corrupt timestamp.
 constexpr size_t kMaxReorderedUnitCount = 2;
+// The video frames that an edit list hides start this long before time 0. They share the first half of it, so that no
+// player's rounding shows one.
+constexpr Duration kVideoPreRoll = 20ms;
+// Of hidden audio, this many PCM samples remain, which an AAC decoder needs.
+constexpr int64_t kAudioPreRollSampleCount = 2112;
+// Less hidden audio is an encoder's delay, and stays. That of HE-AAC is the longest.
+constexpr int64_t kMaxEncoderDelaySampleCount = 3 * kAudioPreRollSampleCount;
 
 int64_t GetMinSampleDuration(uint32_t timescale) {
   return std::max<int64_t>(1, ConvertDurationToTicks(100us, timescale));
@@ -67,7 +74,55 @@ std::vector<int64_t> AssignDecodeTimes(const proto::MediaTrack& track, uint32_t 
   return times;
 }
 
+// Removes the audio samples that start before `min_time` and end by `edit_time`. Encrypted samples stay, because the
+// fragment's boxes count them.
+void RemoveHiddenSamples(int64_t min_time, int64_t edit_time, TrackFragment& fragment) {
+  if (!fragment.auxiliary_boxes.empty() || !fragment.encryption_data.empty() || *fragment.decode_time >= min_time)
+    return;
+  fragment.data = fragment.SplitSamples();
+  auto sample = fragment.samples.begin();
+  while (sample != fragment.samples.end() && *fragment.decode_time < min_time &&
+         *fragment.decode_time + sample->duration <= edit_time) {
+    *fragment.decode_time += sample++->duration;
+  }
+  fragment.data.erase(fragment.data.begin(), fragment.data.begin() + (sample - fragment.samples.begin()));
+  fragment.samples.erase(fragment.samples.begin(), sample);
+}
+
+// Subtracts `excess` from all times. Hidden video is compressed to fit, and stays hidden.
+void ShortenPreRoll(const proto::MediaTrack& track, uint32_t timescale, int64_t excess,
+                    std::vector<TrackFragment>& fragments) {
+  const bool is_audio = track.sample_rate() > 0;
+  const int64_t compressed_duration = is_audio ? 0 : ConvertDurationToTicks(kVideoPreRoll / 2, timescale);
+  const double scale = static_cast<double>(compressed_duration) / static_cast<double>(excess + compressed_duration);
+  const auto convert = [&](int64_t time) {
+    return std::max(time - excess, static_cast<int64_t>(static_cast<double>(time) * scale));
+  };
+  for (TrackFragment& fragment : fragments) {
+    if (is_audio) RemoveHiddenSamples(excess, track.edit_media_time(), fragment);
+    int64_t time = std::exchange(*fragment.decode_time, convert(*fragment.decode_time));
+    for (Sample& sample : fragment.samples) {
+      const int64_t start_time = std::exchange(time, time + sample.duration);
+      sample.composition_offset =
+          static_cast<int32_t>(convert(start_time + sample.composition_offset) - convert(start_time));
+      sample.duration = static_cast<uint32_t>(convert(time) - convert(start_time));
+    }
+  }
+  std::erase_if(fragments, [](const TrackFragment& fragment) { return fragment.samples.empty(); });
+}
+
 }  // namespace
+
+int64_t GetExcessPreRoll(const proto::MediaTrack& track, uint32_t timescale) {
+  if (!track.segment_times().empty()) return 0;
+  const int64_t pre_roll = std::min(-track.presentation_offset(), track.edit_media_time());
+  if (track.sample_rate() == 0) {
+    const bool is_long = pre_roll > ConvertDurationToTicks(kMaxTimeError, timescale);
+    return is_long ? pre_roll - ConvertDurationToTicks(kVideoPreRoll, timescale) : 0;
+  }
+  const auto convert = [&](int64_t sample_count) { return sample_count * timescale / track.sample_rate(); };
+  return pre_roll > convert(kMaxEncoderDelaySampleCount) ? pre_roll - convert(kAudioPreRollSampleCount) : 0;
+}
 
 void FillSegmentTimes(const VideoFrames& frames, int64_t shift, uint32_t timescale, proto::MediaTrack& track) {
   const auto convert = [timescale](Duration duration) { return ConvertDurationToTicks(duration, timescale); };
@@ -102,13 +157,17 @@ int64_t GetSegmentTime(const proto::MediaTrack& track, int unit) {
 
 int64_t GetSegmentEditTime(const proto::MediaTrack& track, uint32_t timescale) {
   const int64_t offset = track.presentation_offset();
-  if (track.segment_times().empty()) return track.edit_media_time() + std::max<int64_t>(0, offset);
+  if (track.segment_times().empty())
+    return track.edit_media_time() + std::max<int64_t>(0, offset) - GetExcessPreRoll(track, timescale);
   // No composition offset is then negative, which FFmpeg would answer by delaying the track.
   return GetMaxReordering(track, timescale) + ConvertDurationToTicks(kEditMargin, timescale) +
          std::max<int64_t>(0, -offset);
 }
 
-void RetimeFragments(const proto::MediaTrack& track, uint32_t timescale, int unit, std::span<TrackFragment> fragments) {
+void RetimeFragments(const proto::MediaTrack& track, uint32_t timescale, int unit,
+                     std::vector<TrackFragment>& fragments) {
+  if (const int64_t excess = GetExcessPreRoll(track, timescale); excess > 0)
+    return ShortenPreRoll(track, timescale, excess, fragments);
   if (track.segment_times().empty()) {
     for (TrackFragment& fragment : fragments)
       *fragment.decode_time += std::max<int64_t>(0, track.presentation_offset());

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <span>
+#include <vector>
 
 #include "media/media_description.pb.h"
 #include "media/mp4/fragment.h"
 
 // An HLS player places a segment by the difference between its first decode time and its time in the playlist, and
 // moves the cues with it. So these functions make a segment's first decode time the presentation time of its first
-// frame, which is also the time at which it is listed. They change no presentation time.
+// frame, which is also the time at which it is listed. They change no time of a shown frame.
 //
 // With B-frames and a constant frame rate, the two times differ by a constant, which the edit list removes. Around a
 // still picture they differ by its duration, so such a track has `segment_times`, and gets new decode times.
@@ -34,11 +34,17 @@ void FillSegmentTimes(const VideoFrames& frames, int64_t shift, uint32_t timesca
 // It is negative for pre-roll.
 int64_t GetSegmentTime(const proto::MediaTrack& track, int unit);
 
+// Returns by how much segments shorten the pre-roll that an edit list hides before time 0, which no playlist can list.
+// What remains is too short to notice as a shift.
+int64_t GetExcessPreRoll(const proto::MediaTrack& track, uint32_t timescale);
+
 // Returns the composition time of presentation time 0 in the track's segments, for the edit list.
 int64_t GetSegmentEditTime(const proto::MediaTrack& track, uint32_t timescale);
 
-// Gives the samples of `unit` the decode times of a segment. `fragments` have those of the description.
-void RetimeFragments(const proto::MediaTrack& track, uint32_t timescale, int unit, std::span<TrackFragment> fragments);
+// Gives the samples of `unit` the decode times of a segment. `fragments` have those of the description. Hidden
+// audio is removed, so no fragment may remain.
+void RetimeFragments(const proto::MediaTrack& track, uint32_t timescale, int unit,
+                     std::vector<TrackFragment>& fragments);
 
 // The first segment is listed from time 0, so if `unit` starts a track later, it gets a fragment without samples there.
 // Audio that starts a second late or more gets none, because hls.js would then omit a segment.

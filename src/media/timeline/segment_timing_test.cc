@@ -64,7 +64,9 @@ TEST(SegmentTimingTest, ListsAndDecodesEachKeyframeAtItsPresentationTime) {
     int64_t decode_time = 0;
     size_t index = 0;
     for (int unit = 0; TrackFragment & fragment : film.units) {
-      RetimeFragments(film.track, kTimescale, unit, {&fragment, 1});
+      std::vector fragments{std::move(fragment)};
+      RetimeFragments(film.track, kTimescale, unit, fragments);
+      fragment = fragments.at(0);
       ASSERT_EQ(fragment.decode_time, decode_time);
       ASSERT_EQ(GetSegmentTime(film.track, unit++), decode_time);
       if (index % kDecodeOrder.size() == 0) {
@@ -95,6 +97,39 @@ TEST(SegmentTimingTest, StartsTheFirstSegmentOfALateTrackAtTimeZero) {
     PrependLeadingGap(track, kTimescale, unit, fragments);
     EXPECT_TRUE(std::ranges::equal(fragments, expected_times, {}, &TrackFragment::decode_time)) << unit;
   }
+}
+
+// Returns the composition times that segments have for 100 frames, of which an edit list hides 50.
+std::vector<int64_t> RetimeHalfHiddenTrack(proto::MediaTrack& track) {
+  static const std::string kData(100, 'x');
+  track.set_edit_media_time(50 * kFrameDuration);
+  track.set_presentation_offset(-50 * kFrameDuration);
+  std::vector<TrackFragment> fragments{
+      {.decode_time = 0, .samples = {100, {.duration = kFrameDuration, .size = 1}}, .data = {AsBytes(kData)}}};
+  RetimeFragments(track, kTimescale, 0, fragments);
+  EXPECT_EQ(fragments.at(0).SplitSamples().back().data(), &AsBytes(kData).back());
+  std::vector<int64_t> times;
+  for (int64_t time = *fragments.at(0).decode_time; const Sample& sample : fragments.at(0).samples)
+    times.push_back(std::exchange(time, time + sample.duration) + sample.composition_offset);
+  return times;
+}
+
+TEST(SegmentTimingTest, CompressesHiddenVideoAndKeepsItHidden) {
+  proto::MediaTrack track;
+  const std::vector<int64_t> times = RetimeHalfHiddenTrack(track);
+  EXPECT_EQ(GetSegmentEditTime(track, kTimescale), 20);
+  ASSERT_EQ(times.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+  EXPECT_EQ(std::tuple(times[0], times[49], times[50], times[99]), std::tuple(0, 9, 20, 20 + 49 * kFrameDuration));
+}
+
+TEST(SegmentTimingTest, RemovesHiddenAudioThatNoDecoderNeeds) {
+  proto::MediaTrack track;
+  track.set_sample_rate(48'000);
+  const std::vector<int64_t> times = RetimeHalfHiddenTrack(track);
+  EXPECT_EQ(GetSegmentEditTime(track, kTimescale), 44);
+  ASSERT_EQ(times.size(), 51);
+  EXPECT_EQ(std::tuple(times[0], times[1], times[50]), std::tuple(4, 44, 44 + 49 * kFrameDuration));
 }
 
 }  // namespace

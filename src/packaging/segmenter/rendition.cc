@@ -208,10 +208,10 @@ Result<std::shared_ptr<const Rendition>> Rendition::Create(Timeline timeline, co
     rendition.tracks.push_back(
         SummarizeSegments(ListSegments(rendition.media->description(), media_track, track_starts), timescale));
     rendition.mean_bits_per_second += rendition.tracks.back().mean_bits_per_second;
+    rendition.has_revised_segments |= GetExcessPreRoll(media_track, timescale) > 0 ||
+                                      (track == kVideoTrack && HasStillPictures(media_track, timescale));
   }
   rendition.segment_checksum = ComputeSegmentChecksum(rendition.tracks);
-  rendition.has_still_pictures =
-      HasStillPictures(rendition.media->GetTrack(kVideoTrack), rendition.media->GetMovieTrack(kVideoTrack).timescale);
   std::ranges::transform(rendition.media->description().subtitles(), std::back_inserter(rendition.subtitle_digests),
                          DigestSubtitles);
   // The last video segment starts with a frame, at which both times are known, unless it is also the first.

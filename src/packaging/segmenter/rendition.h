@@ -49,8 +49,8 @@ struct Rendition {
   Duration time_offset{};
   uint64_t mean_bits_per_second = 0;
   uint32_t segment_checksum = 0;  // Of the unit range of each segment of each track.
-  // The releases before 0.4 agree with this one on the segments of a rendition without still pictures.
-  bool has_still_pictures = false;
+  // The releases before 0.4 may have served other segments, because it has still pictures or a long pre-roll.
+  bool has_revised_segments = false;
   std::vector<std::string> subtitle_digests;  // Of each subtitle track's label and text.
 };
 

@@ -11,7 +11,7 @@ from tests.support.hls_client import HlsClient, ingest_film, issue_url
 from tests.support.media_samples import AAC, H264, encode_media
 
 # PlaybackClaims.segment_indexes with one entry, which has a checksum and the segment counts of two tracks.
-SEGMENT_INDEXES = re.compile(rb"\x5a\x09\x15(....)\x1a\x02..$", re.DOTALL)
+SEGMENT_INDEXES = re.compile(rb"\x5a\x09\x15(....)\x1a\x02..", re.DOTALL)
 STILL_PICTURE = "-vf \"select='not(between(t,4,12))'\" -fps_mode vfr -g 1000"
 
 
@@ -50,8 +50,9 @@ def test_playback_of_an_earlier_release_continues_only_if_all_releases_agree(
     replace_segment_indexes(client, b"")
     assert client.fetch_body("0/0/1.m4s") == expected_segment
 
-    cluster.run("ingest", encode_media(tmp_path / "slides.mp4", f"{H264} {AAC} {STILL_PICTURE}", duration_s=20))
-    client = HlsClient(cluster, issue_url(cluster, "slides"))
-    assert b"mdat" in client.fetch_body("0/0/1.m4s")
-    replace_segment_indexes(client, b"")
-    assert_is_refused(client)
+    for title, arguments in (("slides", STILL_PICTURE), ("cut", "-output_ts_offset -1.4")):
+        cluster.run("ingest", encode_media(tmp_path / f"{title}.mp4", f"{H264} {AAC} {arguments}", duration_s=20))
+        client = HlsClient(cluster, issue_url(cluster, title))
+        assert b"mdat" in client.fetch_body("0/0/1.m4s")
+        replace_segment_indexes(client, b"")
+        assert_is_refused(client)
