@@ -25,3 +25,15 @@ the chains of completions.
 - `needs_any_two_renditions` without `has_separate_audio` never changed a rate, and no longer replaces a reservation.
 - `"max_streams": null` in a resume keeps the limit, as omitting it does. It used to remove it.
 - A renewal with `needs_new_replicas` that fails on a stream with a reservation is repeated as a takeover, whatever the cause.
+
+## Cost
+
+The head-end's CPU time at 2,000 admissions a second, on three cores of a busy host, in alternating runs of `tools.benchmark.admission --groups 5 --headends 1 --titles 40 --streams 10000 --rate 2000`:
+
+| Programs | Cores |
+|---|---|
+| 0.3.0 | 0.54, 0.54, 0.55 |
+| With this change, and all others since 0.3.0 | 0.57, 0.59, 0.61 |
+
+I did not profile the difference; coroutine frames and copies of the record are the likely cause. The coordinator and the router lost about 270 lines, but the transition, the typed messages and the
+adapter for old records added more, so the change is about 220 lines longer in all. I had expected it to be shorter. The cases that make it long belong to takeovers and secondary groups.

@@ -44,60 +44,48 @@ AdmissionResult ParseAdmission(const ApiResult& response) {
                    grant.admission_id()};
 }
 
-void RequestGrant(HeadendClient& client, std::string target, Json body, const std::function<bool()>& is_aborted,
-                  Callback<AdmissionResult> done, std::optional<Duration> attempt_timeout = std::nullopt) {
-  const bool sends_age = body.contains("age_ms");
-  client.Call({.method = "POST",
-               .target = std::move(target),
-               .body = std::move(body),
-               .sends_age = sends_age,
-               .attempt_timeout = attempt_timeout,
-               .is_aborted = is_aborted},
+void RequestGrant(HeadendClient& client, ApiRequest request, Callback<AdmissionResult> done) {
+  request.method = "POST";
+  request.sends_age = request.body.contains("age_ms");
+  client.Call(std::move(request),
               [done = std::move(done)](const ApiResult& response) mutable { done(ParseAdmission(response)); });
 }
 
-Json DescribeAdaptivity(Adaptivity adaptivity) {
-  return {{"is_adaptive", adaptivity.is_adaptive},
-          {"has_separate_audio", adaptivity.has_separate_audio},
-          {"needs_any_two_renditions", adaptivity.needs_any_two_renditions}};
-}
-
-// The request is conditional on `viewer_epoch`, so it cannot evict a later viewer, however long a paused head-end or
-// the network delays it. Only a caller that is still waiting looks up the current epoch after a conflict, and tries
-// again.
-void AttemptResume(HeadendClient& client, StreamId id, const Json& fields, uint64_t viewer_epoch, int attempt_count,
-                   const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
-  Json body = {
-      {"client_id", FormatId(RequestToken{client.GenerateRequestId()})}, {"viewer_epoch", viewer_epoch}, {"age_ms", 0}};
-  body.update(fields);
-  auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
-    const bool has_conflict = !result && result.error().code == ErrorCode::kSupersededRequest;
-    if (!has_conflict || attempt_count == kMaxResumeAttemptCount) return done(std::move(result));
-    StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
-      if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptResume(client, id, fields, info->viewer_epoch(), attempt_count + 1, is_aborted, std::move(done));
-    });
-  };
-  RequestGrant(client, GetStreamPath(id) + "/resume", std::move(body), is_aborted, std::move(handle_result),
-               kResumeAttemptTimeout);
-}
-
-// The request restarts a stream that has stopped only at `stopped_epoch`, which its success raises. A delayed attempt
-// thus cannot undo a later stop.
-void AttemptRenewal(HeadendClient& client, StreamId id, Json body, uint64_t stopped_epoch, int attempt_count,
-                    const std::function<bool()>& is_aborted, Callback<AdmissionResult> done) {
-  body["stopped_epoch"] = stopped_epoch;
-  auto handle_result = [=, &client, done = std::move(done)](AdmissionResult result) mutable {
+// Sends a resume or a renewal that is conditional on an epoch of the stream, which its success raises. However long a
+// paused head-end or the network delays an attempt, it can thus neither evict a later viewer nor undo a later stop.
+// Only a caller that is still waiting looks up the current epochs after a conflict, and tries again.
+void RequestConditionally(HeadendClient& client, StreamId id, ApiRequest request, Callback<AdmissionResult> done,
+                          int attempt_count = 1) {
+  const bool is_resume = request.body.contains("viewer_epoch");
+  if (is_resume) request.body["client_id"] = FormatId(RequestToken{client.GenerateRequestId()});
+  RequestGrant(client, request, [=, &client, done = std::move(done)](AdmissionResult result) mutable {
     if (result || result.error().code != ErrorCode::kSupersededRequest) return done(std::move(result));
     if (attempt_count == kMaxResumeAttemptCount) {
-      return done(std::unexpected(ApiError{{ErrorCode::kUnavailable, result.error().message}}));
+      if (!is_resume) result.error().code = ErrorCode::kUnavailable;
+      return done(std::move(result));
     }
     StreamApi(client).LookUpStream(id, [=, &client, done = std::move(done)](const auto& info) mutable {
       if (!info) return done(std::unexpected(ApiError{info.error()}));
-      AttemptRenewal(client, id, body, info->resume_epoch(), attempt_count + 1, is_aborted, std::move(done));
+      request.body[is_resume ? "viewer_epoch" : "stopped_epoch"] =
+          is_resume ? info->viewer_epoch() : info->resume_epoch();
+      RequestConditionally(client, id, request, std::move(done), attempt_count + 1);
     });
-  };
-  RequestGrant(client, GetStreamPath(id) + "/renew", std::move(body), is_aborted, std::move(handle_result));
+  });
+}
+
+ApiRequest MakeResumeRequest(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity) {
+  return {.target = GetStreamPath(id) + "/resume",
+          .body = {{"viewer_epoch", viewer_epoch},
+                   {"age_ms", 0},
+                   {"is_adaptive", adaptivity.is_adaptive},
+                   {"has_separate_audio", adaptivity.has_separate_audio},
+                   {"needs_any_two_renditions", adaptivity.needs_any_two_renditions}},
+          .attempt_timeout = kResumeAttemptTimeout};
+}
+
+ApiRequest MakeRenewalRequest(StreamId id, uint64_t resume_epoch, bool is_takeover) {
+  return {.target = GetStreamPath(id) + "/renew",
+          .body = {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}, {"stopped_epoch", 0}}};
 }
 
 }  // namespace
@@ -118,7 +106,8 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
   message.set_is_adaptive(request.adaptivity.is_adaptive);
   message.set_has_separate_audio(request.adaptivity.has_separate_audio);
   message.set_needs_any_two_renditions(request.adaptivity.needs_any_two_renditions);
-  RequestGrant(client_, "/v1/streams", ConvertMessageToJson(message), request.is_aborted,
+  RequestGrant(client_,
+               {.target = "/v1/streams", .body = ConvertMessageToJson(message), .is_aborted = request.is_aborted},
                [&client = client_, message, done = std::move(done)](AdmissionResult result) mutable {
                  // A repeated idempotency key returns a stream whose phase admission has checked at another time.
                  if (result && (message.idempotency_key().empty() || result->admission_id == message.admission_id()))
@@ -128,35 +117,33 @@ void StreamApi::AdmitStream(const AdmissionRequest& request, Callback<AdmissionR
 }
 
 void StreamApi::ResumeStreamAs(StreamId id, Adaptivity adaptivity, Callback<AdmissionResult> done) {
-  AttemptResume(client_, id, DescribeAdaptivity(adaptivity), kInitialViewerEpoch, /*attempt_count=*/1,
-                /*is_aborted=*/nullptr, std::move(done));
+  RequestConditionally(client_, id, MakeResumeRequest(id, kInitialViewerEpoch, adaptivity), std::move(done));
 }
 
 void StreamApi::ResumeStreamWithLink(StreamId id, uint64_t viewer_epoch, Adaptivity adaptivity,
                                      const proto::LinkClaims& link, const std::function<bool()>& is_aborted,
                                      Callback<AdmissionResult> done) {
-  Json fields = DescribeAdaptivity(adaptivity);
-  fields["link_id"] = FormatId(LinkId{link.link_id()});
-  fields["link_signed_unix_ms"] = GetSigningTime(link);
-  fields["max_streams"] = link.max_streams();
-  AttemptResume(client_, id, fields, viewer_epoch, /*attempt_count=*/1, is_aborted, std::move(done));
+  ApiRequest request = MakeResumeRequest(id, viewer_epoch, adaptivity);
+  request.body["link_id"] = FormatId(LinkId{link.link_id()});
+  request.body["link_signed_unix_ms"] = GetSigningTime(link);
+  request.body["max_streams"] = link.max_streams();
+  request.is_aborted = is_aborted;
+  RequestConditionally(client_, id, std::move(request), std::move(done));
 }
 
 void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done) {
-  AttemptRenewal(client_, id, {{"resume_epoch", resume_epoch}, {"is_takeover", is_takeover}}, /*stopped_epoch=*/0,
-                 /*attempt_count=*/1, /*is_aborted=*/nullptr, std::move(done));
+  RequestConditionally(client_, id, MakeRenewalRequest(id, resume_epoch, is_takeover), std::move(done));
 }
 
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
                                Callback<AdmissionResult> done) {
-  Json body = {{"resume_epoch", resume_epoch},
-               {"is_takeover", true},
-               {"is_stopping", options.is_stopping},
-               {"needs_new_replicas", options.needs_new_replicas},
-               {"link_signed_unix_ms", options.link_signed_unix_ms}};
-  if (options.report_sequence) body["report_sequence"] = *options.report_sequence;
-  AttemptRenewal(client_, id, std::move(body), /*stopped_epoch=*/0, /*attempt_count=*/1, options.is_aborted,
-                 std::move(done));
+  ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/true);
+  request.body["is_stopping"] = options.is_stopping;
+  request.body["needs_new_replicas"] = options.needs_new_replicas;
+  request.body["link_signed_unix_ms"] = options.link_signed_unix_ms;
+  if (options.report_sequence) request.body["report_sequence"] = *options.report_sequence;
+  request.is_aborted = std::move(options.is_aborted);
+  RequestConditionally(client_, id, std::move(request), std::move(done));
 }
 
 void StreamApi::LookUpStream(StreamId id, Completion<proto::StreamInfo> done) {

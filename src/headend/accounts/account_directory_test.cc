@@ -390,7 +390,8 @@ TEST_F(AccountTest, ALateCheckKeepsTheNewestStreamEvenIfItsDownloadHasFinished) 
 TEST_F(AccountTest, OverlappingChecksRevokeOneStreamIfADownloadFinishesBetweenThem) {
   const auto other_client =
       HeadendClient::Create(client_process.runtime(), {"headend-0:2"}, IssueToken(keys, Role::kBackend));
-  for (Duration pause_delay{}; pause_delay < 60ms; pause_delay += 250us) {
+  // A check confirms and revokes after its search, which takes 20 ms for each of the two groups.
+  for (Duration pause_delay = 38ms; pause_delay < 50ms; pause_delay += 250us) {
     SetServingGroup(0);
     const Admission oldest = StartViewer(2);
     const Admission finishing = StartViewer(2);

@@ -39,19 +39,12 @@ void SortByLatestUse(RecordList& records) { std::ranges::stable_sort(records, st
 
 void RemoveDuplicateAdmissions(RecordList& records) {
   std::set<uint64_t> viewed_ids;
-  std::map<uint64_t, uint64_t> first_epochs;
   for (const proto::StreamRecord& record : records) {
-    const proto::StreamViewer& viewer = record.viewer();
-    if (!MayBeDuplicate(record)) viewed_ids.insert(viewer.admission_id());
-    uint64_t& first_epoch = first_epochs.try_emplace(viewer.admission_id(), viewer.start_epoch()).first->second;
-    first_epoch = std::min(first_epoch, viewer.start_epoch());
+    if (!MayBeDuplicate(record)) viewed_ids.insert(record.viewer().admission_id());
   }
   std::erase_if(records, [&](const proto::StreamRecord& record) {
     return MayBeDuplicate(record) && viewed_ids.contains(record.viewer().admission_id());
   });
-  for (proto::StreamRecord& record : records) {
-    if (MayBeDuplicate(record)) record.mutable_viewer()->set_start_epoch(first_epochs[record.viewer().admission_id()]);
-  }
   SortByLatestStart(records);
 }
 

@@ -26,8 +26,8 @@ void SortByLatestStart(RecordList& records);
 // Sorts by GetUsedStartEpoch, from the latest, and keeps the order of the streams that no viewer has used.
 void SortByLatestUse(RecordList& records);
 
-// Of the streams of one admission_id, removes those without a viewer if another has had one. Otherwise the first
-// attempt gives all their start. Sorts the result by SortByLatestStart.
+// Of the streams of one admission_id, removes those without a viewer if another has had one. Sorts the result by
+// SortByLatestStart.
 void RemoveDuplicateAdmissions(RecordList& records);
 
 // Returns the active streams beyond the max_streams of the one in use that started last. Of the others, it selects
