@@ -27,6 +27,6 @@ backlog at 1.5 s of slack, as it also does in a burst of seeks, never reached it
 
 **Cost.** After a shortfall or double fault, playing streams have as little as 1.5 s of slack for some seconds, as they do in a burst of seeks.
 
-**Tests.** `test_stalls_end_within_one_buffer_after_a_shortfall`, `LoadMonitorTest.StalledStreamsUseTheOthersSlackOnlyOutsideAShortfall`, `WorkQueueTest.EarlyDeferredJobsFollowStartupJobsAndKeepTheSlackGuard`
+**Tests.** `test_stalls_end_within_4_s_after_a_shortfall`, `LoadMonitorTest.StalledStreamsUseTheOthersSlackOnlyOutsideAShortfall`, `WorkQueueTest.EarlyDeferredJobsFollowStartupJobsAndKeepTheSlackGuard`
 and `PushScheduleTest.APauseDoesNotPostponeAReleasedUnit`.
 Each unit test was seen to fail without its rule.

@@ -146,6 +146,8 @@ proto::ViewerMessage StreamState::MakeMessage(TimePoint now) const {
   proto::ViewerMessage message;
   *message.mutable_schedule() = schedule_;
   message.mutable_schedule()->set_playhead_us(GetPlayhead(now).count());
+  if (schedule_.state() == proto::Schedule::STARTING && schedule_.generation() > 0)
+    message.mutable_schedule()->set_start_wait_ms((now - playhead_time_) / 1ms);
   if (start_time_ > now) message.mutable_schedule()->set_start_delay_us((start_time_ - now).count());
   if (position_.sequence() > 0) *message.mutable_position() = position_;
   return message;

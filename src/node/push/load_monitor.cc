@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/group_config.h"
+
 namespace stripecast {
 namespace {
 
@@ -82,6 +84,15 @@ Duration LoadMonitor::GetShortfallSlack(TimePoint now) const {
   return std::min(kMinShortfallSlack + FromSeconds(kShortfallSlackGrowth * shedding_s), kMaxShortfallSlack);
 }
 
+SlackUse LoadMonitor::ChooseSlackUse(const proto::NodeLoad& load, size_t unsuspected_slot_count) const {
+  // In a shortfall, a stalled stream that continued on the others' slack would displace one of them.
+  if (load.capacity_share() < kMinCapacityShare || load.has_admission_cutoff() || group_load_.are_most_slots_slow)
+    return SlackUse::kStartup;
+  const bool can_fail_over = unsuspected_slot_count > GetErasureScheme(membership_.GetGroupConfig()).data_count();
+  // Without a shortfall before it, even a burst of seeks ends in time with the whole slack guard.
+  return !can_fail_over && FindSheddingTime() ? SlackUse::kOverdueStartup : SlackUse::kDeferred;
+}
+
 void LoadMonitor::Update() {
   timer_->StartAfter(kHeartbeatInterval);
   const TimePoint now = loop_.Now();
@@ -94,9 +105,7 @@ void LoadMonitor::Update() {
   if (const auto slot = membership_.GetSlot(); slot && !HasSlot(suspected_slots, *slot)) loads.push_back(load);
   group_load_ = SummarizeGroupLoad(loads, suspected_slots != 0);
   data_path_.disk_scheduler().SetAdmissionCutoff(group_load_.admission_cutoff);
-  // In a shortfall, a stalled stream that continued on the others' slack would displace one of them.
-  data_path_.disk_scheduler().SetServesDeferredEarly(load.capacity_share() >= kMinCapacityShare &&
-                                                     !load.has_admission_cutoff() && !group_load_.are_most_slots_slow);
+  data_path_.disk_scheduler().SetSlackUse(ChooseSlackUse(load, loads.size()));
   if (!FindSheddingTime()) shedding_start_time_ = now;
   if (group_load_.admission_cutoff != kNoCutoff || (group_load_.is_late && FindSheddingTime())) shedding_time_ = now;
   for (SlotIndex slot = 0; slot < kMaxGroupSize; ++slot) {

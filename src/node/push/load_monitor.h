@@ -32,6 +32,7 @@ class LoadMonitor {
  private:
   void Update();
   [[nodiscard]] proto::NodeLoad MeasureLoad(TimePoint now);
+  [[nodiscard]] SlackUse ChooseSlackUse(const proto::NodeLoad& load, size_t unsuspected_slot_count) const;
   // Returns the slack that the streams which play on keep in a shortfall.
   [[nodiscard]] Duration GetShortfallSlack(TimePoint now) const;
   [[nodiscard]] Duration GetBacklog(WorkClass work_class) const;

@@ -78,6 +78,27 @@ TEST_F(LoadMonitorTest, StalledStreamsUseTheOthersSlackOnlyOutsideAShortfall) {
   }
 }
 
+TEST_F(LoadMonitorTest, AnOverdueStartUsesTheSlackForAFailoverOnlyAfterSheddingInADegradedGroup) {
+  for (int slot = 0; slot < 8; ++slot) membership_.config.add_slots();
+  const std::vector<proto::NodeLoad> healthy_loads = membership_.peer_loads;
+  for (const auto& [is_degraded, has_shed] : {std::pair(true, false), {false, true}, {true, true}}) {
+    for (proto::NodeLoad& load : membership_.peer_loads) {
+      load.set_is_late(has_shed);
+      load.set_admission_cutoff(10);
+    }
+    world_.RunFor(5s);
+    membership_.peer_loads = healthy_loads;
+    if (is_degraded) membership_.peer_loads.pop_back();
+    world_.RunFor(1s);
+    bool has_read = false;
+    QueueReads(3s, {WorkClass::kScheduled, node_.loop().Now() + 4s});
+    QueueReads(kReadDuration, {WorkClass::kStartup, node_.loop().Now() - 6s}, [&] { has_read = true; });
+    world_.RunFor(1s);
+    EXPECT_EQ(has_read, is_degraded && has_shed);
+    world_.RunFor(3s);
+  }
+}
+
 TEST_F(LoadMonitorTest, OnlyALastingQueueOfStartsStopsAdmissions) {
   QueueReads(4s, {WorkClass::kStartup});
   world_.RunFor(1s);

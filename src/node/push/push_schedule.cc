@@ -11,6 +11,8 @@ constexpr Duration kReleaseMargin = 20ms;
 constexpr int kDriftDivisor = 100;
 // A seek overtakes the starts that came up to this much earlier.
 constexpr Duration kStartDelay = 100ms;
+// Bounds how far a viewer can advance itself in the queue of starts.
+constexpr Duration kMaxStartWait = 30s;
 // A downlink that is slower than real time earns no earlier deadline.
 constexpr Duration kMaxTransferMargin = 2250ms;
 // Of a unit that starts early, after it fits in the buffer.
@@ -39,6 +41,8 @@ Result<> PushSchedule::Update(const proto::Schedule& schedule, TimePoint now) {
     playhead = std::max(playhead, GetPlayhead(now) - ((now - update_time_) / kDriftDivisor));
   }
   if (schedule.generation() != schedule_.generation()) generation_time_ = now;
+  generation_time_ =
+      std::min(generation_time_, now - std::min<Duration>(schedule.start_wait_ms() * 1ms, kMaxStartWait));
   if (schedule.clock_epoch() != schedule_.clock_epoch()) clock_epoch_time_ = now;
   schedule_ = schedule;
   playhead_ = playhead;

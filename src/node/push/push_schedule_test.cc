@@ -90,6 +90,20 @@ TEST_F(PushScheduleTest, TheSecondUnitOfAStartHasThePriorityOfItsFirst) {
             (Priority{WorkClass::kStartup, kStart + 100ms}));
 }
 
+TEST_F(PushScheduleTest, AStartIsQueuedByTheTimeOfItsSeekAndNotOfItsConnection) {
+  message_.set_state(proto::Schedule::STARTING);
+  message_.set_playhead_us(Duration(10s).count());
+  message_.set_startup_end_unit(kOwnUnit + 1);
+  for (const auto& [wait, expected_wait] : {std::pair(4s, 4s), {3600s, 30s}}) {
+    message_.set_generation(message_.generation() + 1);
+    message_.set_start_wait_ms(wait / 1ms);
+    for (const TimePoint now : {kStart, kStart + 1s}) {  // The second report is a delayed copy.
+      ASSERT_TRUE(schedule_.Update(message_, now));
+      EXPECT_EQ(schedule_.FindPush(0, now).value_or(Push{}).priority.deadline, kStart - expected_wait);
+    }
+  }
+}
+
 TEST_F(PushScheduleTest, TheUnitsOfAStalledStreamAreDeferred) {
   message_.set_state(proto::Schedule::STALLED);
   message_.set_playhead_us(Duration(10s).count());

@@ -63,6 +63,11 @@ void DiskScheduler::MeasureServiceRate() {
       egress_.overhead_byte_count() - std::exchange(overhead_byte_count_, egress_.overhead_byte_count());
   payload_meter_.EndInterval(payload_bytes, was_busy_, loop_.Now());
   capacity_meter_.EndInterval(payload_bytes + overhead_bytes, was_busy_, loop_.Now());
+  // The meters would remember a slow link for another 2 s, in which the node would shed streams that it can serve.
+  if (egress_.GetConfirmedRate() < egress_.max_bytes_per_second()) was_link_slow_ = true;
+  if (egress_.IsAtFullRate() && std::exchange(was_link_slow_, false)) {
+    payload_meter_ = capacity_meter_ = ServiceRateMeter(max_bytes_per_second_, loop_.Now());
+  }
   queue_.set_bytes_per_second(payload_meter_.rate_share() * max_bytes_per_second_);
 }
 
@@ -71,9 +76,9 @@ void DiskScheduler::SetAdmissionCutoff(AdmissionTime cutoff) {
   egress_.SetAdmissionCutoff(cutoff);
 }
 
-void DiskScheduler::SetServesDeferredEarly(bool is_enabled) {
-  queue_.set_serves_deferred_early(is_enabled);
-  egress_.SetServesDeferredEarly(is_enabled);
+void DiskScheduler::SetSlackUse(SlackUse slack_use) {
+  queue_.set_slack_use(slack_use);
+  egress_.SetSlackUse(slack_use);
 }
 
 DiskScheduler::OperationId DiskScheduler::Enqueue(Priority priority, size_t byte_count, Callback<> start) {

@@ -39,7 +39,7 @@ class DiskScheduler {
   void MeasureServiceRate();
   // Both apply to the link's queue too; see WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff);
-  void SetServesDeferredEarly(bool is_enabled);
+  void SetSlackUse(SlackUse slack_use);
 
   [[nodiscard]] const WorkQueue& queue() const { return queue_; }
   // Returns the configured rate of the link or the disk, whichever is less.
@@ -71,6 +71,7 @@ class DiskScheduler {
   ServiceRateMeter payload_meter_;
   ServiceRateMeter capacity_meter_;
   bool was_busy_ = false;           // Throughout the last measured interval.
+  bool was_link_slow_ = false;      // Since the link last had its full rate.
   bool was_queue_empty_ = true;     // Since the last measurement.
   double started_byte_count_ = 0;   // Since the last measurement.
   double sent_byte_count_ = 0;      // At the last measurement.

@@ -117,7 +117,7 @@ class EgressScheduler {
   [[nodiscard]] bool IsSaturated(const Priority& priority) const;
   // See WorkQueue.
   void SetAdmissionCutoff(AdmissionTime cutoff) { queue_.SetAdmissionCutoff(cutoff); }
-  void SetServesDeferredEarly(bool is_enabled) { queue_.set_serves_deferred_early(is_enabled); }
+  void SetSlackUse(SlackUse slack_use) { queue_.set_slack_use(slack_use); }
   // `handler` runs after each batch of sends.
   void SetProgressHandler(Callback<> handler) { on_progress_ = std::move(handler); }
   // `handler` must write to the flow of each peer; see LinkRateEstimator.
@@ -128,6 +128,7 @@ class EgressScheduler {
   [[nodiscard]] double GetConfirmedRate() const {
     return estimator_.IsLimitConfirmed() ? estimator_.bytes_per_second() : max_bytes_per_second_;
   }
+  [[nodiscard]] bool IsAtFullRate() const { return estimator_.bytes_per_second() == max_bytes_per_second_; }
   [[nodiscard]] double GetSentByteCount() const { return sent_bytes_.Value(); }
   // Of the units and partial XORs within streams' reservations.
   [[nodiscard]] double reserved_byte_count() const { return reserved_byte_count_; }

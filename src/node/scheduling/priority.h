@@ -24,7 +24,7 @@ constexpr AdmissionTime kNoCutoff = std::numeric_limits<AdmissionTime>::max();
 
 struct Priority {
   WorkClass work_class = WorkClass::kIdle;
-  TimePoint deadline;  // Orders the jobs of one class; a real deadline only for kScheduled.
+  TimePoint deadline;  // Orders the jobs of one class. For kStartup, it is the time of the seek.
   AdmissionTime admission_time = 0;
   auto operator<=>(const Priority&) const = default;
 };

@@ -12,6 +12,8 @@ constexpr double kRebuildBurstSeconds = 0.5;
 constexpr Duration kBinDuration = 50ms;
 // A job that waits less than this is not late because of the queue: a hedged request may be almost due on arrival.
 constexpr Duration kShortWait = 500ms;
+// Half of the wait for a first frame that counts as a stall.
+constexpr Duration kOverdueStartupWait = 5s;
 
 }  // namespace
 
@@ -75,9 +77,14 @@ AdmissionTime WorkQueue::FindAdmissionCutoff(double rate_share, TimePoint now, D
 }
 
 WorkQueue::Job* WorkQueue::SelectJob(TimePoint now) const {
+  Job* const startup = GetFirstJob(WorkClass::kStartup);
+  if (slack_use_ == SlackUse::kOverdueStartup && startup != nullptr &&
+      now - startup->priority.deadline > kOverdueStartupWait && HasSlack(slack_guard_ / 2, 0s, now)) {
+    return startup;
+  }
   Job* preferred = rebuild_bytes_.GetBalance(now) > 0 ? GetFirstJob(WorkClass::kRebuild) : nullptr;
-  if (preferred == nullptr) preferred = GetFirstJob(WorkClass::kStartup);
-  if (preferred == nullptr && serves_deferred_early_) preferred = GetFirstJob(WorkClass::kDeferred);
+  if (preferred == nullptr) preferred = startup;
+  if (preferred == nullptr && slack_use_ >= SlackUse::kDeferred) preferred = GetFirstJob(WorkClass::kDeferred);
   if (preferred != nullptr && HasSlack(slack_guard_, 0s, now)) return preferred;
   for (const ClassQueue& queue : queues_) {
     if (!queue.jobs.empty()) return queue.jobs.begin()->second;

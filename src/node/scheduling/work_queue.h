@@ -10,12 +10,22 @@
 
 namespace stripecast {
 
+// Which jobs may go before the scheduled ones while those have slack. Each value includes the ones above it.
+enum class SlackUse : uint8_t {
+  // Rebuild up to its reserved share, and then startup jobs.
+  kStartup,
+  // Deferred jobs, after those.
+  kDeferred,
+  // An overdue startup job goes first, and needs only half of the slack guard. The other half covers a failover, so
+  // this suits a group in which no further failover is possible.
+  kOverdueStartup,
+};
+
 // Decides which job may use a link or a disk next.
 //
 // The classes are served in the order of WorkClass, with one exception: while all scheduled jobs, served back to back,
-// would still finish `slack_guard` before their deadlines, rebuild goes first up to its reserved share, then
-// startup jobs, and then deferred ones if serves_deferred_early is set. Deferred jobs run oldest admission first, and
-// all others earliest deadline first.
+// would still finish `slack_guard` before their deadlines, the jobs that SlackUse names go first. Deferred jobs run
+// oldest admission first, and all others earliest deadline first.
 //
 // Scheduled bytes are also summed in bins of deadlines, so no method but the two for the cutoff visits every job.
 // Not thread-safe.
@@ -42,7 +52,7 @@ class WorkQueue {
   void set_bytes_per_second(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Treats the scheduled and startup jobs of streams that were admitted after `cutoff` as deferred.
   void SetAdmissionCutoff(AdmissionTime cutoff);
-  void set_serves_deferred_early(bool is_enabled) { serves_deferred_early_ = is_enabled; }
+  void set_slack_use(SlackUse slack_use) { slack_use_ = slack_use; }
   // Returns the latest cutoff with which the scheduled jobs would meet the deadlines at `rate_share` of the rate,
   // with `slack` to spare.
   [[nodiscard]] AdmissionTime FindAdmissionCutoff(double rate_share, TimePoint now, Duration slack = {}) const;
@@ -78,7 +88,7 @@ class WorkQueue {
   double bytes_per_second_;
   Duration slack_guard_;
   AdmissionTime cutoff_ = kNoCutoff;
-  bool serves_deferred_early_ = false;
+  SlackUse slack_use_ = SlackUse::kStartup;
   TokenBucket rebuild_bytes_;
   std::array<ClassQueue, static_cast<size_t>(WorkClass::kIdle) + 1> queues_;
   std::map<TimePoint, int64_t> scheduled_bytes_;  // By the start of a bin of deadlines.

@@ -84,11 +84,24 @@ TEST_F(WorkQueueTest, EarlyDeferredJobsFollowStartupJobsAndKeepTheSlackGuard) {
   WorkQueue::Job startup{{WorkClass::kStartup, kNow}, 10};
   WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 2000};
   for (auto* job : {&deferred, &startup, &scheduled}) queue_.Insert(*job);
-  queue_.set_serves_deferred_early(true);
+  queue_.set_slack_use(SlackUse::kDeferred);
   EXPECT_EQ(queue_.SelectJob(kNow), &startup);
   queue_.Remove(startup);
   EXPECT_EQ(queue_.SelectJob(kNow), &deferred);
   EXPECT_EQ(queue_.SelectJob(kNow + 600ms), &scheduled);
+}
+
+TEST_F(WorkQueueTest, AnOverdueStartupJobNeedsHalfOfTheSlackGuard) {
+  WorkQueue::Job startup{{WorkClass::kStartup, kNow - 5s}, 10};
+  WorkQueue::Job scheduled{{WorkClass::kScheduled, kNow + 4s}, 3000};
+  queue_.Insert(startup);
+  queue_.Insert(scheduled);
+  queue_.set_slack_use(SlackUse::kOverdueStartup);
+  EXPECT_EQ(queue_.SelectJob(kNow), &scheduled);
+  EXPECT_EQ(queue_.SelectJob(kNow + 200ms), &startup);
+  EXPECT_EQ(queue_.SelectJob(kNow + 300ms), &scheduled);
+  queue_.set_slack_use(SlackUse::kDeferred);
+  EXPECT_EQ(queue_.SelectJob(kNow + 200ms), &scheduled);
 }
 
 TEST_F(WorkQueueTest, TheSlackGuardUsesTheMeasuredRateAndTheRemainingBytes) {

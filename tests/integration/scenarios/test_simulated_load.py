@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from tests.support.programs import PROGRAM_DIRECTORY, REPOSITORY
-from tools.checker.playback_check import BUFFER_S
 from tools.scenario_file import load_scenario, parse_scenario
 from tools.simulate_scenario import NetworkConditions, choose_scale, simulate_scenario
 
@@ -27,15 +26,29 @@ def test_simulated_scenario_meets_its_bounds(name: str, tmp_path: Path) -> None:
     assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
 
 
-def test_stalls_end_within_one_buffer_after_a_shortfall(tmp_path: Path) -> None:
-    """The file's bound of 4 s is for real runs. Simulated seeds need 3.7 to 4.6 s, so any change could cross it."""
+def test_stalls_end_within_4_s_after_a_shortfall(tmp_path: Path) -> None:
     scenario = load_scenario(REPOSITORY / "scenarios/stalls_outlast_shortfall.json")
     report = simulate_scenario(
         PROGRAM_DIRECTORY, tmp_path, scenario, scenario.seed, choose_scale(scenario), NetworkConditions()
     )
     shortfall_end_s = max(event.at_s + event.for_s for event in scenario.events)
-    assert shortfall_end_s < report["last_stall_end_s"] < shortfall_end_s + BUFFER_S
+    assert shortfall_end_s < report["last_stall_end_s"] <= shortfall_end_s + 4
+    assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
     assert report["admissions_during_stalls"] == 0
+
+
+@pytest.mark.parametrize("seed", [9029, 9031])
+def test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it(seed: int, tmp_path: Path) -> None:
+    """Runs the first 46 s of the file, and pauses every living node at the resumes, as a host that loses its cores."""
+    document = load_scenario(REPOSITORY / "scenarios/faults/throttled_and_dead_node.json").document
+    pauses = [
+        {"at_s": 28.05, "action": "pause", "target": f"node:0.{slot}", "for_s": 0.4} for slot in (0, 1, 2, 3, 4, 6, 7)
+    ]
+    events = sorted(document["events"] + pauses, key=lambda event: event["at_s"])
+    scenario = parse_scenario(document | {"duration_s": 46, "events": events})
+    report = simulate_scenario(PROGRAM_DIRECTORY, tmp_path, scenario, seed, choose_scale(scenario), NetworkConditions())
+    assert report["failures"] == [], (tmp_path / "summary.txt").read_text()
+    assert report["start_wait_p99_s"] < 9
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is refused until a copy completes")
