@@ -24,3 +24,17 @@ of each position's streams. Its bounds and timeouts are unchanged. An instrument
 
 **A reviewer did not accept this as equally strict.** The old test was wrong about the mirror level, but a partly mirrored group is no longer covered. The old order of revocations was not shown to be
 wrong, and the refusal for 20 s may be a bug of the forecast, which is now a known issue without a test.
+
+**The second premise was a bug of the system.** A model of the test on the forecast alone (fill, resume, revoke every second stream, offer for 4 s) refused a half-empty group's viewers
+in 177 of 3,000 placements with prefix XOR, and in 67 without. The forecast refused for any backlog above 1 s, whether or not the new stream added to it.
+
+| Rule | Placements that refuse, of 3,000 | Mean streams of a full group |
+|---|---|---|
+| Any backlog from 30 s ago on refuses | 177; 67 | 40.3; 34.3 |
+| Not one of the past, which after a resume never existed | 106; 34 | 40.6; 34.5 |
+| **Nor one of up to 2 s that the stream raises on no node, in no second and under no failure** | 0; 0 | 40.6; 34.5 |
+
+A longer backlog still refuses. A failure could then make the group shed load, beginning with the newest stream, so that stream would have been admitted to stall.
+
+The test revokes every second grant again. It covers mirror levels 0, 1 and 6: a preparation builds the level, and the head-ends then restart with `mirrors = "off"`.
+`AlignedStreamsTest` and `SmallGroupTest` check the rule without a clock.

@@ -5,8 +5,9 @@
 namespace stripecast {
 namespace {
 
-// A unit stalls at 4 s. The rest is for a failover, and for seeks, which cannot be refused.
-constexpr double kMaxBacklogSeconds = 1;
+// Seeks and resumes can raise a backlog above its limit. A stream that adds nothing to it is admitted up to this
+// backlog. A longer one may make the group shed load, which begins with the newest streams.
+constexpr double kMaxUnraisedBacklogSeconds = 2;
 // A smaller audience, all in one phase, queues less than 0.3 s of work on a node of 8.
 constexpr double kMinPopularShare = 0.02;
 constexpr size_t kMinPopularStreamCount = 4;
@@ -134,14 +135,16 @@ bool AdmissionForecast::IsLimitedByBacklog(WallTime now) const {
 bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_follower, const GroupResources& resources,
                                       WallTime now) {
   const CohortKey key = candidate.GetCohortKey();
-  const auto has_capacity = [&](const StreamLoad& other_load) {
+  const auto compute_peaks = [&](const StreamLoad& other_load) {
+    // The forecast has the units of the first buffer at the times at which a playing stream would have got them.
+    const int64_t begin_s = (now - kViewerBuffer).time_since_epoch() / 1s;
     const int64_t end_s = key.phase_s + ((candidate.replica.duration + kQueueMemory) / 1s);
-    return backlog_.ComputeMaxBacklog(ComputeNodeShare(resources, other_load), end_s) <= kMaxBacklogSeconds;
+    return backlog_.ComputePeaks(ComputeNodeShare(resources, other_load), begin_s, end_s);
   };
   if (!popular_replicas_.contains(candidate.replica.id)) {
     StreamLoad other_load = ComputeStreamLoad(resources.scheme, candidate.profile);
     other_load.Add(other_load_, 1);
-    if (!has_capacity(other_load)) return false;
+    if (compute_peaks(other_load).excess_s > 0) return false;
     other_load_ = other_load;
     return true;
   }
@@ -151,9 +154,13 @@ bool AdmissionForecast::TryAddBacklog(const Reservation& candidate, bool is_foll
     backlog_.AddStreams(schedule, MakeStreams(key.phase_s, rate, is_follower ? 0 : rate, resources));
   };
   add_rate(candidate.profile.bits_per_second);
-  if (has_capacity(other_load_)) return true;
+  const BacklogForecast::Peaks peaks = compute_peaks(other_load_);
+  if (peaks.excess_s == 0) return true;
   add_rate(-candidate.profile.bits_per_second);
-  return false;
+  if (peaks.max_backlog_s > kMaxUnraisedBacklogSeconds || peaks.excess_s > compute_peaks(other_load_).excess_s)
+    return false;
+  add_rate(candidate.profile.bits_per_second);
+  return true;
 }
 
 }  // namespace stripecast

@@ -38,24 +38,32 @@ void BacklogForecast::AddStreams(const TransferSchedule& schedule, const Streams
   }
 }
 
-double BacklogForecast::ComputeMaxBacklog(double other_share, int64_t end_s) const {
+BacklogForecast::Peaks BacklogForecast::ComputePeaks(double other_share, int64_t begin_s, int64_t end_s) const {
   const auto service_s = static_cast<float>(1 - other_share);
+  const size_t begin = std::max<int64_t>(0, begin_s - start_s_) * bin_size_;
   const size_t end = std::min(bins_.size(), std::max<int64_t>(0, end_s - start_s_) * bin_size_);
   std::array<Lanes, size_t{kMaxGroupSize} * kMaxGroupSize / kLaneCount> backlogs{};
   const auto get_maximum = [](Lanes first, Lanes second) { return first > second ? first : second; };
-  Lanes peaks{};
+  Peaks peaks;
   for (size_t offset = 0; offset < end; offset += bin_size_) {
+    Lanes bin_peaks{};
     for (size_t column = 0; column < row_size_; ++column) {
       const Lanes growth = bins_[offset + (group_size_ * row_size_) + column] - service_s;
-      Lanes column_peaks{};
       for (size_t index = column; index < group_size_ * row_size_; index += row_size_) {
         backlogs[index] = get_maximum(backlogs[index] + bins_[offset + index] + growth, Lanes{});
-        column_peaks = get_maximum(column_peaks, backlogs[index]);
+        bin_peaks = get_maximum(bin_peaks, backlogs[index]);
       }
-      peaks = get_maximum(peaks, column_peaks);
+    }
+    if (offset < begin) continue;
+    const float backlog_s = std::max({bin_peaks[0], bin_peaks[1], bin_peaks[2], bin_peaks[3]});
+    peaks.max_backlog_s = std::max<double>(peaks.max_backlog_s, backlog_s);
+    if (backlog_s <= kMaxBacklogSeconds) continue;
+    for (const Lanes lanes : std::span(backlogs).first(group_size_ * row_size_)) {
+      const Lanes excess = get_maximum(lanes - kMaxBacklogSeconds, Lanes{});
+      peaks.excess_s += excess[0] + excess[1] + excess[2] + excess[3];
     }
   }
-  return std::max({peaks[0], peaks[1], peaks[2], peaks[3]});
+  return peaks;
 }
 
 }  // namespace stripecast

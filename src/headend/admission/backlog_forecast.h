@@ -17,13 +17,23 @@ class BacklogForecast {
     float chain_disk_share = 0;  // Likewise, over the disk's rate.
   };
 
+  struct Peaks {
+    double max_backlog_s = 0;
+    // The sum of the backlogs above kMaxBacklogSeconds, over all seconds, nodes and failures. Added streams raise it
+    // exactly if they raise such a backlog.
+    double excess_s = 0;
+  };
+
+  // A unit stalls at 4 s. The rest is for a failover, and for seeks, which cannot be refused.
+  static constexpr float kMaxBacklogSeconds = 1;
+
   // Work that is released before `start_s` is ignored.
   BacklogForecast(uint32_t group_size, int64_t start_s);
 
   void AddStreams(const TransferSchedule& schedule, const Streams& streams);
 
-  // Returns the longest queue of any node before `end_s`, in seconds, if other work takes `other_share` of each.
-  [[nodiscard]] double ComputeMaxBacklog(double other_share, int64_t end_s) const;
+  // Returns the queues of the nodes from `begin_s` to `end_s`, if other work takes `other_share` of each node.
+  [[nodiscard]] Peaks ComputePeaks(double other_share, int64_t begin_s, int64_t end_s) const;
 
  private:
   static constexpr size_t kLaneCount = 4;

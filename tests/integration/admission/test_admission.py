@@ -85,19 +85,20 @@ def test_mirror_layer_admits_more_viewers_whose_reservations_survive_a_headend_r
         assert backend.call("POST", grant["stream_id"], "resume").json["start_s"] == grant["start_s"]
 
 
-@pytest.mark.parametrize(("mirrors", "mirror_level"), [("off", 0), ("full", 6)])
+@pytest.mark.parametrize("mirror_level", [0, 1, 6])
 def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_restart(
-    start_cluster: StartCluster, make_film: MakeFilm, mirrors: str, mirror_level: int
+    start_cluster: StartCluster, make_film: MakeFilm, mirror_level: int
 ) -> None:
-    # A further layer would add capacity during the test, and a refused crowd's layers may exceed any storage budget.
-    settings = {"headend.catalog.mirrors": mirrors, "headend.catalog.max_storage_overhead": 2.5}
-    cluster = start_cluster(settings, link_mbit=10, headends=2)
+    cluster = start_cluster(link_mbit=10, headends=2)
     cluster.run("ingest", make_film(duration_s=60), "--title", "film")
+    viewer_capacity = 0
+    while list_replicas(cluster, "film")[0]["mirror_level"] < mirror_level:
+        preparation = cluster.run_json("titles", "prepare", "film", "--viewers", viewer_capacity + 1)
+        viewer_capacity = preparation["capacity_viewers"]
+    # A further layer would add capacity during the test, and a refused crowd's layers may exceed any storage budget.
+    cluster.kill_all("headends")
+    cluster.up({"headend.catalog.mirrors": "off"})
     backend = Backend(cluster)
-    unmirrored_grants = fill_cluster(backend)
-    wait_until(lambda: list_replicas(cluster, "film")[0]["mirror_level"] == mirror_level, "the mirror layers exist")
-    for grant in unmirrored_grants:
-        backend.call("DELETE", grant["stream_id"])
     playback = cluster.play("film", "--from", 40)
     playback.wait_for_unit(20)
     grants = fill_cluster(backend)
@@ -112,11 +113,11 @@ def test_group_that_one_title_fills_stays_full_and_plays_through_a_headend_resta
     wait_until(
         lambda: backend.admit(title="film").json.get("error", {}).get("code") == "resource_exhausted", "a refusal", 5
     )
-    # The resumes have aligned the streams of each position, so the busiest link is relieved only if all lose some.
-    for grant in sorted(grants, key=lambda grant: grant["start_s"])[::2]:
+    for grant in grants[::2]:
         assert backend.call("DELETE", grant["stream_id"]).json["state"] == "revoked"
     wait_until(lambda: fill_cluster(backend), "the released capacity admits a stream", 5)
     playback.assert_ends_without_stall()
+    assert list_replicas(cluster, "film")[0]["mirror_level"] == mirror_level
 
 
 def test_reservation_of_a_crashed_viewer_lapses_and_its_position_stays(
