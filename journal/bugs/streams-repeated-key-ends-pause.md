@@ -10,4 +10,5 @@
 
 **Cost.** If such a viewer crashes while paused, its capacity stays reserved for up to 30 minutes.
 
-**Tests.** `record/repeated_key_ends_pause.py` failed before and passes. `StreamServiceTest.RepeatedKeysKeepThePauseOfAViewerThatTheyDisconnect`.
+**Tests.** A script on real processes failed before and passed, but had to allow 20 s instead of 3 s for the unpause on a loaded host. `RepeatedKeyTest` replaces it in the simulator,
+with 3 s and no stall beyond the buffer. `StreamServiceTest.RepeatedKeysKeepThePauseOfAViewerThatTheyDisconnect`.
