@@ -78,6 +78,7 @@ TEST_F(AlignedCrowdTest, ViewersThatSeekIntoALowBitrateSceneTogetherDoNotStall) 
   }
   world_.RunFor(50s);
   ExpectContinuity(10);
+  for (const Player& player : players_) EXPECT_EQ(player.events.exclusion_reasons.size(), 0);
 }
 
 TEST_F(AlignedCrowdTest, ACancelledOrReplacedUnpauseLeavesTheViewerInItsLastState) {
