@@ -72,6 +72,11 @@ paths:
                       properties:
                         start_s: {type: number}
                         end_s: {type: number}
+                  hidden_start_s:
+                    type: number
+                    description: >-
+                      If not 0, the first keyframe is this long before time 0, where a browser drops it and its GOP.
+                      Delay the media by this much to show that GOP.
                   url: {type: string, description: "The playback's directory, relative to this request."}
         default: *error
   /links/{token}/{manifest}:

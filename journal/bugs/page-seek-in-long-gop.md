@@ -35,3 +35,11 @@ to all times of a fragmented track. Segments of whole GOPs remain too large.
 **Cost.** In a title with long GOPs, the quality adapts only at keyframes. Other pages must do the same themselves.
 
 **Tests.** `tests/browser/test_long_gops.py` checks the frames that `requestVideoFrameCallback` reports.
+
+**Later failures, with other frame rates and a cut start.**
+
+- dash.js skips to the next GOP as soon as it has that video. The element's ranges omit it until the audio arrives, so the page took the skip for the viewer's seek,
+  and landed 6 or 11 s late in some runs. The end of the target's GOP now counts as a skip too.
+- hls.js seeks to its start position when it has one segment of each track. If the audio's ended just before that position, the page took the seek for a jump and flushed
+  the buffer, and a segment in flight was appended without its predecessor. A first guess, hls.js's backtracking, was wrong.
+- A browser drops a keyframe that an edit list hides, and its GOP, so the page skipped up to a GOP of the film. It now delays such a title by 20 ms (`hidden_start_s`).

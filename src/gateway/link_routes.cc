@@ -2,11 +2,19 @@
 #include "client/api/catalog_api.h"
 #include "gateway/playback/segment_index.h"
 #include "gateway/routes.h"
+#include "media/timeline/segment_timing.h"
 #include "protocol/json_fields.h"
 #include "protocol/title_name.h"
 
 namespace stripecast {
 namespace {
+
+bool HasHiddenStart(const Presentation& presentation) {
+  return std::ranges::any_of(presentation.ListRenditions(), [&](RenditionIndex index) {
+    const RenditionMedia& media = presentation.GetMedia(index);
+    return GetExcessPreRoll(media.GetTrack(kVideoTrack), media.GetMovieTrack(kVideoTrack).timescale) > 0;
+  });
+}
 
 constexpr uint32_t kTitlesPerPage = 200;
 
@@ -73,6 +81,7 @@ void StartPlayback(Shard& shard, const PlayerCall& call, proto::LinkClaims link)
                     {"position_s", ToSeconds(started.presentation_time)},
                     {"duration_s", ToSeconds(started.files.presentation().GetDuration())},
                     {"long_gops", long_gops},
+                    {"hidden_start_s", HasHiddenStart(started.files.presentation()) ? ToSeconds(kVideoPreRoll) : 0},
                     {"url", FormatPlaybackUrl(shard.keys, started)}});
   };
   shard.starter.StartPlayback(std::move(link), *stream_id,

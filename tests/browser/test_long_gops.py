@@ -84,3 +84,34 @@ def test_quality_changes_lose_no_frames(
     page.select_option("quality", "90p")
     assert_presents_frames(page, 78, 92)
     assert page.evaluate_script("video.videoHeight") == 90
+
+
+@pytest.mark.parametrize("engine", ["hls", "dash"])
+def test_film_that_is_cut_inside_a_gop_starts_at_the_cut_and_seeks(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path, engine: str
+) -> None:
+    """The edit list hides 17 s of the first GOP, so the first keyframe after time 0 is at 8 s."""
+    cluster = start_cluster(group_size=3, spares=0)
+    film = encode_media(tmp_path / "film.mp4", f"{ENCODING} -r 10 -g 250 -s 160x90 -output_ts_offset -17", 110)
+    cluster.run("ingest", film, "--title", TITLE)
+    page = PlayerPage(browser, cluster, engine)
+    assert page.evaluate_script("video.buffered.start(0)") < 0.1
+    browser.execute_script(FRAME_SCRIPT)
+    assert_presents_frames(page, page.evaluate_script("video.currentTime"), 10)
+    for target_s, end_s in (69, 77), (22, 30):
+        seek_page(page, target_s)
+        assert_presents_frames(page, target_s, end_s)
+
+
+def test_dash_seek_lands_on_its_target_while_the_audio_is_late(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    cluster.run("ingest", encode_media(tmp_path / "film.mp4", f"{ENCODING} -g 450 -s 160x90", 120), "--title", TITLE)
+    page = PlayerPage(browser, cluster, "dash")
+    # The skip that dash.js makes when it has the video of the next GOP, before any of its audio.
+    browser.execute_script(
+        FRAME_SCRIPT + 'video.addEventListener("seeking", () => video.currentTime = 90, {once: true})'
+    )
+    seek_page(page, 78)
+    assert_presents_frames(page, 78, 80)

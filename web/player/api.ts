@@ -23,6 +23,7 @@ export interface Playback {
   positionSeconds: number;
   durationSeconds: number;
   longGops: LongGop[];
+  hiddenStartSeconds: number;
   /** The directory of the playlists and of the position route. */
   url: URL;
 }
@@ -76,6 +77,7 @@ export async function startPlayback(title: string, streamId?: string): Promise<P
       position_s: number;
       duration_s: number;
       long_gops?: LongGop[];
+      hidden_start_s: number;
       url: string;
     }>(new URL("playbacks", linkUrl), { title, stream_id: streamId, replaces_revoked_stream: true });
     return {
@@ -84,6 +86,7 @@ export async function startPlayback(title: string, streamId?: string): Promise<P
       positionSeconds: started.position_s,
       durationSeconds: started.duration_s,
       longGops: started.long_gops ?? [],
+      hiddenStartSeconds: started.hidden_start_s,
       url: new URL(started.url, linkUrl),
     };
   } catch (error) {

@@ -61,6 +61,7 @@ function getMenus(
 
 interface ParsedManifest {
   Period: {
+    start: number;
     AdaptationSet: {
       contentType: string;
       Label?: { __text: string }[];
@@ -112,7 +113,9 @@ export const attachDash: Engine = (options) => {
     },
   });
   player.on("manifestLoaded", ({ data }: DashModule.ManifestLoadedEvent) => {
-    setInitialChoices(player, data as ParsedManifest, choices);
+    const manifest = data as ParsedManifest;
+    if (options.hiddenStartSeconds > 0) manifest.Period[0].start = options.hiddenStartSeconds;
+    setInitialChoices(player, manifest, choices);
   });
   const qualityLock = new QualityLock(options.longGops, {
     isAutomatic: () => player.getSettings().streaming?.abr?.autoSwitchBitrate?.video === true,

@@ -11,6 +11,8 @@ export interface EngineOptions {
   /** How much played media to keep. Removing the keyframe of the current GOP would remove all of it. */
   backBufferSeconds: number;
   longGops: LongGop[];
+  /** The engine delays the media by this much, because a browser drops a keyframe before time 0, and its GOP. */
+  hiddenStartSeconds: number;
   choices: Choices;
   /** Detaches the engine. */
   signal: AbortSignal;

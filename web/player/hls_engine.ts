@@ -7,6 +7,9 @@ import { QualityLock } from "./quality_lock.js";
 
 declare const Hls: typeof HlsClass; // index.html loads the library as a classic script.
 
+/** An audio segment ends within a frame of the video's. */
+const MAX_SEGMENT_MISALIGNMENT_SECONDS = 0.1;
+
 /** Uses the element's text tracks, which include embedded captions and follow the browser's own menu. */
 function getSubtitleMenu(video: HTMLVideoElement): Menu {
   // hls.js adds track elements. Any other track is left over from dash.js, which cannot remove it.
@@ -57,6 +60,8 @@ function flushBufferAtJumps(hls: HlsClass, { video, signal }: EngineOptions): vo
   const flushBuffer = (): void => {
     const { buffered, currentTime } = video;
     if (buffered.length === 0 || measureForwardBuffer(buffered, currentTime) > 0) return;
+    // hls.js seeks to its start position when it has one segment of each track, and the audio's may end just before it.
+    if (Math.abs(currentTime - buffered.end(buffered.length - 1)) < MAX_SEGMENT_MISALIGNMENT_SECONDS) return;
     hls.trigger(Hls.Events.BUFFER_FLUSHING, { startOffset: 0, endOffset: Infinity, type: null });
   };
   video.addEventListener("seeking", flushBuffer, { signal });
@@ -72,6 +77,7 @@ export const attachHls: Engine = (options) => {
     maxBufferLength: BUFFER_TARGET_SECONDS,
     maxMaxBufferLength: BUFFER_TARGET_SECONDS,
     backBufferLength: options.backBufferSeconds,
+    timelineOffset: options.hiddenStartSeconds > 0 ? options.hiddenStartSeconds : undefined,
   });
   const qualityLock = new QualityLock(options.longGops, {
     isAutomatic: () => hls.autoLevelEnabled,

@@ -160,6 +160,7 @@ export class PlaybackSession {
         ...this.playback.longGops.map((gop) => gop.end_s - gop.start_s + MAX_SEGMENT_SECONDS),
       ),
       longGops: this.playback.longGops,
+      hiddenStartSeconds: this.playback.hiddenStartSeconds,
       choices: this.choices,
       signal,
       onProgress: () => (this.underrunSeconds = 0),

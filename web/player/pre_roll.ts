@@ -9,17 +9,24 @@ const RESTART_DELAY_SECONDS = 0.4;
 /** How far from the start of a buffered range a library lands when it skips a gap. */
 const MAX_SKIP_ERROR_SECONDS = 0.25;
 
-/** Returns where an engine must start so that it can decode `seconds`. From a later time, it skips to the next keyframe. */
-export function findDecodeStart(longGops: LongGop[], seconds: number): number {
-  const gops = longGops.filter((gop) => gop.start_s <= seconds && seconds < gop.end_s);
-  return Math.min(seconds, ...gops.map((gop) => gop.start_s));
+function findGops(longGops: LongGop[], seconds: number): LongGop[] {
+  return longGops.filter((gop) => gop.start_s <= seconds && seconds < gop.end_s);
 }
 
-/** Returns whether `seconds` is the start of the first of `ranges` that follows `targetSeconds`. */
-function isSkipToNextRange(ranges: TimeRanges, targetSeconds: number, seconds: number): boolean {
+/** Returns where an engine must start so that it can decode `seconds`. From a later time, it skips to the next keyframe. */
+export function findDecodeStart(longGops: LongGop[], seconds: number): number {
+  return Math.min(seconds, ...findGops(longGops, seconds).map((gop) => gop.start_s));
+}
+
+/**
+ * Returns whether `seconds` is the start of the first of `ranges` that follows `targetSeconds`, or the end of its GOP.
+ * dash.js skips there as soon as it has the video, which `ranges` omit until the audio has arrived too.
+ */
+function isSkipToNextRange(ranges: TimeRanges, longGops: LongGop[], targetSeconds: number, seconds: number): boolean {
   const starts = Array.from({ length: ranges.length }, (_, index) => ranges.start(index));
   const nextStart = starts.find((start) => start > targetSeconds + MAX_SKIP_ERROR_SECONDS) ?? Infinity;
-  return Math.abs(seconds - nextStart) < MAX_SKIP_ERROR_SECONDS;
+  const gopEnds = findGops(longGops, targetSeconds).map((gop) => gop.end_s);
+  return [nextStart, ...gopEnds].some((start) => Math.abs(seconds - start) < MAX_SKIP_ERROR_SECONDS);
 }
 
 /**
@@ -40,7 +47,7 @@ export function watchSeeks(
   const handleSeek = (): void => {
     const { buffered, currentTime } = video;
     if (currentTime === pendingSeek?.targetSeconds) return;
-    if (pendingSeek !== undefined && isSkipToNextRange(buffered, pendingSeek.targetSeconds, currentTime)) {
+    if (pendingSeek !== undefined && isSkipToNextRange(buffered, longGops, pendingSeek.targetSeconds, currentTime)) {
       video.currentTime = pendingSeek.targetSeconds;
       return;
     }

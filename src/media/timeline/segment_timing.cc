@@ -22,9 +22,6 @@ constexpr Duration kMaxEditTime = 500ms;
 constexpr Duration kMaxShortGap = 900ms;
 // A frame is reordered across at most this many units with frames. The bound contains a corrupt timestamp.
 constexpr size_t kMaxReorderedUnitCount = 2;
-// The video frames that an edit list hides start this long before time 0. They share the first half of it, so that no
-// player's rounding shows one.
-constexpr Duration kVideoPreRoll = 20ms;
 // Of hidden audio, this many PCM samples remain, which an AAC decoder needs.
 constexpr int64_t kAudioPreRollSampleCount = 2112;
 // Less hidden audio is an encoder's delay, and stays. That of HE-AAC is the longest.
@@ -98,13 +95,16 @@ void ShortenPreRoll(const proto::MediaTrack& track, uint32_t timescale, int64_t 
   const auto convert = [&](int64_t time) {
     return std::max(time - excess, static_cast<int64_t>(static_cast<double>(time) * scale));
   };
+  // The first frame keeps the composition offset that B-frames give it, so that it is presented when the pre-roll
+  // starts.
+  const int64_t delay = std::max<int64_t>(0, track.edit_media_time() + track.presentation_offset());
   for (TrackFragment& fragment : fragments) {
     if (is_audio) RemoveHiddenSamples(excess, track.edit_media_time(), fragment);
     int64_t time = std::exchange(*fragment.decode_time, convert(*fragment.decode_time));
     for (Sample& sample : fragment.samples) {
       const int64_t start_time = std::exchange(time, time + sample.duration);
       sample.composition_offset =
-          static_cast<int32_t>(convert(start_time + sample.composition_offset) - convert(start_time));
+          static_cast<int32_t>(convert(start_time + sample.composition_offset - delay) + delay - convert(start_time));
       sample.duration = static_cast<uint32_t>(convert(time) - convert(start_time));
     }
   }

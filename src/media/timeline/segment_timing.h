@@ -13,6 +13,10 @@
 // still picture they differ by its duration, so such a track has `segment_times`, and gets new decode times.
 namespace stripecast {
 
+// In segments, the video frames that an edit list hides start this long before time 0. They share the first half of it,
+// so that no player's rounding shows one.
+constexpr Duration kVideoPreRoll = 20ms;
+
 // The video frames of one unit.
 struct UnitFrames {
   std::optional<int64_t> min_composition_time;  // Absent if the unit has no frame.
