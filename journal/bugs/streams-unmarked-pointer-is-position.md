@@ -22,7 +22,7 @@ and a secondary group made `hints/slow/abandonment_by_old_version_resets_positio
 keeps the position. So after an ordinary removal, a stream that had been resumed at 41:00 without a later report got 404: a position lost without any fault, to avoid an
 old one after the loss of a group. The two records have the same fields, so the stored data cannot decide it.
 
-**Decided: an error for both.** A resume at an old position is a wrong answer, and an error is not, so that rule is back.
+**Decided: an error for both.** A resume at an old position is a wrong answer, and an error is not, so that rule is back. The 404 now names the record's position, at which the caller can start a new stream.
 It affects only a stream of 0.2.0 with renditions in two groups, whose group left under 0.2.0, and which has had no report since its last grant.
 `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` requires that error, and that a handed-over record with a report resumes.
 

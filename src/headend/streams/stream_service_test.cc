@@ -982,6 +982,7 @@ TEST_F(StreamServiceTest, ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosit
   };
   const Result<Admission> copy = resume_stream(0);
   ASSERT_FALSE(copy);
+  EXPECT_TRUE(copy.error().message.ends_with("position of 4 s")) << copy.error().message;
   EXPECT_EQ(copy.error().code, ErrorCode::kNotFound);
   EXPECT_EQ(resume_stream(1).value().start_time, 10s);
 }
