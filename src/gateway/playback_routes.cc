@@ -54,7 +54,8 @@ Result<> CheckFileExists(const FileName& file, size_t segment_count, size_t subt
   return MakeError(ErrorCode::kNotFound, "the playback has no such track, or it has no file \"{}\"", file.name);
 }
 
-void SendOpenFile(const PlayerCall& call, FileName file, Playback& playback, PresentationFiles& files) {
+void SendOpenFile(const PlayerCall& call, FileName file, uint32_t video_timescale, Playback& playback,
+                  PresentationFiles& files) {
   if (file.kind != FileName::Kind::kManifest) file.location = playback.ResolveTrack(file.location);
   const SegmentList* track = files.FindTrack(file.location);
   const Result<> exists = CheckFileExists(file, track != nullptr ? track->segments.size() : 0, files.subtitle_count());
@@ -67,11 +68,11 @@ void SendOpenFile(const PlayerCall& call, FileName file, Playback& playback, Pre
     case kTrackPlaylist:
       return call.Reply(content_type, {files.GetMediaPlaylist(file.location)});
     case kInitSegment:
-      return call.ReplyText(
-          content_type,
-          files.presentation().GetMedia(file.location.rendition).WriteTrackInitSegment(file.location.track));
+      return call.ReplyText(content_type, files.presentation()
+                                              .GetMedia(file.location.rendition)
+                                              .WriteTrackInitSegment(file.location.track, video_timescale));
     case kSegment:
-      return playback.FetchSegment({file.location, track->segments[file.segment], call.GetAbortFlag()},
+      return playback.FetchSegment({file.location, track->segments[file.segment], call.GetAbortFlag(), video_timescale},
                                    call.ContinueWith(std::bind_front(&PlayerCall::Reply, call, content_type)));
     case kSubtitlePlaylist:
       return call.ReplyText(content_type, WriteSubtitlePlaylist(files.presentation()));
@@ -107,7 +108,7 @@ void SendFile(Shard& shard, const PlayerCall& call, const proto::PlaybackClaims&
   playback.set_is_unused(false);
   auto send_file = call.ContinueWith([call, claims, file, &playback](PresentationFiles* files) {
     const Result<> checked = CheckSegmentIndexes(files->presentation(), claims);
-    checked ? SendOpenFile(call, file, playback, *files) : call.Fail(ForwardError(checked));
+    checked ? SendOpenFile(call, file, claims.video_timescale(), playback, *files) : call.Fail(ForwardError(checked));
   });
   if (file.kind == FileName::Kind::kManifest || file.IsSubtitle())
     return playback.OpenFiles(call.GetAbortFlag(), std::move(send_file));

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/ids.h"
+#include "media/track_packaging.h"
 #include "media/unit_demuxer.h"
 
 namespace stripecast {
@@ -26,21 +27,18 @@ class RenditionMedia {
   [[nodiscard]] const proto::MediaTrack& GetTrack(TrackIndex track) const;
   [[nodiscard]] const MovieTrack& GetMovieTrack(TrackIndex track) const;
   // Returns the init segment for the fragments of `track` that TrackExtractor returns.
-  [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track) const;
+  [[nodiscard]] std::string WriteTrackInitSegment(TrackIndex track, uint32_t video_timescale = 0) const;
 
  private:
   proto::MediaDescription description_;
   Movie movie_;  // Refers to `description_`.
 };
 
-// Bytes in several parts, which are not joined because that would copy them.
-using BufferList = std::vector<Buffer>;
-
 // Converts the units of a rendition to one movie fragment for each track.
 class TrackExtractor {
  public:
-  // `media` must outlive the extractor.
-  explicit TrackExtractor(const RenditionMedia& media);
+  // `media` must outlive the extractor. `video_timescale` is that of TrackPackager.
+  explicit TrackExtractor(const RenditionMedia& media, uint32_t video_timescale = 0);
 
   // Returns a fragment for each track, which is empty if the unit has no sample of that track. MP4 video shares the
   // memory of `unit_data`. Audio is copied, so that keeping it does not keep the whole unit.
@@ -50,6 +48,7 @@ class TrackExtractor {
 
  private:
   const RenditionMedia& media_;
+  uint32_t video_timescale_;
   std::unique_ptr<UnitDemuxer> demuxer_;
   bool lacks_earlier_unit_ = false;
 };

@@ -84,3 +84,30 @@ def test_tracks_and_cues_keep_their_times(
         for track in ("video", "audio"):
             end_times = browser.execute_script("return listRangeEnds(arguments[0])", track)
             assert end_times == [pytest.approx(DURATION_S, abs=0.05)], (player, start_s, track)
+
+
+def test_renditions_with_different_timescales_leave_no_gap(
+    start_cluster: StartCluster, browser: WebDriver, tmp_path: Path
+) -> None:
+    cluster = start_cluster(group_size=3, spares=0)
+    paths = [
+        encode_media(tmp_path / f"{rate}.mp4", f"{H264} {AAC} -s {size} -r {rate}000/1001 -g {2 * rate}", DURATION_S)
+        for size, rate in (("160x90", 30), ("320x180", 60))
+    ]
+    cluster.run("ingest", *paths, "--title", "film")
+    script = """
+        const hls = new Hls({startLevel: 0});
+        window.levels = [];
+        hls.on(Hls.Events.FRAG_LOADED, (_, {frag}) => {
+          if (frag.type != "main" || frag.sn == "initSegment") return;
+          levels.push(frag.level);
+          hls.loadLevel = Math.floor((frag.sn + 1) / 2) % 2;
+        });
+        hls.loadSource(url);
+        hls.attachMedia(video);
+    """
+    browser.get((REPOSITORY / "tools/players/libraries.html").as_uri())
+    browser.execute_script(SETUP_SCRIPT + script, issue_url(cluster, "film"), 0)
+    wait_until(lambda: browser.execute_script("return window.hasEnded"), "hls.js has the film")
+    assert len(list(itertools.groupby(browser.execute_script("return levels")))) > 3
+    assert browser.execute_script("return listRangeEnds('video')") == [pytest.approx(DURATION_S, abs=0.1)]

@@ -263,7 +263,8 @@ TimePoint SegmentFetcher::StartFeed(const PendingRequest& request) {
   }
 
   const bool is_first_feed = last_feed_id_ == 0;
-  UnitFeed::Options options{.id = ++last_feed_id_, .first_unit = request.next_unit};
+  UnitFeed::Options options{
+      .id = ++last_feed_id_, .first_unit = request.next_unit, .video_timescale = request.video_timescale};
   // After a seek, some players start at the very end of the second segment that they fetch, and need the third at once.
   if (!is_first_feed) {
     options.startup_end_unit = std::min(request.segment.last_unit + 3, rendition.timeline.unit_count());

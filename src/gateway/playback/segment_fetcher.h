@@ -10,6 +10,7 @@ struct SegmentRequest {
   TrackLocation location;
   Segment segment;
   AbortFlag is_aborted;
+  uint32_t video_timescale = 0;  // See PlaybackClaims. It is the same in all requests of a playback.
 };
 
 // Answers a player's segment requests, in any order and for any track, from the units that its sessions receive.

@@ -13,6 +13,7 @@ const proto::SegmentIndex* FindSegmentIndex(const proto::PlaybackClaims& claims,
 }  // namespace
 
 void AddSegmentIndexes(const Presentation& presentation, proto::PlaybackClaims& claims) {
+  claims.set_video_timescale(presentation.ChooseVideoTimescale());
   claims.set_subtitle_count(presentation.ListSubtitles().size());
   for (const RenditionIndex rendition : presentation.ListRenditions()) {
     proto::SegmentIndex& index = *claims.add_segment_indexes();

@@ -11,7 +11,7 @@
 // a gateway detects that a name has changed its meaning, and knows which files exist without loading the title.
 namespace stripecast {
 
-// Sets `segment_indexes` and `subtitle_count` of `claims`.
+// Sets `segment_indexes`, `subtitle_count` and `video_timescale` of `claims`.
 void AddSegmentIndexes(const Presentation& presentation, proto::PlaybackClaims& claims);
 
 // Fails with kNotFound if a rendition of `presentation` may have other segments than the playback was given.

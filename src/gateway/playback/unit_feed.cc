@@ -32,7 +32,7 @@ UnitFeed::UnitFeed(StreamSession& session, const Rendition& rendition, Options o
     : session_(session),
       rendition_(rendition),
       options_(options),
-      extractor_(*rendition.media),
+      extractor_(*rendition.media, options.video_timescale),
       clock_(rendition.timeline.GetStartTime(options.first_unit), GetMaxLead(rendition), now),
       clock_reports_(kMaxClockReportsPerSecond, kMaxClockReportsPerSecond, now),
       next_unit_(options.first_unit),

@@ -22,6 +22,8 @@ class UnitFeed {
     UnitIndex read_ahead_unit = 0;
     // The player's previous video came from another rendition.
     bool is_quality_change = false;
+    // See PlaybackClaims.
+    uint32_t video_timescale = 0;
   };
 
   // Seeks `session`, which is open. The referents must outlive the feed.

@@ -35,7 +35,8 @@ void WriteAuxiliaryBoxes(const TrackFragment& fragment, BoxWriter& writer) {
   for (const Box& box : fragment.auxiliary_boxes) {
     writer.WriteBytes(box.bytes);
     const size_t payload_offset = writer.size() - box.payload.size();
-    if (box.type == "senc") first_entry_offset = payload_offset + 8;
+    // Its entries are empty with a constant initialization vector and no subsamples, and then have no `saiz` box.
+    if (box.type == "senc" && (has_sizes || box.payload.size() > 8)) first_entry_offset = payload_offset + 8;
     if (IsPiffEncryptionBox(box) && has_sizes && !first_entry_offset) {
       const bool has_overrides = (ByteReader(box.payload).SkipBytes(kPiffIdSize).ReadUint32() & 1) != 0;
       first_entry_offset = payload_offset + kPiffIdSize + 8 + (has_overrides ? kPiffOverrideSize : 0);

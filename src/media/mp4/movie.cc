@@ -8,12 +8,6 @@
 namespace stripecast {
 namespace {
 
-int64_t RescaleDown(int64_t value, int64_t numerator, int64_t denominator) {
-  const __int128_t product = __int128_t{value} * numerator;
-  const __int128_t quotient = product / denominator - (product % denominator < 0 ? 1 : 0);
-  return static_cast<int64_t>(std::clamp<__int128_t>(quotient, -kMaxTicks, kMaxTicks));
-}
-
 // Reads a full box's version and flags, and returns the size of its time fields.
 size_t ReadTimeFieldSize(ByteReader& reader) { return reader.ReadUint32() >> 24 == 1 ? 8 : 4; }
 
@@ -157,6 +151,12 @@ void WriteMovieBox(const Box& box, const TrackEdits& edits, BoxWriter& writer) {
 }
 
 }  // namespace
+
+int64_t RescaleDown(int64_t value, int64_t numerator, int64_t denominator) {
+  const __int128_t product = __int128_t{value} * numerator;
+  const __int128_t quotient = product / denominator - (product % denominator < 0 ? 1 : 0);
+  return static_cast<int64_t>(std::clamp<__int128_t>(quotient, -kMaxTicks, kMaxTicks));
+}
 
 Duration ConvertTicksToDuration(int64_t ticks, uint32_t timescale) {
   return Duration(RescaleDown(ticks, Duration::period::den, timescale));

@@ -12,7 +12,8 @@ namespace stripecast {
 // Bounds every timestamp that is read from a file, so that sums of timestamps cannot overflow.
 constexpr int64_t kMaxTicks = int64_t{1} << 58;
 
-// Both round down, and saturate at kMaxTicks.
+// These round down, and saturate at kMaxTicks.
+int64_t RescaleDown(int64_t value, int64_t numerator, int64_t denominator);
 Duration ConvertTicksToDuration(int64_t ticks, uint32_t timescale);
 int64_t ConvertDurationToTicks(Duration duration, uint32_t timescale);
 

@@ -19,7 +19,11 @@ std::string EscapeXml(std::string_view text) {
   return absl::StrReplaceAll(std::string(text), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
 }
 
-std::string FormatSegmentTimeline(const std::vector<Segment>& segments) {
+std::string FormatSegmentTimeline(std::vector<Segment> segments, TimescaleChange change) {
+  for (Segment& segment : segments) {
+    segment.start_ticks = change.ConvertTicks(segment.start_ticks);
+    segment.end_ticks = change.ConvertTicks(segment.end_ticks);
+  }
   const auto get_duration = [](const Segment& segment) { return segment.end_ticks - segment.start_ticks; };
   std::string text;
   for (auto first = segments.begin(), end = first; first != segments.end(); first = end) {
@@ -32,7 +36,10 @@ std::string FormatSegmentTimeline(const std::vector<Segment>& segments) {
 std::string FormatRepresentation(const Presentation& presentation, std::string_view base_url, RenditionIndex index,
                                  TrackIndex track, std::string_view attributes, std::string_view children = "") {
   const Rendition& rendition = *presentation.renditions[index];
-  const MovieTrack& movie_track = rendition.media->GetMovieTrack(track);
+  const RenditionMedia& media = *rendition.media;
+  const TimescaleChange change =
+      TrackPackager(media.GetTrack(track), media.GetMovieTrack(track), presentation.ChooseVideoTimescale())
+          .timescale_change();
   return fmt::format(R"(<Representation id="{0}-{1}" bandwidth="{2}" codecs="{3}" {4}>
 {7}<SegmentTemplate timescale="{5}" startNumber="0" initialization="{8}{0}/{1}/init.mp4" media="{8}{0}/{1}/$Number$.m4s">
 <SegmentTimeline>
@@ -40,9 +47,9 @@ std::string FormatRepresentation(const Presentation& presentation, std::string_v
 </SegmentTemplate>
 </Representation>
 )",
-                     index, track, rendition.tracks[track].peak_bits_per_second,
-                     GetCodecString(*rendition.media, track), attributes, movie_track.timescale,
-                     FormatSegmentTimeline(rendition.tracks[track].segments), children, base_url);
+                     index, track, rendition.tracks[track].peak_bits_per_second, GetCodecString(media, track),
+                     attributes, change.target, FormatSegmentTimeline(rendition.tracks[track].segments, change),
+                     children, base_url);
 }
 
 std::string FormatProtection(const RenditionMedia& media, TrackIndex track) {

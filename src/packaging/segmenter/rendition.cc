@@ -248,6 +248,13 @@ std::vector<const proto::SubtitleTrack*> Presentation::ListSubtitles() const {
   return tracks;
 }
 
+uint32_t Presentation::ChooseVideoTimescale() const {
+  std::set<uint32_t> timescales;
+  for (const RenditionIndex index : ListRenditions())
+    timescales.insert(GetMedia(index).GetMovieTrack(kVideoTrack).timescale);
+  return timescales.size() > 1 ? kCommonVideoTimescale : 0;
+}
+
 Duration Presentation::GetMaxSegmentDuration() const {
   Duration duration{};
   for (const RenditionIndex index : ListRenditions()) {
