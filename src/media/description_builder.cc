@@ -1,6 +1,7 @@
 #include "media/description_builder.h"
 
 #include "base/checksum.h"
+#include "media/codecs/header_properties.h"
 #include "media/mp4/fragment_writer.h"
 #include "media/rendition_media.h"
 
@@ -42,12 +43,13 @@ Result<> DescriptionBuilder::AddUnit(ByteSpan unit, std::span<const TrackTiming>
   video_frames_.units.emplace_back();
   Result<std::vector<TrackFragment>> fragments = demuxer_->DemuxUnit(unit, length_);
   if (!fragments) return ForwardError(fragments);
+  fragments_ = std::move(*fragments);
   length_ += unit.size();
   for (auto inspector = inspectors_.begin(); proto::MediaTrack & track : *description_.mutable_tracks()) {
     track.add_decode_times(track.end_decode_time());
     track.add_sample_counts(0);
     track.add_byte_counts(0);
-    for (TrackFragment& fragment : *fragments) {
+    for (TrackFragment& fragment : fragments_) {
       if (fragment.track_id != track.track_id()) continue;
       if (!timings.empty()) fragment.decode_time = timings[inspector - inspectors_.begin()].decode_time;
       AddFragment(fragment, track);
@@ -124,20 +126,39 @@ Duration DescriptionBuilder::FindFirstPresentationTime() const {
 }
 
 // Browsers ignore empty edits, so a late start becomes a decode time, and only pre-roll remains as an edit.
-void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) const {
+// Returns what to add to the decode times of the units.
+int64_t DescriptionBuilder::SetStartTimes(Duration origin, proto::MediaTrack& track) const {
   const MovieTrack& movie_track = *movie_.FindTrack(track.track_id());
   const TrackStart& start = starts_.at(track.track_id());
   const int64_t shift = movie_track.edit_offset - ConvertDurationToTicks(origin, movie_track.timescale);
   track.set_edit_media_time(std::max<int64_t>(0, -(start.decode_time + shift)));
   track.set_presentation_offset(start.composition_time - start.decode_time - track.edit_media_time());
+  return shift + track.edit_media_time();
+}
+
+void DescriptionBuilder::ExtendPrediction(Duration origin, proto::MediaDescription& prediction) const {
+  const int unit = description_.unit_offsets_size() - 1;
+  if (unit == 0) CompleteSampleEntries(prediction = description_);
+  for (auto predicted = prediction.mutable_tracks()->begin(); const proto::MediaTrack& track : description_.tracks()) {
+    const int64_t decode_shift = starts_.contains(track.track_id()) ? SetStartTimes(origin, *predicted) : 0;
+    predicted->mutable_decode_times()->Resize(unit + 1, 0);
+    predicted->set_decode_times(unit, track.decode_times(unit) + decode_shift);
+    predicted->mutable_sample_counts()->Resize(unit + 1, track.sample_counts(unit));
+    ++predicted;
+  }
+}
+
+void DescriptionBuilder::ShiftTrack(Duration origin, proto::MediaTrack& track) const {
+  const MovieTrack& movie_track = *movie_.FindTrack(track.track_id());
+  const TrackStart& start = starts_.at(track.track_id());
   const int64_t end_time = track.end_decode_time() + start.composition_time - start.decode_time;
-  const int64_t decode_shift = shift + track.edit_media_time();
+  const int64_t decode_shift = SetStartTimes(origin, track);
   for (int64_t& decode_time : *track.mutable_decode_times()) decode_time += decode_shift;
   track.set_end_decode_time(track.end_decode_time() + decode_shift);
   if (&track != &description_.tracks(kVideoTrack)) return;
   if (const int64_t delay = video_frames_.max_composition_time - end_time; delay >= 0)
     track.set_end_delay(delay + ConvertDurationToTicks(kDelayedFrameDuration, movie_track.timescale));
-  FillSegmentTimes(video_frames_, shift, movie_track.timescale, track);
+  FillSegmentTimes(video_frames_, decode_shift - track.edit_media_time(), movie_track.timescale, track);
 }
 
 void DescriptionBuilder::AddSubtitles(Duration origin, proto::SubtitleTrack track) {

@@ -24,6 +24,12 @@ class DescriptionBuilder {
   // Call it for each unit, in order. `timings` is empty, or has an entry for each track.
   Result<> AddUnit(ByteSpan unit, std::span<const TrackTiming> timings);
 
+  // The samples of the last unit, as UnitDemuxer has returned them.
+  [[nodiscard]] const std::vector<TrackFragment>& fragments() const { return fragments_; }
+  // Adds the last unit to `prediction`, which starts empty. That gets the header, and the decode times and sample
+  // counts, of FinishDescription with the same `origin`, unless later units change them.
+  void ExtendPrediction(Duration origin, proto::MediaDescription& prediction) const;
+
   // Both are on the units' presentation timeline, and require a video frame.
   [[nodiscard]] Duration FindFirstPresentationTime() const;
   [[nodiscard]] Duration GetFirstVideoTime() const { return GetStartTime(description_.tracks(0).track_id()); }
@@ -48,12 +54,14 @@ class DescriptionBuilder {
   void AddFragment(const TrackFragment& fragment, proto::MediaTrack& track);
   void AddVideoFrames(const TrackFragment& fragment, int64_t decode_time);
   [[nodiscard]] Duration GetStartTime(uint32_t track_id) const;
+  int64_t SetStartTimes(Duration origin, proto::MediaTrack& track) const;
   void ShiftTrack(Duration origin, proto::MediaTrack& track) const;
   void AddSubtitles(Duration origin, proto::SubtitleTrack track);
 
   proto::MediaDescription description_;
   Movie movie_;
   std::unique_ptr<UnitDemuxer> demuxer_;
+  std::vector<TrackFragment> fragments_;
   std::map<uint32_t, TrackStart> starts_;  // By track id.
   VideoFrames video_frames_;
   std::deque<FrameInspector> inspectors_;  // One for each track.

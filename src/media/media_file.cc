@@ -9,6 +9,7 @@
 #include "media/mpegts/ts_container.h"
 #include "media/subtitles/subtitle_file.h"
 #include "media/track_roles.h"
+#include "media/tracks/encrypted_container.h"
 #include "media/validation/declared_length.h"
 #include "media/validation/last_frame_check.h"
 #include "media/validation/mp4_track_id_check.h"
@@ -66,11 +67,15 @@ Result<std::unique_ptr<Container>> OpenContainer(const InputFile& source, const 
   return inputs.front().is_packaged ? nullptr : OpenRemuxContainer(source, inputs);
 }
 
-class MediaSource : public UnitSource {
+using RemuxerFactory = decltype(&OpenRemuxContainer);
+
+class MediaSource : public FragmentSource {
  public:
-  MediaSource(std::unique_ptr<Container> container, InputFile file, std::shared_ptr<TitleTimeline> timeline,
-              size_t rendition)
+  // `open_remuxer` replaces a `container` that is null, or whose input is clipped.
+  MediaSource(std::unique_ptr<Container> container, RemuxerFactory open_remuxer, InputFile file,
+              std::shared_ptr<TitleTimeline> timeline, size_t rendition)
       : container_(std::move(container)),
+        open_remuxer_(open_remuxer),
         file_(std::move(file)),
         timeline_(std::move(timeline)),
         rendition_(rendition) {}
@@ -94,6 +99,10 @@ class MediaSource : public UnitSource {
   SourceSummary GetSummary() override { return *summary_; }
   Result<std::string> HashSourceFile() override { return file_.ComputeSha256(); }
   uint64_t EstimateLength() const override { return file_.size(); }
+  const std::vector<TrackFragment>& GetFragments() const override { return description_builder_->fragments(); }
+  void ExtendPrediction(proto::MediaDescription& prediction) const override {
+    description_builder_->ExtendPrediction(FindOrigin(), prediction);
+  }
 
  private:
   // This reads the whole source, which opening it need not do if its title is already saved.
@@ -109,7 +118,7 @@ class MediaSource : public UnitSource {
       auto container =
           container_ ? OpenUnchangedContainer(file_, input_.streams.front().parts.front(), /*is_whole_input=*/false)
                      : nullptr;
-      if (container) container = OpenRemuxContainer(file_, placement->placed.input.streams);
+      if (container) container = open_remuxer_(file_, placement->placed.input.streams);
       if (!container) return ForwardError(container);
       container_ = std::move(*container);
     }
@@ -220,6 +229,7 @@ class MediaSource : public UnitSource {
   }
 
   std::unique_ptr<Container> container_;
+  RemuxerFactory open_remuxer_;
   InputFile file_;
   std::shared_ptr<TitleTimeline> timeline_;
   size_t rendition_;
@@ -245,7 +255,20 @@ Result<std::unique_ptr<UnitSource>> OpenMediaInput(std::shared_ptr<TitleTimeline
   if (!source) return ForwardError(source);
   Result<std::unique_ptr<Container>> container = OpenContainer(*source, input.streams);
   if (!container) return ForwardError(container);
-  return std::make_unique<MediaSource>(std::move(*container), *source, std::move(timeline), rendition);
+  return std::make_unique<MediaSource>(std::move(*container), OpenRemuxContainer, *source, std::move(timeline),
+                                       rendition);
+}
+
+Result<std::unique_ptr<FragmentSource>> OpenFragmentSource(std::shared_ptr<TitleTimeline> timeline, size_t rendition) {
+  const std::vector<TrackInput>& inputs = timeline->GetInput(rendition).streams;
+  const Result<InputFile> source = ConcatenateInputs(inputs);
+  if (!source) return ForwardError(source);
+  Result<std::unique_ptr<Container>> container = OpenContainer(*source, inputs);
+  const bool needs_slicing = !container && HasEncryptedTrack(inputs);
+  if (!container && !needs_slicing) return ForwardError(container);
+  return std::make_unique<MediaSource>(std::move(container).value_or(nullptr),
+                                       needs_slicing ? OpenEncryptedContainer : OpenRemuxContainer, *source,
+                                       std::move(timeline), rendition);
 }
 
 std::string HashManifest(const MediaInput& input) {

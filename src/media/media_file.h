@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "erasure/unit_source.h"
+#include "media/mp4/fragment.h"
 #include "media/timeline/title_timeline.h"
 
 namespace stripecast {
@@ -16,6 +17,18 @@ namespace stripecast {
 Result<std::unique_ptr<UnitSource>> OpenMediaInput(const MediaInput& input);
 // Likewise for one rendition of a title that may have several.
 Result<std::unique_ptr<UnitSource>> OpenMediaInput(std::shared_ptr<TitleTimeline> timeline, size_t rendition);
+
+// A source that also tells what it has found in each unit.
+class FragmentSource : public UnitSource {
+ public:
+  // Returns the samples of the last unit. They are valid while its data is, until the next unit.
+  [[nodiscard]] virtual const std::vector<TrackFragment>& GetFragments() const = 0;
+  // Call it after each unit, or never. See DescriptionBuilder.
+  virtual void ExtendPrediction(proto::MediaDescription& prediction) const = 0;
+};
+
+// Like OpenMediaInput, but it also accepts encrypted tracks that are in separate files or have long fragments.
+Result<std::unique_ptr<FragmentSource>> OpenFragmentSource(std::shared_ptr<TitleTimeline> timeline, size_t rendition);
 
 // Returns the hash of what the manifest of `input` adds to its segments, or an empty string for a file.
 std::string HashManifest(const MediaInput& input);

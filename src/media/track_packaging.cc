@@ -12,6 +12,13 @@ bool HasAuxiliaryData(const TrackFragment& fragment) {
   return !fragment.auxiliary_boxes.empty() || !fragment.movie_boxes.empty() || !fragment.encryption_data.empty();
 }
 
+// Returns whether one track fragment could hold the samples of both.
+bool IsContinuation(const TrackFragment& previous, const TrackFragment& next) {
+  return !HasAuxiliaryData(previous) && !HasAuxiliaryData(next) &&
+         previous.description_index == next.description_index &&
+         *previous.decode_time + previous.GetDuration() == *next.decode_time;
+}
+
 // Returns the fragments of `track` among those of `unit`, with the decode times of the description.
 std::vector<TrackFragment> SelectFragments(std::span<const TrackFragment> unit_fragments,
                                            const proto::MediaTrack& track, int unit) {
@@ -56,30 +63,16 @@ void AppendSplitAtGaps(const TrackFragment& fragment, uint32_t timescale, std::v
   }
 }
 
-std::vector<TrackFragment> JoinContiguousFragments(std::vector<TrackFragment> fragments) {
-  std::vector<TrackFragment> output;
-  std::optional<int64_t> end_time;  // Of the last output, if it can be continued.
-  for (TrackFragment& fragment : fragments) {
-    const bool is_plain = !HasAuxiliaryData(fragment);
-    const bool is_continuation =
-        is_plain && end_time == fragment.decode_time && output.back().description_index == fragment.description_index;
-    end_time = is_plain ? std::optional(*fragment.decode_time + fragment.GetDuration()) : std::nullopt;
-    if (is_continuation) {
-      std::ranges::copy(fragment.samples, std::back_inserter(output.back().samples));
-      std::ranges::copy(fragment.data, std::back_inserter(output.back().data));
-    } else {
-      output.push_back(std::move(fragment));
-    }
-  }
-  return output;
-}
-
-// Returns the contents of each `moof` box. Only the last fragment of each has samples.
+// Returns the contents of each `moof` box.
 std::vector<std::span<const TrackFragment>> GroupFragments(std::span<const TrackFragment> fragments) {
   std::vector<std::span<const TrackFragment>> groups;
   while (!fragments.empty()) {
-    groups.push_back(fragments.first(fragments.front().samples.empty() ? 2 : 1));
-    fragments = fragments.subspan(groups.back().size());
+    size_t count = 1;
+    while (count < fragments.size() &&
+           (fragments[count - 1].samples.empty() || IsContinuation(fragments[count - 1], fragments[count])))
+      ++count;
+    groups.push_back(fragments.first(count));
+    fragments = fragments.subspan(count);
   }
   return groups;
 }
@@ -108,10 +101,22 @@ std::vector<TrackFragment> TrackPackager::PackageUnit(int unit, std::span<const 
     for (const TrackFragment& fragment : std::exchange(fragments, {}))
       AppendSplitAtGaps(fragment, timescale, fragments);
   }
-  fragments = JoinContiguousFragments(std::move(fragments));
   PrependLeadingGap(track_, timescale, unit, fragments);
   timescale_change_.ConvertFragments(fragments);
   return fragments;
+}
+
+std::vector<TrackFragment> JoinFragments(std::span<const TrackFragment> fragments) {
+  std::vector<TrackFragment> output;
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    if (index > 0 && IsContinuation(fragments[index - 1], fragments[index])) {
+      std::ranges::copy(fragments[index].samples, std::back_inserter(output.back().samples));
+      std::ranges::copy(fragments[index].data, std::back_inserter(output.back().data));
+    } else {
+      output.push_back(fragments[index]);
+    }
+  }
+  return output;
 }
 
 Buffer WriteTrackUnit(int unit, std::span<const TrackFragment> fragments) {
@@ -124,8 +129,10 @@ BufferList SliceTrackUnit(int unit, std::span<const TrackFragment> fragments, co
   BufferList parts;
   for (const auto group : GroupFragments(fragments)) {
     parts.push_back(Buffer::CopyFrom(AsBytes(WriteFragmentHeader(unit + 1, group))));
-    for (const ByteSpan bytes : group.back().data)
-      parts.push_back(unit_data.Slice(bytes.data() - unit_data.span().data(), bytes.size()));
+    for (const TrackFragment& fragment : group) {
+      for (const ByteSpan bytes : fragment.data)
+        parts.push_back(unit_data.Slice(bytes.data() - unit_data.span().data(), bytes.size()));
+    }
   }
   return parts;
 }

@@ -17,8 +17,7 @@ class TrackPackager {
 
   // `header` is the one in which the movie track was parsed.
   [[nodiscard]] std::string WriteInitSegment(ByteSpan header) const;
-  // Returns the track's samples among `unit_fragments`, with their final times. They are one fragment, unless they have
-  // a gap or several sets of encryption parameters.
+  // Returns the track's fragments among `unit_fragments`, with their final times.
   [[nodiscard]] std::vector<TrackFragment> PackageUnit(int unit, std::span<const TrackFragment> unit_fragments) const;
 
   [[nodiscard]] TimescaleChange timescale_change() const { return timescale_change_; }
@@ -29,8 +28,12 @@ class TrackPackager {
   TimescaleChange timescale_change_;
 };
 
-// Both return a `moof` and an `mdat` box for each of `fragments`, because FFmpeg cannot decrypt a `moof` box with
-// several for one track. A fragment without samples shares the boxes of the next.
+// Joins consecutive fragments, except across a gap, a change of the sample entry, or auxiliary boxes. The byte counts
+// of a media description then overstate their size.
+std::vector<TrackFragment> JoinFragments(std::span<const TrackFragment> fragments);
+
+// Both return a `moof` and an `mdat` box for each fragment that JoinFragments would leave, because FFmpeg cannot
+// decrypt a `moof` box with several for one track. A fragment without samples shares the boxes of the next.
 Buffer WriteTrackUnit(int unit, std::span<const TrackFragment> fragments);
 // The result shares the memory of `unit_data`, which holds the data of `fragments`.
 BufferList SliceTrackUnit(int unit, std::span<const TrackFragment> fragments, const Buffer& unit_data);

@@ -1,2 +1,3 @@
 add_subdirectory(admission)
+add_subdirectory(tracks)
 add_subdirectory(transport)

@@ -38,12 +38,6 @@ bool ParseRun(ByteSpan payload, const SampleDefaults& defaults, uint64_t base_of
   return !reader.has_failed();
 }
 
-// Returns a reader at the fields of a `saiz` or `saio` payload that follow its optional type.
-ByteReader SkipAuxiliaryType(ByteSpan payload) {
-  ByteReader reader(payload);
-  return reader.SkipBytes((reader.ReadUint32() & 1) != 0 ? 8 : 0);
-}
-
 // Locates the data that the `saiz` and `saio` boxes of `traf` describe. It has one offset, or one for each run.
 void LocateEncryptionData(ByteSpan traf, const MovieTrack& track, uint64_t base_offset,
                           std::span<const size_t> run_ends, LocatedFragment& located) {
@@ -173,6 +167,11 @@ std::vector<Sample> ReadTableSamples(ByteSpan sample_table, uint32_t sample_coun
 }
 
 }  // namespace
+
+ByteReader SkipAuxiliaryType(ByteSpan payload) {
+  ByteReader reader(payload);
+  return reader.SkipBytes((reader.ReadUint32() & 1) != 0 ? 8 : 0);
+}
 
 Result<std::vector<LocatedFragment>> ParseMovieFragment(const Movie& movie, ByteSpan moof_payload,
                                                         uint64_t file_offset) {

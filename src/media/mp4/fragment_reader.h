@@ -21,6 +21,9 @@ struct LocatedFragment {
   std::vector<ByteRange> encryption_ranges;  // Likewise for `encryption_data`.
 };
 
+// Returns a reader at the fields of a `saiz` or `saio` payload that follow its optional type.
+ByteReader SkipAuxiliaryType(ByteSpan payload);
+
 // Parses the `moof` box that starts at `file_offset`.
 Result<std::vector<LocatedFragment>> ParseMovieFragment(const Movie& movie, ByteSpan moof_payload,
                                                         uint64_t file_offset);

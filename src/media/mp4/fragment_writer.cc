@@ -42,19 +42,10 @@ void WriteAuxiliaryBoxes(const TrackFragment& fragment, BoxWriter& writer) {
       first_entry_offset = payload_offset + kPiffIdSize + 8 + (has_overrides ? kPiffOverrideSize : 0);
     }
   }
-  if (!fragment.encryption_sizes.empty()) {
-    writer.BeginFullBox("saiz", 0, 0);
-    writer.WriteInteger(0, 1);  // No default size.
-    writer.WriteInteger(fragment.encryption_sizes.size(), 4);
-    writer.WriteBytes(fragment.encryption_sizes);
-    writer.EndBox();
-  }
+  if (!fragment.encryption_sizes.empty()) WriteEncryptionSizes(fragment.encryption_sizes, writer);
   if (!fragment.encryption_data.empty()) {
-    writer.BeginFullBox("senc", 0, fragment.has_subsamples ? 2 : 0);
-    writer.WriteInteger(fragment.samples.size(), 4);
-    first_entry_offset = writer.size();
-    for (const ByteSpan bytes : fragment.encryption_data) writer.WriteBytes(bytes);
-    writer.EndBox();
+    first_entry_offset =
+        WriteEncryptionEntries(fragment.samples.size(), fragment.has_subsamples, fragment.encryption_data, writer);
   }
   if (!first_entry_offset) return;
   writer.BeginFullBox("saio", 0, 0);
@@ -82,6 +73,24 @@ size_t WriteTrackFragment(const TrackFragment& fragment, BoxWriter& writer) {
 }
 
 }  // namespace
+
+void WriteEncryptionSizes(ByteSpan sizes, BoxWriter& writer) {
+  writer.BeginFullBox("saiz", 0, 0);
+  writer.WriteInteger(0, 1);  // No default size.
+  writer.WriteInteger(sizes.size(), 4);
+  writer.WriteBytes(sizes);
+  writer.EndBox();
+}
+
+size_t WriteEncryptionEntries(size_t sample_count, bool has_subsamples, std::span<const ByteSpan> entries,
+                              BoxWriter& writer) {
+  writer.BeginFullBox("senc", 0, has_subsamples ? 2 : 0);
+  writer.WriteInteger(sample_count, 4);
+  const size_t first_entry_offset = writer.size();
+  for (const ByteSpan bytes : entries) writer.WriteBytes(bytes);
+  writer.EndBox();
+  return first_entry_offset;
+}
 
 std::string WriteFragmentHeader(uint32_t sequence_number, std::span<const TrackFragment> fragments) {
   BoxWriter writer;

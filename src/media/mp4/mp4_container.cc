@@ -1,6 +1,5 @@
 #include "media/mp4/mp4_container.h"
 
-#include "media/demux/track_selection.h"
 #include "media/mp4/movie.h"
 #include "media/subtitles/subtitle_reader.h"
 
@@ -69,19 +68,25 @@ Result<> ReadDeclaredAudioFormats(const InputFile& file, TrackSelection& selecti
 
 }  // namespace
 
-Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
+Result<bool> SelectMp4Tracks(const InputFile& file, const Mp4Index& index, bool needs_video,
+                             TrackSelection& selection) {
   const Result<std::unique_ptr<Demuxer>> demuxer = Demuxer::Open(file.Slice(
       0, index.cut_points.size() > kProbedFragmentCount ? index.cut_points[kProbedFragmentCount].offset : file.size()));
   if (!demuxer) return ForwardError(demuxer);
-  TrackSelection selection{.is_source_stored = true};
-  const auto streams = selection.FindMainStreams(**demuxer);
+  const auto streams = selection.FindMainStreams(**demuxer, needs_video);
   if (!streams) return ForwardError(streams);
   for (const AVStream* stream : *streams) selection.AddTrack(*stream);
   if (const Result<> read = index.is_encrypted ? ReadDeclaredAudioFormats((*demuxer)->file(), selection) : Result<>();
       !read)
     return ForwardError(read);
-  return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection),
-                                        SubtitleReader(**demuxer).has_tracks());
+  return SubtitleReader(**demuxer).has_tracks();
+}
+
+Result<std::unique_ptr<Container>> OpenMp4Container(const InputFile& file, Mp4Index index) {
+  TrackSelection selection{.is_source_stored = true};
+  const Result<bool> has_subtitles = SelectMp4Tracks(file, index, /*needs_video=*/true, selection);
+  if (!has_subtitles) return ForwardError(has_subtitles);
+  return std::make_unique<Mp4Container>(file, std::move(index), std::move(selection), *has_subtitles);
 }
 
 }  // namespace stripecast

@@ -14,7 +14,7 @@ constexpr uint64_t kMaxHeaderBoxSize = 64 << 20;
 // The structure of an MP4 or QuickTime file.
 struct Mp4Index {
   bool is_encrypted = false;
-  // Why the file cannot be split unchanged. The fields below are valid only if it is empty.
+  // Why the file cannot be split unchanged. The fields below are valid only if it is fragmented.
   std::string remux_reason;
   std::string header;                // The `ftyp` and `moov` boxes.
   bool has_header_samples = false;   // The `moov` box holds the first fragment.
