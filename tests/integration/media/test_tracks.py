@@ -8,6 +8,7 @@ import tarfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -25,7 +26,7 @@ TWO_PASS_SAMPLES = {"late-video.mkv", "packed-b-frames.avi"}
 @dataclass
 class Output:
     directory: Path
-    reports: list[dict]  # One for each rendition.
+    reports: list[dict[str, Any]]  # One for each rendition.
 
     def list_tracks(self, rendition: int | str = "*") -> list[Path]:
         return sorted(self.directory.glob(f"{rendition}-[0-9].mp4"))
@@ -55,8 +56,8 @@ def count_samples(fragment: dict[str, bytes]) -> int:
     return int.from_bytes(fragment["trun"][4:8])
 
 
-def decode_track(path: Path, *options: str) -> Track:
-    command = ["ffmpeg", "-v", "error", "-copyts", *options, "-i", path, "-fps_mode", "passthrough"]
+def decode_track(path: Path) -> Track:
+    command = ["ffmpeg", "-v", "error", "-copyts", "-i", str(path), "-fps_mode", "passthrough"]
     output = subprocess.check_output([*command, "-enc_time_base", "-1", "-f", "framemd5", "-"], text=True)
     (track,) = compare_playback.parse_framemd5(output)
     compare_playback.remove_preroll(track)
@@ -127,7 +128,7 @@ def test_renditions_share_boundaries_timescale_and_audio(tmp_path: Path) -> None
 )
 def test_packages_become_tracks(tmp_path: Path, manifest_name: str, options: str) -> None:
     source = encode_media(tmp_path / "film.mp4", f"{H264} {AAC} {TWO_LANGUAGES}")
-    command = ["ffmpeg", "-v", "error", "-i", source, "-map", "0", "-c", "copy", *options.split(), manifest_name]
+    command = ["ffmpeg", "-v", "error", "-i", str(source), "-map", "0", "-c", "copy", *options.split(), manifest_name]
     subprocess.run(command, cwd=tmp_path, check=True)
     output = split_tracks(tmp_path / manifest_name)
     assert len(output.list_tracks()) == 3
