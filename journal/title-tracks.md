@@ -34,8 +34,6 @@ times depend on the whole description: one still picture among B-frames gives al
 Encrypted tracks pass through the same code. `EncryptedContainer` interleaves them as a remuxer would, but copies sample entries, and has `FragmentSlicer` divide
 `senc`, `saiz` and `sbgp`. A unit has one `moof` box for each source fragment that it touches, because joining them would mean renumbering their sample groups.
 
-SPEED
-
 Two wrong guesses. Joining the fragments of a unit in the gateway too made `AVERAGE-BANDWIDTH` 26% too high for a file with one fragment for each frame, because stored byte counts
 include their headers; only stored tracks are joined. And FFmpeg 5.1 seemed unable to decrypt the result, but it applies the last fragment's parameters to all of any seekable file without a `sidx` box. From a pipe it decrypts both schemes.
 
