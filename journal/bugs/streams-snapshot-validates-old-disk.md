@@ -55,7 +55,14 @@ last write that was delayed by over 1 s or torn after an idle second, and a file
 
 **Tests.** `DurableHintTest.ABackup*GivesAnError`, `RestoredDiskTest`, `RestoreDetectionTest` and `tests/integration/streams/test_restored_disks.py`. The last fails on 0.3.0.
 
-**What no design can fix.** A snapshot of a volume or a machine keeps the metadata too. So does returning to the original directory after running on a copy. Take run A, in which
+**Reverted volumes.** A snapshot of a volume or a machine keeps the metadata too. So does returning to the original directory after running on a copy. Each node therefore announces the version of each synced
+commit to its peers, which log it (`LogWitness`). One peer that ran on and was not reverted exposes the rest. That costs one small message to each peer for each commit, and at most one more commit every 0.4 s on a
+node that is otherwise idle. `StreamServiceTest.PeersDetectThreeVolumesThatWereRevertedBesideADeadNode` shows it.
+
+**Not built.** If every running node of a group is reverted, or was down, only a witness outside the group is left. Groups of three and four have etcd. For the others, and if etcd is reverted too, etcd or the other groups
+could keep a version. A catch-up would then have to wait for a head-end, and the catalog's stamp would have to change every few seconds, during which no head-end can claim a group without etcd.
+
+**What no design can fix** is a revert of every server that runs. Take run A, in which
 all servers lose power at time T and node X stays dead. In run B, all volumes are snapshotted at T, a seek is acknowledged, X dies, and all other servers are reverted. What any surviving
 program can read is equal in both runs, the clock included, since an outage can last any time. The promise requires the position of T in A, and forbids it in B. In a group of three,
 B needs only one reverted volume if the head-ends and the third node stop at T: the seek must succeed on the two others, and nothing else runs that could witness it. Only state outside the reverted machines could tell the runs

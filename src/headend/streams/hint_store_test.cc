@@ -381,5 +381,39 @@ TEST_P(RestoredDiskTest, AResumeBesideADeadNodeWaitsOnlyIfItMayHaveTheLastCopy) 
   EXPECT_EQ(ResumeStream(admission).value().start_time, 10s);
 }
 
+TEST_F(StreamServiceTest, PeersDetectThreeVolumesThatWereRevertedBesideADeadNode) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.media_time = 500s});
+  std::map<SlotIndex, SimulatedFileSystem> snapshots;
+  for (const SlotIndex slot : {1, 2, 3}) snapshots[slot] = nodes[0][slot]->process.host().file_system.CreateSnapshot();
+  ReportPosition(admission, {.generation = 1, .media_time = 10s}, 0b1111);
+  world.RunFor(1s);
+  nodes[0][0].reset();
+  RestartNodes(0b1111'0000);  // The witnesses have the versions on disk.
+  RestartNodes(0b1110, [&](SlotIndex slot) { return snapshots.at(slot); });
+  world.RunFor(5s);
+  const Result<Admission> early_resume = ResumeStream(admission);
+  ASSERT_TRUE(!early_resume && early_resume.error().code == ErrorCode::kUnavailable);
+  nodes[0][0].emplace(world, keys, configs[0], 0);
+  EXPECT_EQ(ResumeStream(admission).value().start_time, 10s);
+}
+
+TEST_F(StreamServiceTest, NoPeerTakesAPowerLossDuringReportsForARollback) {
+  const Admission admission = AdmitStream().value();
+  nodes[0][0].reset();
+  for (int round = 1; round <= 20; ++round) {
+    ReportPosition(admission, {.media_time = 500s}, 0b1111'1110);
+    for (SlotIndex slot = 1; slot < kGroupSize; ++slot) {
+      PositionService& positions = *nodes[0][slot]->positions;
+      const proto::Ticket ticket = ReadTicket(admission);
+      positions.RecordPosition(positions.AttachViewer(ticket).value(), ticket,
+                               {.sequence = ++last_sequence, .media_time = 500s}, nullptr);
+    }
+    world.RunFor(world.random().DrawDuration(395ms, 410ms));  // Around the commit of those reports.
+    RestartNodes(0b1111'1110);
+    ASSERT_EQ(LookUpStream(admission).value().position_s(), 500) << "in round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace stripecast

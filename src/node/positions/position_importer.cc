@@ -74,6 +74,7 @@ void PositionImporter::RequestPage(SlotIndex slot) {
 void PositionImporter::ImportPage(SlotIndex slot, proto::StreamPage page) {
   const double bytes_per_second = kLinkShare * context_.options.link_mbit * 1e6 / 8;
   const Duration delay = FromSeconds(static_cast<double>(page.ByteSizeLong()) / bytes_per_second);
+  plan_.on_page(page);
   if (!page.is_current()) sources_[slot].has_stale_page = true;
   if (page.awaits_former_holder()) sources_[slot].awaits_former_holder = true;
   if (plan_.kind == Kind::kOtherGroup) {

@@ -29,6 +29,7 @@ class PositionImporter {
     SlotMask skipped_slots = 0;
     Duration max_age = kPositionRetention;
     std::set<uint64_t> import_ids;  // See proto::ScanStreams.
+    std::function<void(const proto::StreamPage&)> on_page = [](const proto::StreamPage&) {};
   };
 
   // `on_progress` runs whenever all records of a source are on disk, and may destroy the importer.

@@ -87,6 +87,8 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::Posit
     archive_file_count_ = frame->archive_file_count();
     max_start_epoch_ = frame->max_start_epoch();
     disk_version_ = frame->disk_version();
+    version_ = frame->log_version();
+    peer_versions_ = {frame->peer_log_versions().begin(), frame->peer_log_versions().end()};
     // Earlier versions deleted records by the wall clock, which the mark shows.
     if (!frame->has_retention_clock()) frame->mutable_retention_clock()->set_unix_ms(catch_up_mark_.unix_ms());
     retention_clock_.RestoreState(frame->retention_clock());
@@ -114,6 +116,7 @@ void PositionLog::MarkChanged(const EntryHandle& entry) {
 
 void PositionLog::MarkPositionChanged(const EntryHandle& entry) {
   if (!std::exchange(entry->is_commit_pending, true)) changed_entries_.push_back(entry);
+  needs_new_version_ = true;
   ScheduleCommit();
 }
 
@@ -123,6 +126,12 @@ void PositionLog::EraseRecord(StreamId id) {
 
 void PositionLog::SetCatchUpMark(const proto::CatchUpMark& mark) {
   catch_up_mark_ = mark;
+  needs_new_version_ = true;
+  ScheduleCommit();
+}
+
+void PositionLog::SetPeerVersions(VersionMap versions) {
+  peer_versions_ = std::move(versions);
   ScheduleCommit();
 }
 
@@ -162,6 +171,8 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) {
   if (start_epoch_lead_us_) frame.set_start_epoch_lead_us(*start_epoch_lead_us_);
   frame.set_max_start_epoch(max_start_epoch_);
   frame.set_disk_version(disk_version_);
+  frame.set_log_version(version_);
+  frame.mutable_peer_log_versions()->insert(peer_versions_.begin(), peer_versions_.end());
   frame.set_file_identity(file_identity_);
   frame.set_write_unix_ms(loop_.GetWallTime().time_since_epoch() / 1ms);
   *frame.mutable_retention_clock() = retention_clock_.ReadState();
@@ -188,6 +199,9 @@ void PositionLog::StartCommit() {
   is_committing_ = true;
   commit_timer_->Cancel();
 
+  // The clock keeps the versions of a reverted log from repeating those that it has lost.
+  const bool has_new_version = std::exchange(needs_new_version_, false) && version_observer_;
+  if (has_new_version) version_ = std::max<uint64_t>(version_ + 1, loop_.GetWallTime().time_since_epoch() / 1ms);
   std::string bytes = TakeChanges();
   const bool is_checkpoint = needs_checkpoint_ || append_offset_ + bytes.size() > file_sizes_[checkpoint_number_ % 2];
   const uint64_t checkpoint_number = checkpoint_number_ + (is_checkpoint ? 1 : 0);
@@ -204,11 +218,12 @@ void PositionLog::StartCommit() {
   const bool must_grow = is_checkpoint && file_size > file_sizes_[file_index];
 
   WriteDurably(file_index, offset, Buffer::CopyFrom(AsBytes(bytes)), must_grow ? file_size : 0,
-               [this, checkpoint_number, end_offset,
+               [this, checkpoint_number, end_offset, has_new_version,
                 completions = std::exchange(sync_completions_, {})](const Result<>& written) mutable {
                  if (written) {
                    checkpoint_number_ = checkpoint_number;
                    append_offset_ = end_offset;
+                   if (has_new_version && version_observer_) version_observer_(version_);
                  } else if (!needs_checkpoint_) {
                    spdlog::error("cannot write the position log: {}", written.error().message);
                  }

@@ -30,6 +30,7 @@ class PositionLog {
   // Lets its holder change a record without a lookup, and keeps that record in memory.
   using EntryHandle = std::shared_ptr<Entry>;
   using EntryMap = std::map<StreamId, EntryHandle>;
+  using VersionMap = std::map<uint64_t, uint64_t>;
 
   PositionLog(EventLoop& loop, Disk& disk);
 
@@ -69,6 +70,12 @@ class PositionLog {
   [[nodiscard]] const proto::OwnerClaim& claim() const { return claim_; }
   // The next commit stores it.
   void SetClaim(const proto::OwnerClaim& claim) { claim_ = claim; }
+  [[nodiscard]] uint64_t version() const { return version_; }
+  // While `observer` is set, each commit of a record or a mark raises version(), and reports it once it is synced.
+  void SetVersionObserver(Callback<uint64_t> observer) { version_observer_ = std::move(observer); }
+  [[nodiscard]] const VersionMap& peer_versions() const { return peer_versions_; }
+  // A commit starts within kCommitInterval.
+  void SetPeerVersions(VersionMap versions);
 
   // Completes when all earlier changes are on disk.
   void Sync(Completion<> done);
@@ -99,6 +106,10 @@ class PositionLog {
   std::set<uint64_t> import_ids_;
   uint32_t archive_file_count_ = 0;
   uint64_t disk_version_ = 0;
+  uint64_t version_ = 0;
+  bool needs_new_version_ = false;
+  Callback<uint64_t> version_observer_;
+  VersionMap peer_versions_;
   RetentionClock retention_clock_{loop_};
 
   std::vector<EntryHandle> changed_entries_;

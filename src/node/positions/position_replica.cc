@@ -1,5 +1,7 @@
 #include "node/positions/position_replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocol/group_config.h"
 #include "rpc/rpc.pb.h"
 
@@ -49,6 +51,8 @@ void PositionReplica::AddMethods() {
   server.AddMethod<proto::ScanStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleScan, this));
   server.AddMethod<proto::FindStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleFind, this));
   server.AddMethod<proto::ImportStreams>(Role::kServer, std::bind_front(&PositionReplica::HandleImport, this));
+  server.AddMethod<proto::AnnounceLogVersion>(Role::kServer,
+                                              std::bind_front(&LogWitness::HandleAnnouncement, &witness_));
   server.AddMethod<proto::ClaimGroup>(Role::kServer, std::bind_front(&ClaimAcceptor::HandleClaim, &claims_));
   server.AddMethod<proto::StreamOperation>(Role::kServer, std::bind_front(&PositionReplica::RelayOperation, this));
 }
@@ -102,6 +106,8 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_awaits_former_holder(AwaitsFormerHolder());
+  const PositionLog::VersionMap& versions = store_.log().peer_versions();
+  additions.mutable_peer_log_versions()->insert(versions.begin(), versions.end());
   additions.set_is_current(has_caught_up_);
   const std::set<uint64_t>& import_ids = store_.log().import_ids();
   additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
@@ -172,6 +178,7 @@ void PositionReplica::StartCatchUp() {
   catch_up_.reset();
   former_holder_imports_.clear();
   has_caught_up_ = false;
+  store_.log().SetVersionObserver(nullptr);
   confirmed_ids_.clear();
   hints_.Restart();
   if (!assignment_) return;
@@ -182,12 +189,21 @@ void PositionReplica::StartCatchUp() {
   // The imports of this node's previous group would make each of its new peers copy all records once more.
   if (!HasCopiedRecords()) store_.log().ClearImports();
   plan.import_ids = store_.log().import_ids();
+  plan.on_page = std::bind_front(&PositionReplica::CheckForRollback, this);
   if (const proto::CatchUpMark& mark = store_.log().catch_up_mark(); HasCopiedRecords() && mark.unix_ms() != 0) {
     const Duration mark_age = context_.runtime.loop.GetWallTime() - WallTime(std::chrono::milliseconds(mark.unix_ms()));
     plan.max_age = std::max<Duration>(mark_age, 0s) + kClockSkewMargin;
   }
   catch_up_ =
       std::make_unique<PositionImporter>(context_, store_, std::move(plan), [this] { HandleCatchUpProgress(); });
+}
+
+void PositionReplica::CheckForRollback(const proto::StreamPage& page) {
+  proto::CatchUpMark mark = store_.log().catch_up_mark();
+  if (has_caught_up_ || !mark.has_spare_copies() || mark.is_restored() || !witness_.ProvesRollback(page)) return;
+  spdlog::warn("a peer has seen a later state of this node's position log; peers will supply its later records");
+  mark.set_is_restored(true);
+  store_.log().SetCatchUpMark(mark);
 }
 
 void PositionReplica::ImportFromFormerHolders() {
@@ -239,6 +255,7 @@ void PositionReplica::HandleCatchUpProgress() {
     confirmed_ids_.clear();
     former_holder_imports_.clear();
     hints_.disk_version().RecordCatchUp();
+    store_.log().SetVersionObserver(std::bind_front(&LogWitness::AnnounceVersion, &witness_));
     AdvanceCatchUpMark();
   } else if (!HasCopiedRecords() && catch_up_->CountCopiedSources() >= QuorumPolicy(scheme).GetReadQuorum()) {
     // Otherwise this slot would count as unrebuilt, and the missing peer would get no spare.

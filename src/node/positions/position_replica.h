@@ -5,6 +5,7 @@
 
 #include "node/membership/membership.h"
 #include "node/positions/hint_client.h"
+#include "node/positions/log_witness.h"
 #include "node/positions/position_importer.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/stream_operation.pb.h"
@@ -57,6 +58,8 @@ class PositionReplica {
   void HandleMembershipChange();
   void HandleDataLoss();
   void StartCatchUp();
+  // Marks the log as restored if a peer's `page` proves that.
+  void CheckForRollback(const proto::StreamPage& page);
   // Starts a copy from each running former holder of this node's slot that has none yet.
   void ImportFromFormerHolders();
   // Returns true if this node is new in its slot, and has copied neither from the group nor from all former holders.
@@ -76,6 +79,7 @@ class PositionReplica {
   PositionStore store_;
   ClaimAcceptor claims_;
   HintClient hints_;
+  LogWitness witness_{context_, membership_, store_.log()};
 
   std::optional<std::pair<uint64_t, uint64_t>> assignment_;  // The group id and the slot's epoch.
   std::unique_ptr<PositionImporter> catch_up_;

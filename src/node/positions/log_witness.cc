@@ -1,0 +1,41 @@
+#include "node/positions/log_witness.h"
+
+#include "base/hash.h"
+
+namespace stripecast {
+
+uint64_t LogWitness::GetHolderKey(SlotIndex slot) const {
+  const proto::GroupConfig& config = membership_.GetGroupConfig();
+  return MixHash(MixHash(config.group_id(), slot), config.slots(static_cast<int>(slot)).epoch());
+}
+
+void LogWitness::AnnounceVersion(uint64_t version) {
+  const SlotIndex own_slot = *membership_.GetSlot();
+  proto::AnnounceLogVersion announcement;
+  announcement.set_holder_key(GetHolderKey(own_slot));
+  announcement.set_version(version);
+  const proto::GroupConfig& config = membership_.GetGroupConfig();
+  for (int slot = 0; slot < config.slots_size(); ++slot) {
+    if (std::cmp_not_equal(slot, own_slot))
+      context_.rpc_client.Notify(config.slots(slot).internal_address(), announcement);
+  }
+}
+
+// The latest announcement wins even with a lower version, which a reverted node with a wrong clock can have.
+void LogWitness::HandleAnnouncement(const proto::AnnounceLogVersion& announcement, const RpcResponder& /*responder*/) {
+  PositionLog::VersionMap versions;
+  for (SlotIndex slot = 0; std::cmp_less(slot, membership_.GetGroupConfig().slots_size()); ++slot) {
+    const uint64_t key = GetHolderKey(slot);
+    if (const auto stored = log_.peer_versions().find(key); stored != log_.peer_versions().end())
+      versions.insert(*stored);
+    if (key == announcement.holder_key()) versions[key] = announcement.version();
+  }
+  log_.SetPeerVersions(std::move(versions));
+}
+
+bool LogWitness::ProvesRollback(const proto::StreamPage& page) const {
+  const auto witnessed = page.peer_log_versions().find(GetHolderKey(*membership_.GetSlot()));
+  return witnessed != page.peer_log_versions().end() && witnessed->second > log_.version();
+}
+
+}  // namespace stripecast
