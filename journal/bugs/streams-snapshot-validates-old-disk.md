@@ -59,6 +59,10 @@ last write that was delayed by over 1 s or torn after an idle second, and a file
 commit to its peers, which log it (`LogWitness`). One peer that ran on and was not reverted exposes the rest. That costs one small message to each peer for each commit, and at most one more commit every 0.4 s on a
 node that is otherwise idle. `StreamServiceTest.PeersDetectThreeVolumesThatWereRevertedBesideADeadNode` shows it.
 
+The new messages shifted the simulator's random sequence, and `PathPacingTest.TightDownlinksWithShortQueuesCostFewRetransmissions` then failed with 1.206 sent bytes for each byte of media, against a limit of 1.18. Over
+80 sequences it failed 8 times with the announcements and twice without; over the last 64, which were drawn to test that difference, 3 and 2 times, with means of 1.136 and 1.134. Each viewer that retransmits much adds 0.04,
+so one run says little. The test now takes the mean of seeds 1 to 8, with the lower limit of 1.16, and still allows no stall in any.
+
 **Not built.** If every running node of a group is reverted, or was down, only a witness outside the group is left. Groups of three and four have etcd. For the others, and if etcd is reverted too, etcd or the other groups
 could keep a version. A catch-up would then have to wait for a head-end, and the catalog's stamp would have to change every few seconds, during which no head-end can claim a group without etcd.
 

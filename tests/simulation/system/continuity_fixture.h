@@ -27,7 +27,8 @@ class ContinuityFixture : public testing::Test {
     return plan;
   }
 
-  explicit ContinuityFixture(const ClusterPlan& plan = MakePlan(4)) : cluster_(world_, plan) {}
+  explicit ContinuityFixture(const ClusterPlan& plan = MakePlan(4), uint64_t seed = 1)
+      : world_(seed), cluster_(world_, plan) {}
 
   void SaveTitle(const std::vector<size_t>& unit_lengths, Duration unit_duration, const std::string& name = "film") {
     world_.RunFor(5s);

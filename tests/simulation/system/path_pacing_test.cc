@@ -9,7 +9,7 @@ constexpr uint32_t kGroupSize = 8;
 
 class PathPacingTest : public ContinuityFixture {
  protected:
-  PathPacingTest() : ContinuityFixture(MakePlan(kGroupSize, 200)) {}
+  explicit PathPacingTest(uint64_t seed = 1) : ContinuityFixture(MakePlan(kGroupSize, 200), seed) {}
 
   double CountSentBytes() {
     double byte_count = 0;
@@ -36,22 +36,39 @@ class PathPacingTest : public ContinuityFixture {
   }
 };
 
-// Admission reserves nothing for retransmissions. Packet headers take 5%.
-TEST_F(PathPacingTest, TightDownlinksWithShortQueuesCostFewRetransmissions) {
-  constexpr size_t kUnitLength = 1'000'000;
-  SaveTitle(std::vector(30, kUnitLength), 2s);
-  for (Duration round_trip = 25ms; round_trip < 100ms; round_trip += 10ms) {
-    SimulatedHost& host = StartPlayer(/*bytes_per_second=*/kUnitLength).process.host();
-    host.network_delay = round_trip / 2;
-    host.receive_window = 1 << 20;
-    host.queue.max_delay = 100ms;
+// One simulation of viewers whose downlinks are tight and have short queues.
+class TightDownlinkRun final : public PathPacingTest {
+ public:
+  explicit TightDownlinkRun(uint64_t seed) : PathPacingTest(seed) {}
+
+  // Returns the bytes that the nodes send for each byte of media.
+  double MeasureOverhead() {
+    constexpr size_t kUnitLength = 1'000'000;
+    SaveTitle(std::vector(30, kUnitLength), 2s);
+    for (Duration round_trip = 25ms; round_trip < 100ms; round_trip += 10ms) {
+      SimulatedHost& host = StartPlayer(/*bytes_per_second=*/kUnitLength).process.host();
+      host.network_delay = round_trip / 2;
+      host.receive_window = 1 << 20;
+      host.queue.max_delay = 100ms;
+    }
+    const double initial_byte_count = CountSentBytes();
+    world_.RunFor(42s);
+    ExpectContinuity(19);
+    double received_byte_count = 0;
+    for (const Player& player : players_) received_byte_count += player.events.received_count * double{kUnitLength};
+    return (CountSentBytes() - initial_byte_count) / received_byte_count;
   }
-  const double initial_byte_count = CountSentBytes();
-  world_.RunFor(42s);
-  ExpectContinuity(19);
-  double received_byte_count = 0;
-  for (const Player& player : players_) received_byte_count += player.events.received_count * double{kUnitLength};
-  EXPECT_LT((CountSentBytes() - initial_byte_count) / received_byte_count, 1.18);
+
+ private:
+  void TestBody() override {}
+};
+
+// Admission reserves nothing for retransmissions. Packet headers take 5%. Single runs range from 1.11 to 1.21.
+TEST_F(PathPacingTest, TightDownlinksWithShortQueuesCostFewRetransmissions) {
+  constexpr uint64_t kSeedCount = 8;
+  double overhead_sum = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) overhead_sum += TightDownlinkRun(seed).MeasureOverhead();
+  EXPECT_LT(overhead_sum / kSeedCount, 1.16);
 }
 
 TEST_F(PathPacingTest, RandomLossOnAShortPathCausesNoLimit) { EXPECT_EQ(CountLimitedUnitsOnLossyPaths(95ms), 0); }
