@@ -2,8 +2,10 @@
 
 import itertools
 from pathlib import Path
+from typing import cast
 
 import pytest
+from selenium.webdriver import Chrome
 from selenium.webdriver.remote.webdriver import WebDriver
 
 from tests.browser.player_page import TITLE, PlayerPage
@@ -20,6 +22,12 @@ const recordFrame = (now, {mediaTime}) => {
   video.requestVideoFrameCallback(recordFrame);
 };
 video.requestVideoFrameCallback(recordFrame);
+"""
+# hls.js starts with the lowest rendition and then chooses the highest, whatever bandwidth it measures on a busy host.
+UPSWITCH_SCRIPT = """
+addEventListener("DOMContentLoaded", () => {
+  Object.assign(Hls.DefaultConfig, {startLevel: 0, abrBandWidthFactor: 1000, abrBandWidthUpFactor: 1000});
+});
 """
 MAX_START_ERROR_S = 1
 # A dropped segment lasts at least 6 s. The margin is for frames that a busy host does not present.
@@ -75,6 +83,7 @@ def test_quality_changes_lose_no_frames(
         )
     ]
     cluster.run("ingest", *encodes, "--title", TITLE)
+    cast(Chrome, browser).execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": UPSWITCH_SCRIPT})
     page = PlayerPage(browser, cluster, engine)
     browser.execute_script(FRAME_SCRIPT)
     assert_presents_frames(page, page.evaluate_script("video.currentTime"), 34)
