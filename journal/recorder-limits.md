@@ -19,3 +19,20 @@ the catalog's model then checks. Catalog URLs pass `all_titles`.
 
 **On 0.3.0** (seed 501, 240 s, all faults): 578 violations of three of these rules, and none of any other. Many come from unused grants, which 0.3.0 counted by design. If those count too, five viewers were
 still revoked wrongly. The two that were traced are S3: an admission that a paused head-end executed 7 s after its abort, and an aborted takeover that outlasted the stop.
+
+**On 0.4**, with all faults and two runs at a time on three cores. `mutate` found all 19 falsifications in seed 512.
+
+| Seed | Groups | Code | Violations |
+|---|---|---|---|
+| 502 (240 s) | 3 of 4 | The first fix of S3 | Find 1, and the changed message of `play` |
+| 503 | 2 of 8 | The same | None |
+| 504, TLS | 3 of 3 | The same | None |
+| 511 | 3 of 4 | After the coordinator's rewrite | Find 2 |
+| 512, TLS | 2 of 8 | The same | None |
+| 513 | 3 of 3 | The same | Finds 1 and 3 |
+
+None of the finds needs a fault:
+
+1. A segment request to the other gateway is aborted after 7 to 20 ms, and the stop is then acknowledged on the first. The takeover completes and the stream stays active, so the account's next start revokes an older viewer.
+2. 100 ms after a gateway has answered a start, the account's positions still list the earlier stream of that title.
+3. A segment is fetched from the other gateway, and the stop is acknowledged on the first. A lookup shows the stream stopped, and another 80 ms later shows it playing.
