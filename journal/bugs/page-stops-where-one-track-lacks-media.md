@@ -12,8 +12,11 @@ page's buffer target of 3.75 s let neither happen.
 **Failed attempts.** A target computed from the tracks' durations could not cover gaps. The first version did nothing for dash.js, which counts the next
 segment as buffered and so never reached the threshold.
 
-**Still open.** dash.js keeps its audio at most 1 s ahead of its video buffer, whatever the settings, so DASH still stops where the video ends long before the audio
-(`--video --dash`). A gap or tail must fit the browser's buffer quota, about 150 MB in Chromium; that was not tested.
+**Audio after the video, in DASH.** dash.js keeps its audio at most 1 s ahead of its video buffer, whatever the settings. Since 0.4, the page reports video that is buffered to its
+end as lasting until the end of the film. That alone left a seek into the tail waiting for ever, because no video segment had its target, so the page also lengthens the last one in
+the parsed manifest. The gateway's manifest stays true for other players. `tests/browser/test_shorter_track.py` covers both.
+
+**Still open.** A gap or tail must fit the browser's buffer quota, about 150 MB in Chromium; that was not tested.
 
 **Cost.** The picture pauses for 1 s, plus the download of the gap or tail.
 

@@ -1,5 +1,6 @@
 import type * as DashModule from "dashjs";
 import { extendBufferAtGaps } from "./buffer_target.js";
+import { extendCompleteVideo, extendLastVideoSegments, type TimedManifest } from "./dash_audio_tail.js";
 import { BUFFER_TARGET_SECONDS, type Engine } from "./engine.js";
 import { UnsupportedMediaError } from "./failures.js";
 import {
@@ -116,6 +117,7 @@ export const attachDash: Engine = (options) => {
     const manifest = data as ParsedManifest;
     if (options.hiddenStartSeconds > 0) manifest.Period[0].start = options.hiddenStartSeconds;
     setInitialChoices(player, manifest, choices);
+    extendLastVideoSegments(data as TimedManifest);
   });
   const qualityLock = new QualityLock(options.longGops, {
     isAutomatic: () => player.getSettings().streaming?.abr?.autoSwitchBitrate?.video === true,
@@ -156,6 +158,7 @@ export const attachDash: Engine = (options) => {
     onError(isUnsupported ? new UnsupportedMediaError() : new Error("dash.js has failed", { cause: error }));
   });
   player.initialize(video, new URL("manifest.mpd", playbackUrl).href, video.autoplay, startSeconds);
+  extendCompleteVideo(player, options);
   signal.addEventListener("abort", () => {
     player.destroy();
     for (const track of video.textTracks) track.mode = "disabled";
