@@ -23,8 +23,9 @@ using SharedTimeline = std::shared_ptr<TitleTimeline>;
 
 Result<SharedTimeline> ReadSources(std::span<char*> paths) {
   std::vector<std::vector<MediaInput>> sources;
-  for (const char* path : paths) {
-    const std::optional<Package> package = ReadPackage(path);
+  for (const std::filesystem::path path : paths) {
+    const bool is_manifest = path.extension() == ".mpd" || path.extension() == ".m3u8";
+    const std::optional<Package> package = is_manifest ? ReadPackage(path) : std::nullopt;
     if (package && !package->validity) return ForwardError(package->validity);
     sources.push_back(package ? package->renditions : std::vector<MediaInput>{{{TrackInput::ForFile(path)}}});
   }
