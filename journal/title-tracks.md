@@ -34,6 +34,17 @@ times depend on the whole description: one still picture among B-frames gives al
 Encrypted tracks pass through the same code. `EncryptedContainer` interleaves them as a remuxer would, but copies sample entries, and has `FragmentSlicer` divide
 `senc`, `saiz` and `sbgp`. A unit has one `moof` box for each source fragment that it touches, because joining them would mean renumbering their sample groups.
 
+In a trial by hand, Chromium decrypted the divided `cenc` and `cbcs` tracks with ClearKey after a seek, and failed with a wrong key.
+
+| `split-tracks` on 1.1 GB in memory; three alternate runs on three cores of a busy host | Interleaved units | Tracks |
+|---|---|---|
+| MP4 | 1.24 to 1.40 s, 78 MB | 1.19 to 1.42 s, 78 MB |
+| MPEG-TS | 2.55 to 2.65 s, 59 MB | 2.53 to 2.64 s, 63 MB |
+| Fragmented MP4 | 0.25 to 0.38 s, 49 MB | 0.32 to 0.41 s, 53 MB |
+
+That is one more copy of each byte. The upload is not measured: it will hash the video twice, for its track and for the export, which needs a second `WorkerSequence`. A source
+that is not remuxed also needs its own hash, since its units no longer are the file.
+
 Two wrong guesses. Joining the fragments of a unit in the gateway too made `AVERAGE-BANDWIDTH` 26% too high for a file with one fragment for each frame, because stored byte counts
 include their headers; only stored tracks are joined. And FFmpeg 5.1 seemed unable to decrypt the result, but it applies the last fragment's parameters to all of any seekable file without a `sidx` box. From a pipe it decrypts both schemes.
 
@@ -110,7 +121,7 @@ cores for 4 Mbit/s (units of 1 MB), and 0.24 and 0.29 cores for 128 kbit/s (32 k
 ## The default export
 
 It is frozen, because `sha256` covers it. [The format](../docs/formats/tracks.md) has the layout: the merged headers of `export_tracks`, then their units by time, with new track ids and sequence numbers.
-Ingest hashes it while it uploads. If a later rendition's audio was discarded for a track with other boundaries, it reads that export back before it publishes.
+Like a served segment, it lacks the audio that an edit list hides, which today's export keeps. Ingest hashes it while it uploads. If a later rendition's audio was discarded for a track with other boundaries, it reads that export back before it publishes.
 One `moof` for video and audio, as today, was rejected: it would freeze the fragment writer too, and a viewer would parse every sample.
 
 ## Segment names
@@ -125,6 +136,8 @@ title, `TRACK_ID` is `RENDITION.TRACK.PACKAGING_VERSION`, where the version also
 Each track keeps its own `pssh` boxes, `tenc` and both sample entries of a clear lead, so several keys need nothing more. What only the manifest states, such as
 FairPlay's `skd://` URI or a `cenc:pssh` element, goes into `MediaTrack.key_systems` (system id, HLS key format, URI, `pssh`), which both writers prefer to the
 header. `SAMPLE-AES` and `SAMPLE-AES-CTR` with fragmented MP4 are accepted; `AES-128` and encrypted MPEG-TS stay refused, because they cannot be cut.
+Until then, the HLS reader refuses every `EXT-X-KEY`, and only `OpenFragmentSource` uses `EncryptedContainer`, so that no ingest loses signalling. That container still refuses
+several periods and discontinuities. The samples of Shaka Packager 3.4.2 have none, but other packagers may mark the end of a clear lead with one.
 
 ## Commands
 
@@ -153,7 +166,7 @@ its own group. Stream records with `lower_renditions` in another group lose thos
 | Part | Files | Work |
 |---|---|---|
 | 1. Catalog and placement | `protocol/catalog*.proto`, `headend/{catalog,placement,recovery}`, `node/storage/marker_log.cc` | The messages above, which land first. Copies, reuniting, revisions, restore, the routes for track changes |
-| 2. Ingest and commands | `ingest`, `cli` but `play`, `media/demux/package`, `media/tracks` | A `TrackSink` that uploads, audio and subtitles without video, export, backups, `tracks`, `titles convert`, `key_systems` and HLS keys, encrypted periods |
+| 2. Ingest and commands | `ingest`, `cli` but `play`, `media/demux/package`, `media/tracks` | Uploading the units of `TrackSplitter` and discarding a first pass, audio and subtitles without video, export, backups, `tracks`, `titles convert`, `key_systems` and HLS keys, encrypted periods |
 | 3. Streams and the viewer | `auth`, `headend/{admission,streams}`, `protocol/viewer.proto`, `node/{push,positions}`, `client`, `play`, `tools/load` | Delete streams that span groups. Masks, prices, subscriptions with several tracks |
 | 4. Gateway | `gateway`, `packaging`, `web` | A `Presentation` of tracks, the new names, key signalling, the browser tests with ClearKey |
 
