@@ -50,3 +50,15 @@ Two other designs were rejected. Reading the data directories offline needs all 
 `AbandonmentTest.NodesThatReturnWithAllTitlesKeepTheirFiles` fail without the fixes.
 No test forces the pause after the probe.
 `test_abandoning_a_lost_group_ends_the_refusals` expected the returning nodes to be spares at once; it now expects them to be orphaned, and spares once they are emptied.
+
+## An independent check of the impossibility argument
+
+**It holds for the abandonment.** Evidence of life must be a packet from the group, and by the trigger none arrives at any server or at the operator's machine. Other groups and boot ids can tell only what they
+last heard, which is the same for a destroyed group. A longer wait outlasts no partition, and a lease that stops the isolated nodes does not tell the others that they exist. Refusing every silent group would
+make a destroyed one permanent. The operator supplies the missing fact with `--accept-data-loss`, and the later answers are errors, not wrong positions.
+
+**It does not show that the positions must stay lost.** The returning nodes still have their files, and a removal already imports one group's records into another. Imported as stopped streams, they would be
+covered by the revocations of accounts and URLs, which are times. Only a revocation of a single stream, which got 404 meanwhile, would be undone, and an import that keeps the position but marks each stream as revoked avoids that too. It was not built.
+
+A model-run test of the runbook recovered a title whose renditions were split between the abandoned group and another (either way), a replaced one, one that had been deleted and saved again under playback,
+and a title of the only group after a loss of etcd.

@@ -71,3 +71,38 @@ all servers lose power at time T and node X stays dead. In run B, all volumes ar
 program can read is equal in both runs, the clock included, since an outage can last any time. The promise requires the position of T in A, and forbids it in B. In a group of three,
 B needs only one reverted volume if the head-ends and the third node stop at T: the seek must succeed on the two others, and nothing else runs that could witness it. Only state outside the reverted machines could tell the runs
 apart, such as a hardware counter or the viewer. A resume has only the stream id.
+
+## An independent test of S1
+
+A model-run test restored 1 to 7 data directories beside a dead node, in groups of 3, 4 and 8, after a seek and the revocation of a URL. It found four wrong answers.
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| All running nodes of a group of four or eight are restored | Positions got 503, but the revoked URL opened, and `accounts export-revocations` wrote an empty list | Revocations were read from nodes that had not caught up, on the premise of at most one old disk. A restored node now says so, and a read quorum must answer without such nodes |
+| All disks of the lowest group are restored, and the head-ends restart | The revoked URL opened for good, although the other group had its revocation | Each new owner stores the revocations that only the next readable group has. An owner that ran on has them in memory |
+| A backup from before the upgrade is copied over the existing files | The old position: a log of 0.3.0 was judged only by its birth time | It is also restored if it changed more than one mark interval after its mark |
+| A spare is running | After 15 s it replaces the dead node, and the 503 becomes the old position and an open URL. In a group of eight, the node's return changed nothing | None |
+
+The first fix failed at first in a group of four whose backup preceded the end of its first catch-up: only a log that had caught up was checked. Now every log of 0.4 is.
+That fix costs a cluster of one group its URLs after a copy of its directories beside a dead node, until that node returns or is replaced. The second leaves the URL open from the
+group's return until that copy, and repairs two adjacent restored groups only after a further change of owner. Reading two groups for each URL was rejected, because a slow group would delay the starts in others.
+The third misses a backup of 0.3.0 that is restored in place within five minutes of its mark; comparing `ctime` with `mtime` would narrow that further.
+
+**The spare is a decision, not an impossibility.** The restored nodes know that the dead one may have the last copy. The head-end could withhold the automatic replacement while they say so, and leave it to
+`nodes replace`. That needs a field in the node's status, and leaves the titles without redundancy until the operator acts, also after a false alarm. It was not built.
+
+**Tests.** `tests/integration/accounts/test_restored_revocations.py`, whose expected failure is the spare, and `RestoreDetectionTest.DetectsALogWithoutAnIdentityThatWasOverwrittenInPlace`.
+
+## An independent check of the impossibility argument
+
+**It holds if every running server is reverted,** etcd and all groups included. No outside evidence separates runs A and B:
+
+| Evidence | Why it fails |
+|---|---|
+| The boot id | It is new in both runs. A snapshot with memory keeps it, and then equals a pause |
+| The clock, or a lease | A loss of power can last as long as run B |
+| The returning node | It shows the revert only afterwards. Waiting for it is the `unavailable` that run A forbids |
+| The viewer | A resume needs only the stream id, which is issued before T |
+
+**It does not cover the revert of one group** of five or more while etcd, a spare or another group runs on. Those can witness a log's version as its peers do, as "Not built" concedes. Its
+costs are those of a witness that a catch-up must wait for. One that is asked with a short timeout needs no change of the stamp, and fails only if it is down too. That part of the known issue can be fixed.

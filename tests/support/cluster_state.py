@@ -28,6 +28,13 @@ def get_server(cluster: LocalCluster, name: str) -> Any:
     )
 
 
+def is_admitting(cluster: LocalCluster) -> bool:
+    """Requests a stream of the title "film"."""
+    with contextlib.suppress(OSError):
+        return cluster.request("POST", "/v1/streams", {"title": "film"}).status == 200
+    return False
+
+
 def list_event_types(cluster: LocalCluster) -> list[str]:
     return [event["type"] for event in cluster.get_status()["events"]]
 

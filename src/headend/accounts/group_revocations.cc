@@ -38,7 +38,7 @@ int64_t GroupRevocations::GetAdmissionIssueTime(std::string_view account) const 
 Task<> GroupRevocations::KeepLoaded() {
   while (true) {
     const Result<> loaded = co_await LoadRevocations();
-    has_all_revocations_ |= loaded.has_value();
+    if (loaded && !std::exchange(has_all_revocations_, true)) tasks_.AddTask(CopyUntilSuccess());
     set_.EraseExpired(context_.loop.GetWallTime());
     const Duration retry_delay = is_loaded_ ? kImportRetryDelay : kLoadRetryDelay;
     const Duration delay = loaded ? kReloadInterval : retry_delay;
@@ -89,9 +89,40 @@ Task<> GroupRevocations::ImportRevocations() {
   if (auto complete = context_.catalog.CheckComplete(); !complete) co_return complete;
   const auto revocations = co_await ReadRevocations(context_, {});
   if (!revocations) co_return co_await RevokeAllLinksIfLost();
-  for (auto next = revocations->begin(); next != revocations->end();) {
+  co_return co_await StoreRevocations(*revocations);
+}
+
+Task<> GroupRevocations::CopyUntilSuccess() {
+  while (true) {
+    const Result<> copied = co_await CopyFromNextGroup();
+    if (copied) co_return {};
+    co_await SleepFor(context_.loop, kImportRetryDelay);
+  }
+}
+
+Task<> GroupRevocations::CopyFromNextGroup() {
+  const auto& groups = context_.cluster.GetGroups();
+  if (groups.size() == 1) co_return {};
+  const auto is_source = [this](const auto& entry) {
+    return entry.first != GetConfig().group() && entry.second.IsReadable();
+  };
+  auto source = std::find_if(groups.upper_bound(GetConfig().group()), groups.end(), is_source);
+  if (source == groups.end()) source = std::ranges::find_if(groups, is_source);
+  if (source == groups.end()) co_return MakeError(ErrorCode::kUnavailable, "no other group is readable");
+  proto::FindStreams request;
+  request.set_matches_revocations(true);
+  auto read = co_await SearchGroup(context_, source->second.config, request);
+  if (!read) co_return ForwardError(read);
+  std::erase_if(read->records, [this](const auto& entry) {
+    return !RevokesUrls(entry.second) || entry.second.link_revocation_unix_ms() <= set_.FindTime(entry.first);
+  });
+  co_return co_await StoreRevocations(std::move(read->records));
+}
+
+Task<> GroupRevocations::StoreRevocations(StreamRecordMap revocations) {
+  for (auto next = revocations.begin(); next != revocations.end();) {
     std::vector<Task<proto::StreamRecord>> writes;
-    for (; next != revocations->end() && writes.size() < kImportBatchSize; ++next) {
+    for (; next != revocations.end() && writes.size() < kImportBatchSize; ++next) {
       writes.push_back(CallAsync<proto::StreamRecord>(&GroupRevocations::StoreRevocation, this, next->second));
     }
     const auto written = co_await CollectResults(std::move(writes));

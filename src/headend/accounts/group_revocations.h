@@ -27,6 +27,10 @@ class GroupRevocations {
   // Succeeds if the group has all revocations.
   Task<> LoadRevocations();
   Task<> ImportRevocations();
+  Task<> CopyUntilSuccess();
+  // Stores the revocations that only the next readable group has, as after a restore of all disks of this one.
+  Task<> CopyFromNextGroup();
+  Task<> StoreRevocations(StreamRecordMap revocations);
   // Any earlier link may have been revoked in the abandoned groups.
   Task<> RevokeAllLinksIfLost();
   [[nodiscard]] const proto::GroupConfig& GetConfig() const;

@@ -51,8 +51,7 @@ Task<proto::RevocationList> RevocationBackupRoutes::ListRevocations() {
   proto::RevocationList list;
   list.set_cluster_id(keys_.cluster_id);
   for (const auto& [id, record] : *records) {
-    // The marks of imports and removals have the form of a revocation.
-    if (!record.is_revoked() && id != GetAllLinksRevocationId()) continue;
+    if (!RevokesUrls(record)) continue;
     proto::RevocationList::Entry& entry = *list.add_revocations();
     entry.set_id(std::to_underlying(id));
     entry.set_revocation_unix_ms(record.link_revocation_unix_ms());

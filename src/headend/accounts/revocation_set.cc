@@ -18,6 +18,10 @@ StreamId GetRevocationId(uint64_t link_id, std::string_view account) {
 
 StreamId GetAllLinksRevocationId() { return DeriveStreamId(/*home_group=*/0, "revocation of all links"); }
 
+bool RevokesUrls(const proto::StreamRecord& revocation) {
+  return revocation.is_revoked() || GetStreamId(revocation) == GetAllLinksRevocationId();
+}
+
 std::vector<StreamId> ListRevocationIds(const proto::Ticket& ticket) {
   std::vector<StreamId> ids;
   if (!ticket.account().empty()) ids.push_back(GetRevocationId(/*link_id=*/0, ticket.account()));

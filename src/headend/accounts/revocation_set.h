@@ -18,6 +18,9 @@ StreamId GetRevocationId(uint64_t link_id, std::string_view account);
 // Returns the id of the record that revokes every link up to its time, because the earlier revocations are lost.
 StreamId GetAllLinksRevocationId();
 
+// Returns false for the mark of an import or a removal, which has the form of a revocation.
+bool RevokesUrls(const proto::StreamRecord& revocation);
+
 // Returns the ids of the revocations that can cover `ticket`.
 std::vector<StreamId> ListRevocationIds(const proto::Ticket& ticket);
 
@@ -39,6 +42,8 @@ class RevocationSet {
   void AddRecords(const StreamRecordMap& records);
   void EraseExpired(WallTime now);
 
+  // Returns the time of the revocation with `id`, or 0 if there is none.
+  [[nodiscard]] int64_t FindTime(StreamId id) const;
   // Returns the time of the last revocation of `account` or of all links, or 0 if there is none.
   [[nodiscard]] int64_t GetRevocationTime(std::string_view account) const;
   [[nodiscard]] bool CoversTicket(const proto::Ticket& ticket) const;
@@ -49,8 +54,6 @@ class RevocationSet {
   void ApplyToRecord(proto::StreamRecord& record) const;
 
  private:
-  [[nodiscard]] int64_t FindTime(StreamId id) const;
-
   std::map<StreamId, int64_t> times_unix_ms_;
 };
 

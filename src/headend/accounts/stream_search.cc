@@ -93,7 +93,8 @@ proto::StreamRecord MakeImportMark(const proto::GroupConfig& config, WallTime no
 }
 
 bool HasStoredRevocations(ErasureScheme scheme, const QuorumRead& read) {
-  return read.is_current || QuorumPolicy(scheme).GetPositionWriteQuorum() >= scheme.parity_count() + 2;
+  if (read.is_current) return true;
+  return !read.relies_on_restored_disks && QuorumPolicy(scheme).GetPositionWriteQuorum() >= scheme.parity_count() + 2;
 }
 
 // New groups get higher indexes, so the lowest one was there for every revocation, or has taken a removed group's.

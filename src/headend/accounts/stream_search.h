@@ -24,7 +24,7 @@ proto::StreamRecord MakeImportMark(const proto::GroupConfig& config, WallTime no
 
 // Returns whether `read` has the revocations that a group with `scheme` has stored. Nodes that have not caught up
 // have copied from all peers but one. That suffices unless two of a revocation's three disks have lost it too, so only
-// a group of three stops opening links for one dead node.
+// a group of three, or one with restored disks, stops opening links for one dead node.
 bool HasStoredRevocations(ErasureScheme scheme, const QuorumRead& read);
 
 // Returns whether the group of `config` has every acknowledged revocation. `read` must have asked for its import mark.

@@ -112,7 +112,9 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
     result_.max_start_epoch = std::max(result_.max_start_epoch, page.max_start_epoch());
     result_.listed_groups.insert(page.groups().begin(), page.groups().end());
     for (const proto::StreamRecord& record : page.records()) {
-      if (record.may_be_stale()) {
+      if (kIsSearch && record.may_be_stale() && !record.has_ticket()) {
+        restored_slots_ |= GetSlotBit(slot);
+      } else if (record.may_be_stale()) {
         stale_slots_[GetStreamId(record)] |= GetSlotBit(slot);
         if constexpr (kIsSearch) MergeStreamRecord(record, hidden_records_[GetStreamId(record)]);
       } else {
@@ -144,6 +146,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
       for (const auto& [id, slots] : stale_slots_) result_.records[id].set_may_be_stale(!HasQuorumWithout(slots));
     }
     result_.is_current = HasQuorumWithout(catching_up_slots_);
+    result_.relies_on_restored_disks = !HasQuorumWithout(restored_slots_);
     return std::move(result_);
   }
 
@@ -156,6 +159,7 @@ class QuorumReader : public std::enable_shared_from_this<QuorumReader<Request>> 
   QuorumRead result_;
   SlotMask answered_slots_ = 0;
   SlotMask catching_up_slots_ = 0;
+  SlotMask restored_slots_ = 0;
   std::map<StreamId, SlotMask> stale_slots_;
   StreamRecordMap hidden_records_;
 };

@@ -58,7 +58,10 @@ class PositionQuorum {
 // The merged answers of a read quorum.
 struct QuorumRead {
   StreamRecordMap records;
-  bool is_current = false;             // A read quorum has caught up, so no acknowledged record is missing.
+  bool is_current = false;  // A read quorum has caught up, so no acknowledged record is missing.
+  // No read quorum has answered without the nodes that are catching up on a disk from a backup. In a search, each of
+  // them adds a record that has may_be_stale and no id.
+  bool relies_on_restored_disks = false;
   std::set<GroupIndex> listed_groups;  // See StreamPage.groups.
   uint64_t max_start_epoch = 0;
 };

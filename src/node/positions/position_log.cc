@@ -58,7 +58,8 @@ Task<> PositionLog::RecoverFiles() {
     statuses[file_index] = status.value_or(FileStatus());
   }
   file_identity_ = HashFileIdentities(statuses);
-  if (catch_up_mark_.has_spare_copies() && WasLogRestored(statuses, last_frame)) {
+  const bool has_write_time = last_frame.file_identity() != 0 || catch_up_mark_.has_spare_copies();
+  if (has_write_time && WasLogRestored(statuses, last_frame)) {
     spdlog::warn("the log in {} was copied or changed after its last commit; peers will supply its later records",
                  kPositionDirectory);
     catch_up_mark_.set_is_restored(true);

@@ -125,6 +125,8 @@ void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcRes
   if (!CanAnswerReads()) return responder.Fail(MakeCatchUpError());
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
+  // A record without an id stands for all records; see QuorumRead::relies_on_restored_disks.
+  if (store_.log().catch_up_mark().is_restored()) additions.add_records()->set_may_be_stale(true);
   for (const proto::GroupEntry& entry : stamp_.groups()) {
     if (!entry.is_removed()) additions.add_groups(entry.group());
   }
@@ -279,6 +281,7 @@ void PositionReplica::SetCatchUpMark(WallTime time) {
   mark.set_group_id(assignment_->first);
   mark.set_unix_ms(time.time_since_epoch() / 1ms);
   mark.set_has_spare_copies(has_caught_up_);
+  mark.set_is_restored(!has_caught_up_ && store_.log().catch_up_mark().is_restored());
   mark.set_slot(*membership_.GetSlot());
   store_.log().SetCatchUpMark(mark);
 }

@@ -9,6 +9,8 @@ namespace {
 
 // From the encoding of a frame to its write. A longer delay only makes the next catch-up wait for more peers.
 constexpr Duration kMaxWriteDelay = 1s;
+// Version 0.3.0 renewed the mark this often once it had caught up.
+constexpr Duration kOldMarkInterval = 5min;
 
 }  // namespace
 
@@ -25,9 +27,11 @@ bool WasLogRestored(std::span<const FileStatus> files, const proto::PositionFram
     const WallTime max_time = WallTime(std::chrono::milliseconds(unix_ms)) + kMaxWriteDelay;
     return std::ranges::any_of(files, [&](const FileStatus& file) { return file.*field > max_time; });
   };
-  // 0.3.0 stored neither field. It created both files at its first start, and renewed the mark every five minutes.
+  // 0.3.0 stored neither field. It created both files at its first start.
   if (last_frame.file_identity() == 0) {
-    return is_any_later(&FileStatus::birth_time, last_frame.catch_up_mark().unix_ms());
+    const int64_t mark_unix_ms = last_frame.catch_up_mark().unix_ms();
+    return is_any_later(&FileStatus::birth_time, mark_unix_ms) ||
+           is_any_later(&FileStatus::change_time, mark_unix_ms + (kOldMarkInterval / 1ms));
   }
   return last_frame.file_identity() != HashFileIdentities(files) ||
          is_any_later(&FileStatus::change_time, last_frame.write_unix_ms());

@@ -46,5 +46,12 @@ TEST_F(RestoreDetectionTest, JudgesALogWithoutAnIdentityByItsBirthTime) {
   EXPECT_TRUE(WasLogRestored(files, frame));
 }
 
+TEST_F(RestoreDetectionTest, DetectsALogWithoutAnIdentityThatWasOverwrittenInPlace) {
+  frame.clear_file_identity();
+  frame.clear_write_unix_ms();
+  files[1].change_time = kLastCommitTime + 2min;
+  EXPECT_TRUE(WasLogRestored(files, frame));
+}
+
 }  // namespace
 }  // namespace stripecast

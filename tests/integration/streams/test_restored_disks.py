@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from tests.support.backend import Backend
-from tests.support.cluster_state import pause_process
+from tests.support.cluster_state import is_admitting, pause_process
 from tests.support.fixture_types import MakeFilm, StartCluster
-from tests.support.local_cluster import LocalCluster, kill_process
+from tests.support.local_cluster import kill_process
 from tests.support.polling import wait_until
 from tests.support.programs import make_command
 
@@ -23,12 +23,6 @@ def restore_as_new_files(backup: Path, directory: Path) -> None:
 
 def restore_in_place(backup: Path, directory: Path) -> None:
     subprocess.run(["cp", "--archive", "--no-target-directory", backup, directory], check=True)
-
-
-def is_admitting(cluster: LocalCluster) -> bool:
-    with contextlib.suppress(OSError):
-        return cluster.request("POST", "/v1/streams", {"title": "film"}).status == 200
-    return False
 
 
 @pytest.mark.parametrize(("group_size", "restore"), [(3, restore_as_new_files), (8, restore_in_place)])
