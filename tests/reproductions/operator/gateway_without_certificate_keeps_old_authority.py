@@ -28,6 +28,7 @@ class ClusterWithLoopbackGateway(DeployedCluster):
         super().write_files()
         path = self.directory / "gateway-1.toml"
         config = re.sub(r"(?m)^listen = .*$", f'listen = "{GATEWAY_ADDRESS}"', path.read_text())
+        config = re.sub(r"(?m)^metrics_listen = .*\n", "", config)  # Outside loopback, it needs a certificate.
         path.write_text(config if IS_CONTROL else re.sub(r"(?m)^(certificate|private_key)_file = .*\n", "", config))
 
 
