@@ -48,6 +48,19 @@ TEST_F(DiskSchedulerTest, APromotedReadWaitsOnlyForThoseInProgress) {
   EXPECT_EQ(completed_indexes_.at(6), 50);
 }
 
+TEST_F(DiskSchedulerTest, TheReadOfAStartWaitsOnlyForTheTransfersOfEarlierStarts) {
+  world_.RunFor(10s);
+  const TimePoint now = node_.loop().Now();
+  egress_.Acquire(size_t{50} << 20, {WorkClass::kStartup, now}, [] {});  // Like cached units, it needs no read.
+  std::vector<Duration> read_offsets;
+  for (const Duration offset : {1s, -1s}) {
+    scheduler_.Read({"file", 0, kReadLength, {WorkClass::kStartup, now + offset}},
+                    [&read_offsets, offset](const Result<DiskRead>&) { read_offsets.push_back(offset); });
+  }
+  world_.RunFor(1s);
+  EXPECT_EQ(read_offsets, std::vector<Duration>{-1s});
+}
+
 TEST_F(DiskSchedulerTest, MeasuresASlowDiskOnlyWhileReadsWait) {
   node_.host().disk_mib_s = 0.5;
   MeasureFor(6s);

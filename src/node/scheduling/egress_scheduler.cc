@@ -119,7 +119,7 @@ size_t EgressScheduler::GetProbeLength() const {
 }
 
 bool EgressScheduler::IsSaturated(const Priority& priority) const {
-  return queue_.GetBacklog(priority) >= kSaturatedBacklog;
+  return queue_.HasBacklogBefore(priority, kSaturatedBacklog);
 }
 
 void EgressScheduler::ChargeLink(double byte_count, TimePoint now) {

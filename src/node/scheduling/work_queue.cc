@@ -110,6 +110,17 @@ Duration WorkQueue::GetBacklog(const Priority& priority) const {
   return FromSeconds(static_cast<double>(byte_count) / bytes_per_second_);
 }
 
+bool WorkQueue::HasBacklogBefore(const Priority& priority, Duration backlog) const {
+  if (GetEffectiveClass(priority) != WorkClass::kStartup) return GetBacklog(priority) >= backlog;
+  double byte_count = 0;
+  for (const auto& [key, job] : GetQueue(WorkClass::kStartup).jobs) {
+    if (job->priority.deadline > priority.deadline) break;
+    byte_count += static_cast<double>(job->remaining_bytes);
+    if (byte_count >= ToSeconds(backlog) * bytes_per_second_) return true;
+  }
+  return false;
+}
+
 bool WorkQueue::IsBehindSchedule(Duration slack, TimePoint now) const { return !HasSlack(slack, kShortWait, now); }
 
 WorkClass WorkQueue::GetEffectiveClass(const Priority& priority) const {

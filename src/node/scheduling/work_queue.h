@@ -63,6 +63,8 @@ class WorkQueue {
 
   // Returns the time that the jobs of the class of `priority` need; for scheduled ones, up to its deadline.
   [[nodiscard]] Duration GetBacklog(const Priority& priority) const;
+  // Returns whether GetBacklog is at least `backlog`, without the startup jobs that go after `priority`.
+  [[nodiscard]] bool HasBacklogBefore(const Priority& priority, Duration backlog) const;
   // Returns whether a scheduled job would finish less than `slack` before its deadline because of a long queue.
   [[nodiscard]] bool IsBehindSchedule(Duration slack, TimePoint now) const;
 
