@@ -1,0 +1,37 @@
+# Changed tests of 0.4
+
+A model-run reviewer who had not written the changes read every change to an existing test or scenario from `103be12` to `6f0eb4d`:
+`git diff 103be12 6f0eb4d --diff-filter=MDR -- tests scenarios '*_test.cc' '*_test.py'`. The verdicts come from reading; only the repaired test and that of pacing were run.
+No scenario file changed, and no test gained a skip or a longer timeout. Changes that only follow a renamed type, field or address, or add cases, are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `AlignedCrowdTest.ViewersThatRequestNoDelay*` | Deleted with their option | **Weaker, repaired.** Only one of them required that a crowd's seek excludes no slot. `ViewersThatSeekIntoALowBitrateSceneTogetherDoNotStall` now does |
+| `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` | No longer an expected failure, but the handed-over record now has a report | **Another requirement.** A split stream that 0.2.0 handed over without a report had to resume, and now gets 404. The two records [cannot be told apart](bugs/streams-unmarked-pointer-is-position.md), and an error was chosen over a position that may be wrong |
+| Tests of `max_streams` and of the positions list in `account_directory_test.cc`, `stream_service_test.cc`, `test_accounts.py`, four reproductions and the history recorder | A viewer uses each grant before it is expected to count | As strict for the new rule. The expected streams are unchanged, and new tests require that an unused grant revokes nobody |
+| `ExcessStreamsTest.ExpectedFailure*` | Replaced by `OverlappingChecksRevokeOneStreamIfADownloadFinishesBetweenThem` | Stricter: two head-ends instead of one function. Its pauses were later narrowed from 0-60 ms to 38-50 ms, so it depends on the duration of a search, and would pass unnoticed if that changed |
+| `ATakeoverForOtherReplicasKeepsItsReservation*`, `PausedHeadendTest.DoesNotAnswerFromSuchASnapshot*` | No longer expected failures | Stricter |
+| `known/takeover_lacks_audio_of_unavailable_group.py` | Replaced by `test_another_gateway_serves_all_but_the_low_video` | Stricter: it compares the bytes of six files |
+| `histories/slow/playlist_retry_loses_reservation.py` | Deleted | It ran only by hand. `ATakeoverForOtherReplicasKeepsItsReservation*` covers its cause; no test repeats its race on real processes |
+| `DurableHintTest.ExpectedFailure*` | Two are renamed after volume snapshots | Same bodies; restores by copying files have new tests that must pass |
+| `RenditionTest.ExpectedFailureStartsNoSegment*` | Now requires that segment, at its keyframe's time | As strict: the fault was the listed time. The test supplies that time itself, so `test_segment_times.py` checks it on a real film |
+| Expected error codes | `kStaleTicket` and `kSupersededRequest` replace `kFailedPrecondition` | Stricter |
+| `slot_recovery_test.cc`, `test_rebuild.py`, `lost_piece_reserves_spare_forever.py` | Expect `damaged` where they expected `full` | Stricter, with the same timeouts |
+| `disk_simulation.cc`, `wait_for_redundancy` and three scripts in `rebuild` and `storage` | Accept `full` or `damaged` | As strict: `full` used to include both |
+| `test_damaged_media.py`, `test_joined_clips.py` | Ignore the new warning about codecs that no browser plays | As strict for every earlier warning |
+| `test_comment_of_a_program_configuration_is_no_change` | Expects one warning instead of none | As strict: it names that warning and allows no other |
+| Tests of look-ahead in four files, `ReplacesADefaultPasswordThatTheKeyFileNoLongerLists` | Deleted with their code | Nothing remains for them to check. The properties of the assembler still cover prefix XOR |
+| `PathPacingTest.TightDownlinksWithShortQueuesCostFewRetransmissions` | Changed after it failed: the mean of eight seeds below 1.16, instead of one seed below 1.18 | As strict. The mean was 1.148, and 1.64 with pacing disabled; no seed may stall. One run may now exceed 1.18, as a few in a hundred always did |
+| `test_quality_changes_lose_no_frames` | Forces hls.js to switch upwards | As strict: its checks of the frames are unchanged |
+| `codec_string_test.cc` | Moved to `eac3_extension_test.cc` | Same four cases |
+| `fault_ledger_test.py` | Rewritten for the new ledger | Same cases, and more |
+| `protocol_version_test.cc`, `test_gateway.py` | Version 3 is refused; a URL needs a title | As strict |
+| The history recorder | `title "..." not found` counts as 404, and an aborted request needs no answer | As strict: only the new clients abort |
+
+The reviewer wrote these changes, so they have had no second reader:
+
+| Test | Change |
+|---|---|
+| `test_stalls_end_within_4_s_after_a_shortfall` | 4 s instead of 6 s, and all of its scenario's bounds |
+| `test_group_that_one_title_fills_*` | Mirror levels 0, 1 and 6, and every second grant is revoked, [as at first](bugs/shortfall-full-group-test-was-weakened.md) |
+| `record/repeated_key_ends_pause.py` | Replaced by `RepeatedKeyTest`, which allows 3 s in the simulator |

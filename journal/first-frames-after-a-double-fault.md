@@ -1,0 +1,74 @@
+# First frames after a double fault
+
+## Problem
+
+`throttled_and_dead_node.json` failed once with TLS: two resumes waited 10.4 and 10.9 s for a first frame, until 6 s after the slow node had
+recovered. A wait of 10 s counts as a stall, and that one began too late for the double fault to excuse it.
+
+It was no rare event. In the simulator, a resume or seek from 27 s on waited over 10 s in 5 of 24 seeds. None of those runs failed, because the
+simulator's double fault ends 2 s later than a real run's. With a pause of 0.4 s of every node at the resumes, 4 of 12 runs failed as the real one had.
+
+## Causes
+
+A trace of the slow node's queues showed that its link is fully used from a second after the throttle on. It then owes about 2 s to playing streams, 1.1 s to starts and 1 s
+to stalled viewers, and playing streams take three quarters of the link. No order makes that work smaller, but three things wasted the starts' time:
+
+1. **A start lost its position.** A node ordered starts by the arrival of their first schedule. Viewers reconnect to a silent node, so some of the oldest resumes were served last.
+2. **The slack guard.** Starts waited until every playing stream had 1.5 s of slack again, of which half covers a failover. With a node dead, none is possible.
+3. **The meters.** The link's estimate recovered within 1 s, but the node's measured rate is a moving average, which needed 2 s more. The node went on shedding.
+
+The guess that slow transfers had lowered the viewers' downlink estimates, and so advanced their deadlines, was wrong: the units arrived with the slack that the node predicted.
+
+## Options
+
+The first 46 s of the scenario, 12 seeds each. The waits are those of starts, resumes and seeks after the kill.
+
+| Change | Longest wait of a run: median and worst, s | Waits over 9 s |
+|---|---|---|
+| None | 9.3, 10.5 | 44 |
+| 1: the viewer reports how long it has waited | 8.6, 10.3 | 24 |
+| 1, and 2: a start that has waited 5 s needs half of the guard | 8.3, 10.1 | 6 |
+| **1, 2, and 3: the meters follow a recovered link** | 7.9, 9.0 | 0 |
+| The same after 4 s, with a third of the guard | 7.6, 8.6 | 0 |
+
+Alone, a lower guard for all waiting work moved the longest wait of all from 9.5 and 10.5 s to 8.8 and 9.7 s. The faster meters alone did not shorten it (9.6 and 10.9 s); they let rule 2
+apply sooner, and end the shedding: the last stall began 1.3 s after the throttle instead of 1.9 s.
+
+Rule 2 at first applied in any degraded group. That lowered the least slack of `everyone_seeks_at_capacity.json`, which has one fault, from 1.3 to 1.0 s, as [ageing had before](startup-backlog.md).
+A threshold of 6.5 s kept the slack, but gave waits of 9.5 s here. The rule now applies only while the group recovers from shedding.
+
+Not built: showing the first frame with one unit after a long wait, which would turn the wait into a stall.
+
+## A fourth cause
+
+With those three rules, one of three real runs with TLS still failed: 23 resumes waited up to 10.6 s. The host was full, and the link's estimate took 1.8 s to recover instead of 1.0 to 1.2 s.
+Its history showed later seeks being served before the resumes. A read waited while the link had *any* startup data ready, and units from a cache enter the link's queue without a read.
+A read now waits only for the starts that go before it.
+
+To imitate that run, the throttle lasted 0.7 s longer. 12 seeds each, and the waits from 27 s on:
+
+| Change | Longest wait of a run: median and worst, s | Waits over 9 s |
+|---|---|---|
+| Rules 1 to 3 | 8.2, 10.3 | 68 |
+| **Also the order of reads** | 7.9, 9.6 | 1 |
+| *Not kept:* also a guard that falls on to 0.3 s | 7.4, 9.7 | 1 |
+| *Not kept, instead:* a low estimate grows up to five times as fast, and quadruples once the link has recovered | 7.4, 9.3 | 1 |
+
+The third row spends more slack for no better worst case. With the fourth, the last stall began up to 3.6 s after the throttle instead of 1.9 s.
+
+## Results
+
+| Longest wait from 27 s on: median and worst, s | Before | After |
+|---|---|---|
+| The file, 24 simulated seeds | 8.8, 10.7; five runs over 10 s | 7.2, 9.4 |
+| With the pause of all nodes, 12 seeds | 9.0, 10.6; three runs over 10 s | 7.4, 8.6 |
+| Three real runs with TLS, which passed | | 7.1, 7.2 and 8.9 |
+
+The margin is thus under 1 s in the worst runs. No order can widen it much: it depends on the recovered link's load, and on the time that its estimate takes.
+
+**Cost.** Starts go before stalled viewers, whose last stall ends up to 11.1 s after the throttle instead of 10.4 s. For a few seconds after a double fault, playing streams may have 0.75 s of slack.
+A viewer can claim to have waited up to 30 s, which advances only the starts that its reservation covers.
+
+A start that needs the slow node during a longer double fault still waits until that fault ends.
+
+**Tests.** `test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it`, and a unit test each for the first two rules and the order of reads.
