@@ -23,6 +23,11 @@ and the positions rank a stream by its latest start that was used. The check no 
 | For a gateway, count the player's first segment | Three resumes through a limited URL would all stay valid until they fetch. At the first segment only two of eight nodes have the mark, so a listing just after it could miss it |
 | Have the owner's polls start the check | They miss a short connection. The check instead repeats every 200 ms while an account is over its limit with an unused stream, which ends with that reservation |
 
+**A wrong guess.** I first counted a stream until its next release. The history recorder then found a takeover that read the record just before a `stopped` report's close, and so fenced that close.
+Its player had left, but the stream had never been released, and displaced a paused viewer. The limit now counts a stream only if its *latest* ticket was used. The weaker condition still selects whose
+limit applies, so that a takeover in progress does not expose an older stream's lower limit. Such a stream is listed as active for 30 s. A paused one can stay unused for 30 minutes, so the
+repetitions of a check have a deadline; that stream continues only with another grant, which starts a check.
+
 **Left.** A player's request that reaches a gateway late, on a connection that still looks open until the answer, counts.
 
 ## Aborted calls end
@@ -37,5 +42,5 @@ its successor after a pause. Freezing each stream's state for one start fails wh
 checks read two streams in opposite orders. So each check takes a ballot from the start clock and stores it in every stream that it reads, and a stream refuses the revocation of a lower ballot.
 That costs one write for each stream of an account that is over its limit. A revocation whose write fails on some nodes can still surface after the later check's read.
 
-**Tests.** In `AccountTest`: `AnAdmissionOrResumeDisplaces*`, `ARestartDisplaces*`, `ADelayedAttemptRevokesNoViewerWhile*` and `OverlappingChecks*`. Also
+**Tests.** In `AccountTest`: `AnAdmissionOrResumeDisplaces*`, `ARestartDisplaces*`, `ATakeoverThatHasFencedAClose*`, `ADelayedAttemptRevokesNoViewerWhile*` and `OverlappingChecks*`. Also
 `StreamServiceTest.APausedHeadendDropsTheResumeOfAnAbortedCall` and `PlaybackTest.ATakeoverEndsOnceEveryWaitingRequestIsAborted`.

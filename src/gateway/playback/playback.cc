@@ -117,7 +117,7 @@ void Playback::OpenRenditions(RenditionMask renditions, RenditionMask substitute
   waiter.done = [lacks_rendition, done = std::move(waiter.done)](const Retryable<PresentationFiles*>& files) mutable {
     files&& lacks_rendition() ? done(std::unexpected(MakeUncoveredRenditionError())) : done(files);
   };
-  OpenFilesFor({}, std::move(waiter));
+  OpenFilesFor(std::move(waiter));
 }
 
 bool Playback::IsTakeoverAborted() const {
@@ -125,25 +125,42 @@ bool Playback::IsTakeoverAborted() const {
          std::ranges::all_of(open_waiters_, [](const OpenWaiter& waiter) { return waiter.is_aborted->load(); });
 }
 
-void Playback::OpenFilesFor(TakeoverOptions options, OpenWaiter waiter) {
+Retryable<> Playback::ReserveGateway(const OpenWaiter& waiter) {
+  if (reservation_) {
+    if (reservation_->link || waiter.report) return {};
+    auto link = context_.link_budget.ReserveBitrate(claims_.reserved_bits_per_second(), /*is_new_playback=*/false);
+    if (!link) return std::unexpected(link.error());
+    reservation_->link = std::move(*link);
+    return {};
+  }
+  auto reservation = waiter.report && waiter.report->is_stopping ? GatewayReservation() : reserve_gateway_(claims_);
+  if (!reservation && waiter.report) {
+    // The takeover may reserve the stream in the cluster again, so it still counts toward the URL's limit.
+    proto::PlaybackClaims claims = claims_;
+    claims.clear_reserved_bits_per_second();
+    reservation = reserve_gateway_(claims);
+    if (reservation) reservation->link.reset();
+  }
+  if (!reservation) return std::unexpected(reservation.error());
+  reservation_ = std::move(*reservation);
+  return {};
+}
+
+void Playback::OpenFilesFor(OpenWaiter waiter) {
+  const TakeoverOptions options = waiter.report.value_or(TakeoverOptions());
   if (is_stopping_ && !options.is_stopping) {
     if (waiters_after_stop_.empty()) stop_wait_start_time_ = loop_.Now();
     return AddWaiter(waiters_after_stop_, std::move(waiter));
   }
+  const bool needs_takeover = !reservation_;
+  if (const Retryable<> reserved = ReserveGateway(waiter); !reserved) return waiter(std::unexpected(reserved.error()));
   // Repeated reports do not extend a pause, just as they do not at the head-ends.
-  if (!HasState(PlayerState::kPaused) || !reservation_) use_time_ = loop_.Now();
+  if (!HasState(PlayerState::kPaused) || needs_takeover) use_time_ = loop_.Now();
   if (connection_ && connection_->files) return waiter(connection_->files.get());
   if (open_waiters_.empty() || waiting_report_sequence_) waiting_report_sequence_ = options.report_sequence;
   if (open_waiters_.empty()) open_wait_start_time_ = loop_.Now();
   AddWaiter(open_waiters_, std::move(waiter));
-  if (!reservation_) TakeOverStream(options);
-}
-
-void Playback::TakeOverStream(TakeoverOptions options) {
-  // A `stopped` report transfers no media.
-  auto reservation = options.is_stopping ? GatewayReservation() : reserve_gateway_(claims_);
-  if (!reservation) return Disconnect(reservation.error());
-  reservation_ = std::move(*reservation);
+  if (!needs_takeover) return;
   is_stopping_ = options.is_stopping;
   RequestTakeover(options);
 }
@@ -249,24 +266,25 @@ void Playback::ReportPosition(const PlayerReport& report, Callback<Retryable<>> 
 }
 
 void Playback::StoreLatestReport(Callback<Retryable<>> done) {
-  OpenFilesFor(
-      {.is_stopping = HasState(PlayerState::kStopped), .report_sequence = latest_report_->sequence},
-      {latest_report_->is_aborted, [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
-         if (!files) return done(std::unexpected(files.error()));
-         if (*latest_report_->is_aborted && !latest_report_->sequence) {
-           if (is_stopping_) loop_.Post(lifetime_.Bind([this] { CloseStream(); }));
-           return done(MakeAbortError());
-         }
-         StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
-           if (NeedsTakeover(stored)) {
-             return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
-           }
-           loop_.Post(lifetime_.Bind([this] {
-             if (HasState(PlayerState::kStopped) || is_stopping_) CloseStream();
-           }));
-           done(stored);
-         });
-       }});
+  auto store_position = [this, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+    if (!files) return done(std::unexpected(files.error()));
+    if (*latest_report_->is_aborted && !latest_report_->sequence) {
+      if (is_stopping_) loop_.Post(lifetime_.Bind([this] { CloseStream(); }));
+      return done(MakeAbortError());
+    }
+    StorePosition([this, done = std::move(done)](const Retryable<>& stored) mutable {
+      if (NeedsTakeover(stored)) {
+        return *latest_report_->is_aborted ? done(MakeAbortError()) : StoreLatestReport(std::move(done));
+      }
+      loop_.Post(lifetime_.Bind([this] {
+        if (HasState(PlayerState::kStopped) || is_stopping_) CloseStream();
+      }));
+      done(stored);
+    });
+  };
+  const TakeoverOptions options{.is_stopping = HasState(PlayerState::kStopped),
+                                .report_sequence = latest_report_->sequence};
+  OpenFilesFor({latest_report_->is_aborted, std::move(store_position), options});
 }
 
 void Playback::StorePosition(Callback<Retryable<>> done) {
@@ -313,8 +331,9 @@ void Playback::DisconnectIfFenced() {
 
 void Playback::RenewIfNeeded() {
   Connection& connection = *connection_;
-  const bool is_player_waiting =
-      !connection.fetcher || connection.fetcher->HasRequests() || !connection.position_waiters.empty();
+  const bool is_player_waiting = connection.fetcher
+                                     ? connection.fetcher->HasRequests() || !connection.position_waiters.empty()
+                                     : !IsTakeoverAborted();
   if (connection.needs_renewal && is_stopping_) {
     // Only a report that already has its sessions starts again.
     const ErrorCode code = connection.fetcher ? ErrorCode::kNeedsTakeover : ErrorCode::kUnavailable;
@@ -441,13 +460,19 @@ void Playback::Disconnect(const ApiError& error) {
   }
   is_stopping_ = false;
   auto later_waiters = std::exchange(waiters_after_stop_, {});
+  TimePoint wait_start_time = later_waiters.empty() ? loop_.Now() : stop_wait_start_time_;
+  if (error.code == ErrorCode::kNeedsTakeover && !open_waiters_.empty()) {
+    wait_start_time = std::min(wait_start_time, open_wait_start_time_);
+    later_waiters.insert(later_waiters.begin(), std::move_iterator(open_waiters_.begin()),
+                         std::move_iterator(open_waiters_.end()));
+    open_waiters_.clear();
+  }
   for (auto& waiter : std::exchange(open_waiters_, {})) waiter(std::unexpected(error));
   if (connection) {
     if (connection->fetcher) connection->fetcher->FailRequests(error);
     for (auto& waiter : connection->position_waiters) waiter(std::unexpected(error));
   }
-  const TimePoint wait_start_time = stop_wait_start_time_;
-  for (auto& waiter : later_waiters) OpenFilesFor({}, std::move(waiter));
+  for (auto& waiter : later_waiters) *waiter.is_aborted ? waiter(MakeAbortError()) : OpenFilesFor(std::move(waiter));
   if (!later_waiters.empty()) open_wait_start_time_ = stop_wait_start_time_ = wait_start_time;
 }
 

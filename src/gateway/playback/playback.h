@@ -68,15 +68,18 @@ class Playback final : private SessionPool::Observer {
 
     AbortFlag is_aborted;
     FilesCallback done;
+    // Present for a position report, which transfers no media, and so needs none of the gateway's link.
+    std::optional<TakeoverOptions> report;
   };
 
   // Succeeds once all of `renditions` are loaded, or one of `substitutes`.
   void OpenRenditions(RenditionMask renditions, RenditionMask substitutes, OpenWaiter waiter);
-  // With `is_stopping`, a takeover serves only a `stopped` report.
-  void OpenFilesFor(TakeoverOptions options, OpenWaiter waiter);
+  // Sets `reservation_` to what `waiter` needs.
+  Retryable<> ReserveGateway(const OpenWaiter& waiter);
+  void OpenFilesFor(OpenWaiter waiter);
   // Returns whether no player waits for the takeover any more. That of a `stopped` report always continues.
   [[nodiscard]] bool IsTakeoverAborted() const;
-  void TakeOverStream(TakeoverOptions options);
+  // With `is_stopping`, a takeover serves only a `stopped` report.
   void RequestTakeover(TakeoverOptions options);
   void OpenSessions(Admission admission, bool is_takeover);
   // Renews the ticket if the nodes have rejected it and the player is waiting. Another gateway may serve it by now.
@@ -140,7 +143,7 @@ class Playback final : private SessionPool::Observer {
   EventLoop& loop_;
   proto::PlaybackClaims claims_;
   Reserver reserve_gateway_;
-  std::optional<GatewayReservation> reservation_;
+  std::optional<GatewayReservation> reservation_;  // It may lack `link` while the playback has served only reports.
   std::unique_ptr<Connection> connection_;
   // Keeps the renditions cached that the next ticket may not cover either.
   std::shared_ptr<PresentationFiles> previous_files_;

@@ -28,6 +28,7 @@ class PlaybackTest : public testing::Test {
   SilentHeadend headend;
   LinkBudget link_budget{/*link_mbit=*/1000, /*takeover_reserve_mbit=*/0};
   MediaCache media;
+  AbortFlag open_connection = std::make_shared<std::atomic<bool>>(false);
   Playback playback{{process.runtime(), headend, link_budget, media}, {}, [](const proto::PlaybackClaims& /*claims*/) {
                       return GatewayReservation();
                     }};
@@ -46,6 +47,20 @@ TEST_F(PlaybackTest, ATakeoverEndsOnceEveryWaitingRequestIsAborted) {
   headend.calls.at(0)(ApiResult(std::in_place, Json::object()));  // A grant that was already on its way.
   EXPECT_EQ(failure_count, 2);
   EXPECT_FALSE(playback.has_reservation());
+}
+
+TEST_F(PlaybackTest, ARequestWaitsThroughTakeoversByAnotherGatewayUntilItsDeadline) {
+  std::optional<ErrorCode> error_code;
+  playback.OpenFiles(open_connection,
+                     [&](const Retryable<PresentationFiles*>& files) { error_code = files.error().code; });
+  for (size_t call_count = 2; call_count <= 6; ++call_count) {
+    world.RunFor(5s);
+    playback.Disconnect({{ErrorCode::kNeedsTakeover, "the stream has another ticket"}});
+    EXPECT_EQ(error_code, std::nullopt);
+    EXPECT_EQ(headend.calls.size(), call_count);
+  }
+  playback.CheckTimeouts(process.loop().Now());
+  EXPECT_EQ(error_code, ErrorCode::kUnavailable);
 }
 
 // At 0 s, a `stopped` report begins a takeover. At 5 s, a request for a playlist waits behind it.

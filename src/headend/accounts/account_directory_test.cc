@@ -275,6 +275,17 @@ TEST_F(AccountTest, ARestartDisplacesAViewerOnlyOnceItIsUsed) {
   EXPECT_EQ(GetState(oldest), "revoked");
 }
 
+TEST_F(AccountTest, ATakeoverThatHasFencedACloseCountsOnlyOnceItIsUsed) {
+  const Admission oldest = StartViewer(2);
+  // Its player has stopped on one gateway, and has abandoned the request for which another took the stream over.
+  const Admission takeover = TakeOverStream(StartViewer(2)).value();
+  StartViewer(2);
+  world.RunFor(20s);
+  EXPECT_EQ(GetState(oldest), "playing");
+  ReportPosition(takeover, {});
+  EXPECT_EQ(GetState(oldest), "revoked");
+}
+
 TEST_F(AccountTest, AnUnusedResumeKeepsItsStreamAheadOfEarlierOnesInThePositions) {
   ReportPosition(StartViewer(0), {.is_closed = true});
   const Admission later = StartViewer(0);

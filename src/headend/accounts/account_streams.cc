@@ -24,6 +24,10 @@ bool IsStreamInUse(const proto::StreamRecord& record) {
          (record.used_epoch() >= record.viewer_epoch() && record.used_epoch() > record.released_epoch());
 }
 
+bool IsTicketUsed(const proto::StreamRecord& record) {
+  return !record.has_used_start_epoch() || record.used_epoch() >= record.ticket().resume_epoch();
+}
+
 uint64_t GetUsedStartEpoch(const proto::StreamRecord& record) {
   const bool has_connected = !record.has_used_start_epoch() || record.used_epoch() >= record.viewer_epoch();
   return std::max(record.used_start_epoch(), has_connected ? GetStartEpoch(record) : 0);
@@ -61,7 +65,7 @@ RecordList SelectExcessStreams(RecordList records) {
   RecordList excess_streams;
   for (size_t viewer_count = 0; const proto::StreamRecord& record : records) {
     if (max_streams != 0 && viewer_count >= max_streams) excess_streams.push_back(record);
-    if (IsStreamInUse(record)) ++viewer_count;
+    if (IsTicketUsed(record)) ++viewer_count;
   }
   return excess_streams;
 }

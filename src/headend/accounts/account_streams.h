@@ -19,6 +19,9 @@ uint64_t GetStartEpoch(const proto::StreamRecord& record);
 // Returns whether a viewer has connected since the stream last got a new viewer or continued after a stop. Until then,
 // the request may be one that its client has abandoned.
 bool IsStreamInUse(const proto::StreamRecord& record);
+// Returns whether a viewer has connected with the stream's latest ticket. A takeover that nobody uses may have fenced
+// the close of the previous ticket, so only such a stream is known to have a viewer.
+bool IsTicketUsed(const proto::StreamRecord& record);
 // Returns the start epoch of the stream's latest viewer that has connected, or 0 if none has.
 uint64_t GetUsedStartEpoch(const proto::StreamRecord& record);
 
@@ -31,7 +34,7 @@ void SortByLatestUse(RecordList& records);
 void RemoveDuplicateAdmissions(RecordList& records);
 
 // Returns the active streams beyond the max_streams of the one in use that started last. Of the others, it selects
-// finished downloads first, and then the oldest. A stream that is not in use displaces no other.
+// finished downloads first, and then the oldest. A stream whose ticket is not used displaces no other.
 RecordList SelectExcessStreams(RecordList records);
 
 }  // namespace stripecast

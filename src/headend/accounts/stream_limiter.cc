@@ -10,7 +10,6 @@ namespace {
 // Spreads a round's requests, so that they delay no admission. A round of 125 groups takes 2.5 s.
 constexpr Duration kGroupInterval = 20ms;
 constexpr Duration kRetryDelay = 5s;
-// A stream that nobody uses loses its reservation after reconnect_grace_s, which ends these repetitions.
 constexpr Duration kRecheckDelay = 200ms;
 
 bool MayExceedLimit(const RecordList& streams) {
@@ -50,8 +49,10 @@ Task<> StreamLimiter::QueueAccountsOfGroup(proto::GroupConfig config) {
   co_return {};
 }
 
-void StreamLimiter::QueueAccount(const std::string& account) {
-  queued_accounts_.insert(account);
+void StreamLimiter::QueueAccount(const std::string& account, std::optional<TimePoint> deadline) {
+  // Only a paused stream outlasts this without a connection, and it continues with another grant, which starts a check.
+  const TimePoint new_deadline = context_.loop.Now() + (2 * context_.options.reconnect_grace) + kRetryDelay;
+  queued_accounts_[account] = std::max(queued_accounts_[account], deadline.value_or(new_deadline));
   if (rounds_.running_count() == 0) rounds_.AddTask(RunRounds());
 }
 
@@ -60,9 +61,9 @@ Task<> StreamLimiter::RunRounds() {
   co_return {};
 }
 
-Task<> StreamLimiter::RunRound(std::set<std::string> accounts) {
+Task<> StreamLimiter::RunRound(RecheckDeadlines accounts) {
   proto::FindStreams request;
-  for (const std::string& account : accounts) request.add_account_hashes(HashAccount(account));
+  for (const auto& [account, deadline] : accounts) request.add_account_hashes(HashAccount(account));
   std::sort(request.mutable_account_hashes()->begin(), request.mutable_account_hashes()->end());
   auto found = co_await SearchGroups(context_, request, kGroupInterval);
 
@@ -72,14 +73,15 @@ Task<> StreamLimiter::RunRound(std::set<std::string> accounts) {
     streams.push_back(std::move(record));
   }
   for (auto& [account, streams] : streams_by_account) {
-    if (MayExceedLimit(streams)) followups_.AddTask(RevokeExcessStreams(account, std::move(streams)));
+    if (MayExceedLimit(streams))
+      followups_.AddTask(RevokeExcessStreams(account, std::move(streams), accounts[account]));
   }
   if (!found->completeness) ScheduleFullCheck();
   co_return {};
 }
 
 // A revocation is final, so it needs every stream that it counts to be confirmed.
-Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList streams) {
+Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList streams, TimePoint deadline) {
   const uint64_t ballot = peers_.ReadStartClock();
   const auto confirmed = co_await directory_.ConfirmActiveStreams(std::move(streams), ballot);
   for (const proto::StreamRecord& record : confirmed->streams) peers_.ObserveStartEpoch(record.limit_ballot());
@@ -87,9 +89,9 @@ Task<> StreamLimiter::RevokeExcessStreams(std::string account, RecordList stream
   if (result) result = co_await directory_.RevokeStreams(SelectExcessStreams(confirmed->streams), ballot);
   if (!result && result.error().code != ErrorCode::kSupersededRequest) {
     ScheduleFullCheck();
-  } else if (!result || !std::ranges::all_of(confirmed->streams, IsStreamInUse)) {
+  } else if (!result || (context_.loop.Now() < deadline && !std::ranges::all_of(confirmed->streams, IsTicketUsed))) {
     co_await SleepFor(context_.loop, kRecheckDelay);
-    QueueAccount(account);
+    QueueAccount(account, deadline);
   }
   co_return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "headend/accounts/account_directory.h"
@@ -28,16 +28,20 @@ class StreamLimiter {
   void ScheduleFullCheck();
 
  private:
-  void QueueAccount(const std::string& account);
+  // By account, the time until which its check is repeated for an unused ticket.
+  using RecheckDeadlines = std::map<std::string, TimePoint>;
+
+  // Without `deadline`, the repetitions last as long as a new ticket's reservation waits for its viewer.
+  void QueueAccount(const std::string& account, std::optional<TimePoint> deadline = std::nullopt);
   Task<> RunRounds();
-  Task<> RunRound(std::set<std::string> accounts);
-  Task<> RevokeExcessStreams(std::string account, RecordList streams);
+  Task<> RunRound(RecheckDeadlines accounts);
+  Task<> RevokeExcessStreams(std::string account, RecordList streams, TimePoint deadline);
   Task<> QueueAccountsOfGroup(proto::GroupConfig config);
 
   StreamContext context_;
   AccountDirectory& directory_;
   PeerMonitor& peers_;
-  std::set<std::string> queued_accounts_;
+  RecheckDeadlines queued_accounts_;
   std::unique_ptr<Timer> full_check_timer_;
   TaskGroup followups_;
   TaskGroup rounds_;

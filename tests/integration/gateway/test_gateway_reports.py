@@ -106,6 +106,21 @@ def test_full_gateway_stores_a_stopped_report(start_cluster: StartCluster, make_
     assert get_position_s(cluster, stream_id) == 8
 
 
+def test_gateway_with_a_full_link_stores_reports(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+    cluster = start_cluster({"gateway.link_mbit": 2}, group_size=3, spares=0)
+    url = ingest_film(cluster, make_film())
+    client = HlsClient(cluster, url)
+    stream_id = send_report(client, 2.5, "stopped", 1).json["stream_id"]
+    wait_until(lambda: look_up_stream(cluster, stream_id)["state"] == "stopped", "the first playback has ended")
+    other_client = HlsClient(cluster, url)
+    assert send_report(client, 6.5, "paused", 2).status == 200
+    assert get_position_s(cluster, stream_id) == 6
+    assert client.send_request("0/0/3.m4s").status == 503
+    other_client.report_position(0, "stopped")
+    wait_until(lambda: client.send_request("0/0/3.m4s").status == 200, "the link has capacity again")
+    assert client.send_request(url).status == 503
+
+
 def test_player_without_reports_is_paused_between_its_segments(
     start_cluster: StartCluster, make_film: MakeFilm, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
