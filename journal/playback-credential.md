@@ -1,6 +1,6 @@
 # The playback credential, the stored record and the segment map
 
-Status: the split of the first two sections is built. The later sections settle the fields for direct delivery, the [gateway's cache](gateway-cache.md),
+Status: the split of the first two sections is built, and so is the [unit request](direct-delivery.md) for stored units. The later sections settle the fields for direct delivery, the [gateway's cache](gateway-cache.md),
 [account shards](account-shards.md) and viewing records. A field enters the code with its first user, under the number given here.
 
 ## Problem
@@ -58,7 +58,7 @@ message Ticket {
   availability window and the URL's hard end. Nodes, gateways and CDN authorizations then enforce those rights with the check that they already make.
 - **A unit request is checked against the viewer, not the ticket.** A node serves it if `CheckViewerEpoch` passes, and its record, if it has one, has a reservation in its group on the ticket's
   replica. `CheckTicketEpoch` exists so that two processes do not number reports in one epoch, and a unit request carries no report. A takeover or a renewal thus interrupts no loader, and a
-  playback URL keeps its ticket until the stream moves. `CheckArchivedFence` must apply the same rule.
+  playback URL keeps its ticket until the stream moves. `CheckUnitFence` and `CheckArchivedUnitFence` apply this rule.
 - **The playback's token carries it,** as `bytes ticket = 17` in `PlaybackClaims`, so that any gateway can present it. The claims that repeat it are then dropped from new tokens. A token without
   it, or with an expired key, costs one renewal at a head-end.
 - **The prefix XOR, mirror level and topology stay** for `PUSH`. They are 0 otherwise, and take no bytes.
@@ -74,16 +74,16 @@ GET /units/TICKET/TRACK/UNIT?deadline_ms=4000&avoid=5      Range: bytes=OFFSET-
 | `TICKET` | The signed text, which is base64url. It is in the path because a header would cost a CORS preflight |
 | `TRACK` | A track id in 16 hexadecimal digits. For an interleaved title, `RENDITION.TRACK.PACKAGING_VERSION`, or `RENDITION` for the stored unit |
 | `UNIT` | Its index. The bytes of one `TRACK` and `UNIT` never change, so ranges from different nodes join |
-| `deadline_ms` | From the request's arrival, so that no clocks need agree. It orders requests within the reservation, and earns nothing beyond it |
-| `avoid` | A decimal mask of slots. The node reconstructs the unit without them unless it holds it |
+| `deadline_ms` | From the request's arrival, so that no clocks need agree. It orders requests within the reservation, and earns nothing beyond it. Less than 3 s counts as 3 s. A start or a seek omits it, and gets that class. Beyond 6 s, the request is a prefetch until then |
+| `avoid` | A decimal mask of slots. The node reconstructs the unit without them unless it holds it. A node that does not hold it answers 400 unless the mask names the holder. Only the map's alternate reconstructs within the reservation |
 
 | Status and `reason` | The loader |
 |---|---|
 | 401 | Refreshes the map, which renews the ticket |
 | 403 | Ends: the stream was revoked or resumed elsewhere, or the ticket lacks the track |
 | 409 `stale_ticket` | Refreshes the map, which reserves again or follows the stream to another group |
-| 404, 416 | Fails: there is no such unit or offset |
-| 500 `data_loss` | Fails once an alternate agrees |
+| 400, 404, 416 | Fails: the request is malformed, or there is no such unit or offset |
+| 500 `data_loss` | Fails. Only the holder knows a unit to be lost; an alternate cannot tell loss from an outage, and answers 503 |
 | 503, or silence | Asks an alternate for the rest |
 
 A node attaches the stream at its first request and calls `RecordUse`. It keeps the attachment for 10 s after the last one, so the owner's polls keep the reservation as they do for a connection.
@@ -97,7 +97,7 @@ A loader requests one unit in about 2 s from some node of the group, so that suf
 message SegmentMap {
   string ticket = 1;              // The current one. It may be later than the token's.
   uint32 group = 2;
-  uint64 group_version = 3;       // Nodes return it in a CORS-exposed header; a higher one makes the loader refresh.
+  uint64 group_version = 3;       // Nodes return it in Stripecast-Group-Version; a higher one makes the loader refresh.
   repeated string node_urls = 4;  // By slot.
   uint32 unavailable_slots = 5;   // A hint for the first value of `avoid`.
   uint32 parity_count = 6;        // The most slots that `avoid` may name.

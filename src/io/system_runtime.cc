@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <list>
 
 #include "io/disk/system_disk.h"
 #include "io/net/system_transport.h"
@@ -32,19 +33,37 @@ void GrowDescriptorTable() {
   if (descriptor >= 0) close(descriptor);
 }
 
+// A transport, and the certificate that it serves.
+struct SecuredTransport {
+  SecuredTransport(SystemLoop& loop, prometheus::Registry& metrics, const prometheus::Labels& labels,
+                   const TlsOptions& tls_options, TlsContext context, const SocketOptions& socket_options)
+      : tls(std::move(context)),
+        certificate_watcher(loop, metrics, labels, tls_options, tls),
+        transport(CreateSystemTransport(loop, tls, socket_options)) {}
+
+  TlsContext tls;
+  CertificateWatcher certificate_watcher;
+  std::unique_ptr<Transport> transport;
+};
+
 class SystemRuntimeImpl final : public SystemRuntime {
  public:
-  SystemRuntimeImpl(const TlsOptions& tls_options, TlsContext tls, bool shares_ports)
-      : socket_options_{shares_ports},
-        tls_(std::move(tls)),
-        certificate_watcher_(loop_, metrics_, tls_options, tls_),
-        transport_(CreateSystemTransport(loop_, tls_, socket_options_)) {}
+  SystemRuntimeImpl(const TlsOptions& tls_options, TlsContext tls, bool shares_ports) : socket_options_{shares_ports} {
+    transports_.emplace_back(loop_, metrics_, prometheus::Labels(), tls_options, std::move(tls), socket_options_);
+  }
 
-  Runtime GetRuntime() override { return {loop_, *transport_, metrics_, deleter_}; }
+  Runtime GetRuntime() override { return {loop_, *transports_.front().transport, metrics_, deleter_}; }
 
   void SetLinkRate(double link_mbit) override {
     socket_options_.max_unsent_bytes = static_cast<int>(
         std::clamp<double>(link_mbit * 1e6 / 8 * kUnsentLinkSeconds, kMinUnsentBytes, kMaxUnsentBytes));
+  }
+
+  Result<Transport*> AddTransport(const std::string& name, const TlsOptions& tls) override {
+    auto context = TlsContext::Create(tls);
+    if (!context) return MakeError(context.error().code, "the {} listener {}", name, context.error().message);
+    const prometheus::Labels labels{{"listener", name}};
+    return transports_.emplace_back(loop_, metrics_, labels, tls, std::move(*context), socket_options_).transport.get();
   }
 
   Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) override {
@@ -63,9 +82,7 @@ class SystemRuntimeImpl final : public SystemRuntime {
   prometheus::Registry metrics_;
   SystemLoop loop_;
   SocketOptions socket_options_;
-  TlsContext tls_;
-  CertificateWatcher certificate_watcher_;
-  std::unique_ptr<Transport> transport_;
+  std::list<SecuredTransport> transports_;  // The first is that of GetRuntime.
   DeferredDeleter deleter_{loop_};
 };
 

@@ -18,7 +18,7 @@ struct TlsOptions {
   std::string ca_file;           // Verifies servers; empty selects the system's trust store.
   std::string certificate_file;  // Servers only.
   std::string private_key_file;  // Servers only.
-  bool accepts_tls_1_2 = false;  // Set by the gateway, for televisions from before 2020.
+  bool accepts_tls_1_2 = false;  // Set for the listeners of players, for televisions from before 2020.
   // Set by a node or head-end, whose peers verify these names with the authorities of `ca_file`.
   std::vector<std::string> advertised_hosts;
 
@@ -44,6 +44,9 @@ class SystemRuntime {
   // Limits the unsent data of each later socket to a few milliseconds of such a link. What sockets hold escapes the
   // caller's pacing and priorities.
   virtual void SetLinkRate(double link_mbit) = 0;
+  // Returns a further transport of this loop, with its own certificate. The metric of that certificate's expiry has the
+  // label listener=`name`. The runtime owns the transport.
+  virtual Result<Transport*> AddTransport(const std::string& name, const TlsOptions& tls) = 0;
   // Creates `directory` if needed and locks it against other processes.
   virtual Result<std::unique_ptr<Disk>> OpenDisk(const std::string& directory) = 0;
   // The meter belongs to this runtime's loop.

@@ -1,7 +1,10 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/http/http.h"
 #include "node/cpu_monitor.h"
+#include "node/http/unit_service.h"
 #include "node/push/viewer_service.h"
 #include "node/storage/storage_service.h"
 
@@ -40,6 +43,17 @@ class NodeImpl final : public Node {
     return {};
   }
 
+  Result<> BindUnitListener(Transport& transport) {
+    if (options_.unit_listen.empty()) return {};
+    auto listener = transport.Listen(options_.unit_listen, [this](std::unique_ptr<Connection> connection) {
+      if (unit_service_) unit_service_->AddConnection(std::move(connection));
+    });
+    if (!listener) return ForwardError(listener);
+    unit_listener_ = std::move(*listener);
+    spdlog::info("serving units on {}", unit_listener_->GetAddress());
+    return {};
+  }
+
   void OpenMembership() {
     Membership::Open(
         GetContext(), viewer_listener_->GetAddress(), http_server_->GetAddress(),
@@ -68,6 +82,7 @@ class NodeImpl final : public Node {
     storage_service_ = StorageService::Start(
         {GetContext(), runtime_.loop, *membership_, directory_, marker_log_, *store_, *data_path_});
     viewer_service_ = std::make_unique<ViewerService>(GetContext(), *membership_, *store_, *positions_, *data_path_);
+    if (unit_listener_) unit_service_ = UnitService::Create(viewer_service_->context());
     membership_->Start([this] {
       proto::NodeStatus status;
       *status.mutable_delivery() = viewer_service_->GetStatus();
@@ -100,6 +115,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<RpcClient> rpc_client_;
   std::unique_ptr<RpcServer> rpc_server_;
   std::unique_ptr<Listener> viewer_listener_;
+  std::unique_ptr<Listener> unit_listener_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<Membership> membership_;
   ReplicaDirectory directory_{disk_};
@@ -109,15 +125,18 @@ class NodeImpl final : public Node {
   std::unique_ptr<DataPath> data_path_;
   std::unique_ptr<StorageService> storage_service_;
   std::unique_ptr<ViewerService> viewer_service_;
+  std::unique_ptr<UnitService> unit_service_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::Start(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter, const KeyRing& keys,
-                                          NodeOptions options, Callback<Error> on_fatal_error) {
+Result<std::unique_ptr<Node>> Node::Start(Runtime runtime, Transport& unit_transport, Disk& disk,
+                                          const CpuMeter& cpu_meter, const KeyRing& keys, NodeOptions options,
+                                          Callback<Error> on_fatal_error) {
   auto node = std::make_unique<NodeImpl>(runtime, disk, cpu_meter, keys, std::move(options), std::move(on_fatal_error));
   if (const auto bound = node->BindListeners(); !bound) return ForwardError(bound);
+  if (const auto bound = node->BindUnitListener(unit_transport); !bound) return ForwardError(bound);
   node->OpenMembership();
   return node;
 }

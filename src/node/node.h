@@ -16,9 +16,10 @@ class Membership;
 class Node {
  public:
   // Binds the listeners and starts recovery. `on_fatal_error` runs if the node cannot continue, for example on a disk
-  // of another cluster. `disk`, `cpu_meter` and `keys` must outlive the node.
-  static Result<std::unique_ptr<Node>> Start(Runtime runtime, Disk& disk, const CpuMeter& cpu_meter,
-                                             const KeyRing& keys, NodeOptions options, Callback<Error> on_fatal_error);
+  // of another cluster. `unit_transport` is that of `options.unit_listen`. The referents must outlive the node.
+  static Result<std::unique_ptr<Node>> Start(Runtime runtime, Transport& unit_transport, Disk& disk,
+                                             const CpuMeter& cpu_meter, const KeyRing& keys, NodeOptions options,
+                                             Callback<Error> on_fatal_error);
   virtual ~Node() = default;
 
   // Returns null during recovery.

@@ -85,8 +85,12 @@ void Daemon::ApplyKeys(Result<KeyRing> keys) {
 void ResolveReloadedPaths(const std::filesystem::path& directory, DaemonOptions& options) {
   TlsOptions& tls = options.tls;
   for (std::string* path : {&options.key_file, &tls.ca_file, &tls.certificate_file, &tls.private_key_file}) {
-    if (!path->empty()) *path = directory / *path;
+    ResolveReloadedPath(directory, *path);
   }
+}
+
+void ResolveReloadedPath(const std::filesystem::path& directory, std::string& path) {
+  if (!path.empty()) path = directory / path;
 }
 
 void CheckRequiredKey(std::string_view key, bool is_empty) {

@@ -49,6 +49,7 @@ void WarnUnlessBbrIsAvailable();
 // Prefixes the relative paths of keys and certificates with `directory`. Unlike the working directory, it keeps its
 // symbolic links, so each reload follows them again.
 void ResolveReloadedPaths(const std::filesystem::path& directory, DaemonOptions& options);
+void ResolveReloadedPath(const std::filesystem::path& directory, std::string& path);
 void CheckRequiredKey(std::string_view key, bool is_empty);
 // Returns the host of the listening `address`, or that of `main_address` if `address` is a wildcard.
 std::string ChooseAdvertisedHost(const std::string& address, const std::string& main_address);
@@ -84,6 +85,10 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, void (*
     TableReader::ReadTable(table, config);
     if (is_check_only) return complete_options(config.server);
     ResolveReloadedPaths(directory, config.daemon);
+    if constexpr (requires { config.server.unit_certificate_file; }) {
+      ResolveReloadedPath(directory, config.server.unit_certificate_file);
+      ResolveReloadedPath(directory, config.server.unit_private_key_file);
+    }
     config.daemon.tls.advertised_hosts = ListAdvertisedHosts(config.server);
     Daemon daemon(config.daemon, key_scope);
     complete_options(config.server);

@@ -14,6 +14,11 @@ void CompleteNodeOptions(NodeOptions& options) {
   CheckRequiredKey("name", options.name.empty());
   CheckRequiredKey("data_directory", options.data_directory.empty());
   CheckRequiredKey("headends", options.headends.empty());
+  if (!options.unit_certificate_file.empty() || !options.unit_private_key_file.empty()) {
+    CheckRequiredKey("unit_listen", options.unit_listen.empty());
+    CheckRequiredKey("unit_certificate_file", options.unit_certificate_file.empty());
+    CheckRequiredKey("unit_private_key_file", options.unit_private_key_file.empty());
+  }
   if (options.viewer_advertise_host.empty()) options.viewer_advertise_host = options.advertise_host;
   if (options.viewer_advertise_host.empty()) {
     options.viewer_advertise_host = ChooseAdvertisedHost(options.viewer_listen, options.listen);
@@ -27,6 +32,18 @@ void CompleteNodeOptions(NodeOptions& options) {
   }
 }
 
+Transport& CreateUnitTransport(Daemon& daemon, const NodeOptions& options) {
+  if (options.unit_listen.empty()) return daemon.GetRuntime().transport;
+  TlsOptions tls = daemon.GetTlsOptions();
+  if (!options.unit_certificate_file.empty()) {
+    tls = {.mode = tls.mode,
+           .certificate_file = options.unit_certificate_file,
+           .private_key_file = options.unit_private_key_file};
+  }
+  tls.accepts_tls_1_2 = true;
+  return *GetValueOrThrow(daemon.GetSystem().AddTransport("unit", tls));
+}
+
 void ServeNode(Daemon& daemon, NodeOptions options) {
   options.data_directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.data_directory));
   options.process_id = getpid();
@@ -36,8 +53,9 @@ void ServeNode(Daemon& daemon, NodeOptions options) {
   ReserveHeapMemory(std::min(size_t{options.reserved_memory_mib} << 20,
                              static_cast<size_t>(options.link_mbit * 1e6 / 8 * kMaxReservedLinkSeconds)));
   const auto cpu_meter = daemon.GetSystem().CreateCpuMeter();
-  const auto node = GetValueOrThrow(Node::Start(daemon.GetRuntime(), *disk, *cpu_meter, daemon.GetKeys(),
-                                                std::move(options), daemon.MakeFatalErrorHandler()));
+  Transport& unit_transport = CreateUnitTransport(daemon, options);
+  const auto node = GetValueOrThrow(Node::Start(daemon.GetRuntime(), unit_transport, *disk, *cpu_meter,
+                                                daemon.GetKeys(), std::move(options), daemon.MakeFatalErrorHandler()));
   WarnUnlessBbrIsAvailable();
   daemon.RunUntilStopped();
 }

@@ -88,16 +88,24 @@ void HttpConnection::SetOutput(std::string_view head, std::vector<Buffer> body_p
   output_.insert(output_.begin(), Buffer::CopyFrom(AsBytes(head)));
 }
 
-Result<bool> HttpConnection::FlushOutput() {
+size_t HttpConnection::GetOutputLength() const {
+  size_t length = 0;
+  for (const Buffer& buffer : output_) length += buffer.size();
+  return length;
+}
+
+Result<bool> HttpConnection::FlushOutput(WriteThread thread) {
   while (!output_.empty()) {
     const auto batch = std::span(output_).first(std::min(output_.size(), kMaxWriteBufferCount));
     std::array<ByteSpan, kMaxWriteBufferCount> sources;
     std::ranges::transform(batch, sources.begin(), &Buffer::span);
-    auto count = connection_->Write(std::span(sources).first(batch.size()));
+    auto count = thread == WriteThread::kAny ? connection_->WriteBuffers(batch)
+                                             : connection_->Write(std::span(sources).first(batch.size()));
     if (!count) return ForwardError(count);
     for (Buffer& buffer : batch) {
       if (*count < buffer.size()) {
         buffer = buffer.Slice(*count, buffer.size() - *count);
+        std::erase_if(output_, std::mem_fn(&Buffer::empty));
         return false;
       }
       *count -= std::exchange(buffer, {}).size();

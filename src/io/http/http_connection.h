@@ -14,6 +14,9 @@ using HttpParser = boost::beast::http::parser<kIsRequest, boost::beast::http::st
 // repeats a call that returned false when the connection is ready.
 class HttpConnection {
  public:
+  // Which thread may encrypt and send the output: only the caller's, or also an I/O thread.
+  enum class WriteThread : uint8_t { kCaller, kAny };
+
   explicit HttpConnection(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
   // Feeds a bounded part of the available input to `parser`, and returns whether the message is complete. A malformed
@@ -29,8 +32,10 @@ class HttpConnection {
 
   // Sets the next message to write. `head` comes from FormatHttpHead. `body_parts` are not copied.
   void SetOutput(std::string_view head, std::vector<Buffer> body_parts);
-  // Returns whether the message is completely written.
-  Result<bool> FlushOutput();
+  void AppendOutput(Buffer body_part) { output_.push_back(std::move(body_part)); }
+  // Returns whether the output is completely written.
+  Result<bool> FlushOutput(WriteThread thread = WriteThread::kCaller);
+  [[nodiscard]] size_t GetOutputLength() const;
 
   [[nodiscard]] bool has_buffered_input() const { return !input_.empty(); }
   [[nodiscard]] Connection& connection() const { return *connection_; }

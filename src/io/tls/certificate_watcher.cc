@@ -22,14 +22,17 @@ std::string ReadFiles(const TlsOptions& options) {
 
 }  // namespace
 
-CertificateWatcher::CertificateWatcher(EventLoop& loop, prometheus::Registry& metrics, TlsOptions options,
-                                       TlsContext& tls)
+CertificateWatcher::CertificateWatcher(EventLoop& loop, prometheus::Registry& metrics, const prometheus::Labels& labels,
+                                       TlsOptions options, TlsContext& tls)
     : loop_(loop),
       options_(std::move(options)),
       tls_(tls),
       file_contents_(ReadFiles(options_)),
-      expiry_gauge_(GetGauge(metrics, "certificate_expiry_timestamp_seconds",
-                             "The Unix time at which the first certificate of this server's chain expires.")),
+      expiry_gauge_(prometheus::BuildGauge()
+                        .Name("stripecast_certificate_expiry_timestamp_seconds")
+                        .Help("The Unix time at which the first certificate of this server's chain expires.")
+                        .Register(metrics)
+                        .Add(labels)),
       timer_(loop.CreateTimer([this] { CheckFiles(); })) {
   ReportExpiry();
   if (tls.HasCertificate() || !options_.ca_file.empty()) timer_->StartAfter(kCheckInterval);

@@ -9,7 +9,8 @@ namespace stripecast {
 class CertificateWatcher {
  public:
   // `tls` was created from `options`. Every reference must outlive the watcher.
-  CertificateWatcher(EventLoop& loop, prometheus::Registry& metrics, TlsOptions options, TlsContext& tls);
+  CertificateWatcher(EventLoop& loop, prometheus::Registry& metrics, const prometheus::Labels& labels,
+                     TlsOptions options, TlsContext& tls);
 
  private:
   void CheckFiles();

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "auth/ticket_renditions.h"
 #include "node/positions/position_replica.h"
 #include "protocol/viewer_state.h"
 
@@ -47,6 +48,20 @@ char EncodeViewerState(const proto::StreamRecord& record) {
   return ViewerState{record.is_paused(), record.ticket().mirror_level()}.Encode();
 }
 
+Result<> CheckSubscriptionTicket(const proto::StreamRecord& record, const proto::Ticket& ticket) {
+  return CheckTicketEpoch(record, ticket.resume_epoch());
+}
+
+// `ticket` is selected for the requested rendition.
+Result<> CheckUnitTicket(const proto::StreamRecord& record, const proto::Ticket& ticket) {
+  Result<> checked = CheckTicketEpoch(record, ticket.resume_epoch());
+  if (checked || checked.error().code != ErrorCode::kStaleTicket) return checked;
+  const std::optional<proto::Ticket> successor = SelectRendition(record.ticket(), ticket.rendition());
+  const bool is_reserved =
+      successor && successor->replica_id() == ticket.replica_id() && HasReservation(record, ticket.group());
+  return is_reserved ? Result<>() : checked;
+}
+
 class PositionServiceImpl final : public PositionService {
  public:
   PositionServiceImpl(NodeContext context, Membership& membership, const proto::CatalogStamp& stamp,
@@ -63,35 +78,27 @@ class PositionServiceImpl final : public PositionService {
   [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
 
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
-    const StreamId stream_id{ticket.stream_id()};
-    const PositionLog::EntryHandle entry = log_.FindEntry(stream_id);
-    const Result<> checked = entry ? CheckTicketEpoch(entry->record, ticket.resume_epoch()) : Result<>();
+    const PositionLog::EntryHandle entry = log_.FindEntry(StreamId{ticket.stream_id()});
+    const Result<> checked = entry ? CheckSubscriptionTicket(entry->record, ticket) : Result<>();
     if (!checked) return ForwardError(checked);
-    if (!entry || replica_.store().MayHaveRecentRecord(stream_id)) LoadArchivedRecord(stream_id);
-    if (free_ids_.empty()) {
-      free_ids_.push_back(static_cast<AttachmentId>(attachments_.size()));
-      attachments_.emplace_back();
-    }
-    const AttachmentId id = free_ids_.back();
-    free_ids_.pop_back();
-    GetAttachment(id) = {stream_id, ticket.resume_epoch(), entry, entry ? EncodeViewerState(entry->record) : '\0'};
-    ids_by_stream_.emplace(stream_id, id);
-    return id;
+    return AddAttachment(ticket, entry ? EncodeViewerState(entry->record) : '\0');
   }
 
   void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) override {
-    const StreamId id{ticket.stream_id()};
-    const Duration age = loop_.GetWallTime().time_since_epoch() - Duration(ticket.resume_epoch());
-    const bool is_young = std::chrono::abs(age) < kMaxYoungTicketAge && !replica_.store().MayHaveRecentRecord(id);
-    if (is_young || log_.FindEntry(id)) return done({});
-    replica_.store().ReadRecords(
-        {id}, [epoch = ticket.resume_epoch(), done = std::move(done)](const Result<proto::StreamPage>& page) mutable {
-          // The owner's polls fence the viewer of a node that cannot read its archive.
-          if (!page) return done({});
-          proto::StreamRecord merged_record;
-          for (const proto::StreamRecord& record : page->records()) MergeStreamRecord(record, merged_record);
-          done(CheckTicketEpoch(merged_record, epoch));
-        });
+    CheckArchivedRecord(ticket, CheckSubscriptionTicket, std::move(done));
+  }
+
+  [[nodiscard]] Result<> CheckUnitFence(const proto::Ticket& ticket) const override {
+    const PositionLog::EntryHandle entry = log_.FindEntry(StreamId{ticket.stream_id()});
+    return entry ? CheckUnitTicket(entry->record, ticket) : Result<>();
+  }
+
+  void CheckArchivedUnitFence(const proto::Ticket& ticket, Completion<> done) override {
+    CheckArchivedRecord(ticket, CheckUnitTicket, std::move(done));
+  }
+
+  AttachmentId AttachRequester(const proto::Ticket& ticket) override {
+    return AddAttachment(ticket, ViewerState().Encode());
   }
 
   void DetachViewer(AttachmentId id) override {
@@ -164,6 +171,36 @@ class PositionServiceImpl final : public PositionService {
   };
 
   Attachment& GetAttachment(AttachmentId id) { return attachments_[std::to_underlying(id)]; }
+
+  AttachmentId AddAttachment(const proto::Ticket& ticket, char state) {
+    const StreamId stream_id{ticket.stream_id()};
+    const PositionLog::EntryHandle entry = log_.FindEntry(stream_id);
+    if (!entry || replica_.store().MayHaveRecentRecord(stream_id)) LoadArchivedRecord(stream_id);
+    if (free_ids_.empty()) {
+      free_ids_.push_back(static_cast<AttachmentId>(attachments_.size()));
+      attachments_.emplace_back();
+    }
+    const AttachmentId id = free_ids_.back();
+    free_ids_.pop_back();
+    GetAttachment(id) = {stream_id, ticket.resume_epoch(), entry, state};
+    ids_by_stream_.emplace(stream_id, id);
+    return id;
+  }
+
+  void CheckArchivedRecord(const proto::Ticket& ticket, decltype(&CheckUnitTicket) check_ticket, Completion<> done) {
+    const StreamId id{ticket.stream_id()};
+    const Duration age = loop_.GetWallTime().time_since_epoch() - Duration(ticket.resume_epoch());
+    const bool is_young = std::chrono::abs(age) < kMaxYoungTicketAge && !replica_.store().MayHaveRecentRecord(id);
+    if (is_young || log_.FindEntry(id)) return done({});
+    replica_.store().ReadRecords(
+        {id}, [ticket, check_ticket, done = std::move(done)](const Result<proto::StreamPage>& page) mutable {
+          // The owner's polls fence the viewer of a node that cannot read its archive.
+          if (!page) return done({});
+          proto::StreamRecord merged_record;
+          for (const proto::StreamRecord& record : page->records()) MergeStreamRecord(record, merged_record);
+          done(check_ticket(merged_record, ticket));
+        });
+  }
 
   // Returns the stream's entry in the log, which then has `ticket` or a later one.
   const PositionLog::EntryHandle& OpenEntry(Attachment& attachment, const proto::Ticket& ticket) {

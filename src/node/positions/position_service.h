@@ -53,8 +53,16 @@ class PositionService {
   virtual void CheckArchivedFence(const proto::Ticket& ticket, Completion<> done) = 0;
   // Logs StreamRecord.used_epoch within 500 ms, as RecordPosition also does. Call it before any media is sent.
   virtual void RecordUse(AttachmentId id, const proto::Ticket& ticket) = 0;
-  // Called once for each successful AttachViewer.
+  // Called once for each successful AttachViewer, and for each AttachRequester.
   virtual void DetachViewer(AttachmentId id) = 0;
+
+  // A unit request carries no report, so its ticket stays valid after a renewal or a takeover while the stream has a
+  // reservation on the ticket's replica. With that rule, these two fail like AttachViewer and CheckArchivedFence.
+  [[nodiscard]] virtual Result<> CheckUnitFence(const proto::Ticket& ticket) const = 0;
+  virtual void CheckArchivedUnitFence(const proto::Ticket& ticket, Completion<> done) = 0;
+  // Registers a stream that requests units, which keeps its reservation as a playing viewer's connection does. The
+  // attachment serves all tickets of the stream, so the caller learns of a fence only from CheckUnitFence.
+  virtual AttachmentId AttachRequester(const proto::Ticket& ticket) = 0;
 
   // Returns the lowest generation that outranks the stored report of the attachment's ticket, or 0 if that report is
   // not after the one with `generation` and `sequence`.

@@ -14,7 +14,7 @@
 
 namespace stripecast {
 
-// What all subscriptions of a node share. The referents outlive them.
+// What all subscriptions and unit requests of a node share. The referents outlive them.
 struct DeliveryContext {
   NodeContext node;
   Membership& membership;

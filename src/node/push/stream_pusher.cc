@@ -5,12 +5,10 @@
 namespace stripecast {
 namespace {
 
-// Bounds on what a viewer that does not read, or does not confirm, can make a node hold.
-constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
+// Bounds what a viewer that does not confirm can make a node hold.
 constexpr size_t kMaxDeliveryCount = 256;
 // Excess work is served in the order of its release, so this bound makes streams take turns.
 constexpr ptrdiff_t kMaxPrefetchCount = 2;
-constexpr Duration kExcessCheckInterval = 250ms;
 
 }  // namespace
 
@@ -24,7 +22,7 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
       crowd_member_(context.start_pacer, ticket, *replica, own_slot, std::bind_front(&StreamPusher::SendMessage, this)),
       flow_(context.data_path.egress(), channel, /*is_peer=*/false),
       path_pacer_(channel),
-      stream_{context, ticket, replica, schedule_, channel, flow_, path_pacer_},
+      stream_{{context, ticket, replica, flow_}, schedule_, channel, path_pacer_},
       timer_(loop_, [this] { UpdateDeliveries(); }) {
   flow_.SetCongestedRate(replica->bytes_per_second);
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });

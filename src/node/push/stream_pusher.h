@@ -3,7 +3,7 @@
 #include <map>
 
 #include "io/pause_tolerant_timer.h"
-#include "node/push/unit_delivery.h"
+#include "node/push/push_delivery.h"
 
 namespace stripecast {
 
@@ -41,8 +41,8 @@ class StreamPusher {
   std::optional<CrowdDetector::Member> detector_member_;  // With an adaptive ticket.
   EgressScheduler::Flow flow_;
   PathPacer path_pacer_;
-  UnitDelivery::Stream stream_;
-  std::map<UnitIndex, UnitDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
+  PushDelivery::PushedStream stream_;
+  std::map<UnitIndex, PushDelivery> deliveries_;  // Kept until the viewer confirms them, so that none is sent twice.
   PauseTolerantTimer timer_;                      // After a pause, the viewer has probably excluded this slot.
 };
 

@@ -3,13 +3,19 @@
 #include <optional>
 
 #include "node/push/delivery_context.h"
-#include "node/push/path_pacer.h"
-#include "node/push/push_schedule.h"
+#include "protocol/unit_plan.h"
 
 namespace stripecast {
 
-// Carries out one push: reads or reconstructs the unit, and sends it through the egress scheduler. A local unit that is
-// corrupt is reconstructed instead. Destruction cancels it. Not thread-safe.
+// The most deliveries that one session of a stream has in progress at a node. It bounds what a viewer that does not
+// read can make the node hold.
+constexpr ptrdiff_t kMaxUnfinishedDeliveryCount = 4;
+// How often the owner of a delivery that is not reserved calls Update.
+constexpr Duration kExcessCheckInterval = 250ms;
+
+// Delivers one unit to a viewer: charges the stream's reservation, reads or reconstructs and verifies the unit, and
+// paces it through the egress scheduler. A local unit that is corrupt is reconstructed instead. A subclass frames the
+// bytes for its protocol. Destruction cancels the delivery. Not thread-safe.
 class UnitDelivery {
  public:
   // The stream that a delivery belongs to. The referents outlive the delivery.
@@ -17,48 +23,59 @@ class UnitDelivery {
     const DeliveryContext& context;
     const proto::Ticket& ticket;
     ReplicaHandle replica;
-    const PushSchedule& schedule;
-    Channel& channel;
     EgressScheduler::Flow& flow;
-    PathPacer& path_pacer;
   };
 
-  // `on_finished` runs after the unit or its failure has been sent; it must not destroy the delivery.
-  UnitDelivery(const Stream& stream, const Push& push, Callback<> on_finished);
   UnitDelivery(const UnitDelivery&) = delete;
   UnitDelivery& operator=(const UnitDelivery&) = delete;
-  ~UnitDelivery();
+  virtual ~UnitDelivery();
 
-  // Starts or continues the delivery with the `priority` that the schedule now gives it, or as excess work if that
-  // exceeds the stream's reservation. While the flow is stalled, it holds no data. The unit's first
-  // `released_length` bytes may be sent.
+  // Starts or continues an unfinished delivery with the `priority` that it now has, or as excess work if that exceeds
+  // the stream's reservation. While the flow is stalled, it holds no data. The unit's first `released_length` bytes
+  // may be sent.
   void Update(Priority priority, size_t released_length);
 
-  [[nodiscard]] const Push& push() const { return push_; }
   [[nodiscard]] bool is_reserved() const { return is_reserved_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
+ protected:
+  // Delivers the bytes from `plan.offset` to `end_offset`, and at least the last of them. `stream` must outlive it.
+  UnitDelivery(const Stream& stream, UnitIndex unit, const UnitPlan& plan, const Priority& priority, size_t end_offset);
+
+  [[nodiscard]] const Priority& priority() const { return priority_; }
+  // Of the first byte that is not sent yet.
+  [[nodiscard]] size_t offset() const { return offset_; }
+
  private:
+  // None of these may destroy the delivery.
+  [[nodiscard]] virtual uint32_t GetMirrorLevel() const = 0;
+  // The verified XOR of the units from `prefix_begin` to this one is in memory. It recurs after a stall of the flow.
+  virtual void OnDataReady(UnitIndex /*prefix_begin*/) {}
+  virtual void SendSlice(Buffer slice) = 0;
+  // `is_lost` is the result of ReplicaStore::IsLost.
+  virtual void SendFailure(const Error& error, bool is_lost) = 0;
+  // Runs after the last slice or the failure.
+  virtual void OnFinished() {}
+
   [[nodiscard]] StreamBudgets::Request MakeReservationRequest(WorkClass work_class) const;
   [[nodiscard]] Priority GetChainPriority() const;
   void SetPriority(const Priority& priority);
   void Start();
   void Stop();
   void Reconstruct(uint32_t mirror_level);
-  void DescribeFirstSlice(UnitIndex prefix_begin);
-  // Returns the viewer's measured rate, or 0 if its last unit was so much shorter that round trips dominated its time.
-  [[nodiscard]] double GetComparableDownlinkRate() const;
   void StartTransfer(const Buffer& data, UnitIndex prefix_begin);
   void QueueReleasedBytes();
-  void SendSlice(size_t offset, size_t length);
+  void HandleTurn(size_t length);
   void Finish();
 
   const Stream& stream_;
-  Push push_;
-  Callback<> on_finished_;
+  UnitIndex unit_;
+  UnitPlan plan_;
+  Priority priority_;
   TimePoint start_time_;
   Duration initial_late_duration_;  // The flow's, at start_time_.
-  size_t offset_;                   // Of the first byte that is not sent yet.
+  size_t offset_;
+  size_t end_offset_;
   size_t released_length_ = 0;
   size_t queued_length_ = 0;               // The end of the bytes that transfer_ has been given.
   std::optional<TimePoint> min_deadline_;  // See StreamBudgets::ReserveDeadline.
@@ -69,7 +86,6 @@ class UnitDelivery {
   DiskScheduler::OperationId read_id_ = 0;
   std::optional<ChainExecutor::RequestId> chain_request_;  // While the reconstruction is in progress.
   Buffer data_;
-  proto::NodeMessage slice_message_;
   std::optional<EgressScheduler::Transfer> transfer_;
   Lifetime lifetime_;
 };

@@ -21,6 +21,8 @@ class ViewerService final : private Subscription::Owner {
 
   void AddConnection(std::unique_ptr<Connection> connection);
   [[nodiscard]] proto::DeliveryStatus GetStatus() const;
+  // Unit requests share the budgets and queues of subscriptions through it.
+  [[nodiscard]] const DeliveryContext& context() const { return context_; }
 
  private:
   Result<> ClaimStream(Subscription& subscription) override;

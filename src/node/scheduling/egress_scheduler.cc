@@ -23,11 +23,6 @@ constexpr Duration kStallTimeout = 1s;
 
 }  // namespace
 
-EgressScheduler::Flow::Flow(EgressScheduler& scheduler, Channel& channel, bool is_peer)
-    : scheduler_(scheduler), channel_(channel), is_peer_(is_peer) {
-  SetExpectedRate(0);
-}
-
 void EgressScheduler::Flow::SetExpectedRate(double bytes_per_second) {
   const double link_rate = scheduler_.max_bytes_per_second_;
   window_.SetExpectedRate(bytes_per_second > 0 ? std::min(bytes_per_second, link_rate) : link_rate);
@@ -41,24 +36,24 @@ void EgressScheduler::Flow::RecordProbe(size_t length) {
 bool EgressScheduler::Flow::IsStalled() const { return window_.GetStallDuration() >= kStallTimeout; }
 
 bool EgressScheduler::Flow::CanSend() {
-  if (channel_.IsBlocked()) {
-    channel_.WaitUnblocked(lifetime_.Bind([this] { ResumeTransfers(); }));
+  if (is_blocked_()) {
+    wait_unblocked_(lifetime_.Bind([this] { ResumeTransfers(); }));
     return false;
   }
-  if (window_.IsFull() && waiting_transfers_.empty()) window_.Refresh(channel_.GetSendStatistics());
+  if (window_.IsFull() && waiting_transfers_.empty()) window_.Refresh(get_statistics_());
   return !window_.IsFull();
 }
 
 void EgressScheduler::Flow::Poll(TimePoint now) {
   if (now >= next_poll_time_) {
     const bool was_stalled = IsStalled();
-    const SendWindow::Progress progress = window_.Update(channel_.GetSendStatistics(), now);
+    const SendWindow::Progress progress = window_.Update(get_statistics_(), now);
     scheduler_.RecordProgress(progress, *this, now);
     if (IsStalled()) next_poll_time_ = now + (kStallTimeout / 4);
     if (IsStalled() && !was_stalled && !is_peer_) ++scheduler_.stalled_flow_count_;
     if (progress.is_late) late_duration_ += progress.duration;
     if ((progress.is_late || IsStalled() != was_stalled) && on_delay_changed_) on_delay_changed_();
-    if (!window_.IsFull() && !channel_.IsBlocked()) ResumeTransfers();
+    if (!window_.IsFull() && !is_blocked_()) ResumeTransfers();
   }
   if (!window_.is_idle()) scheduler_.SchedulePoll(*this, now);
 }
@@ -190,7 +185,7 @@ void EgressScheduler::RecordWrite(Flow* flow, size_t length, TimePoint now) {
   if (flow->window_.is_idle()) {
     SchedulePoll(*flow, now);
     // Short messages since the last poll are no evidence that the viewer is still reachable.
-    if (!flow->is_peer_) flow->window_.SkipDeliveredBytes(flow->channel_.GetSendStatistics());
+    if (!flow->is_peer_) flow->window_.SkipDeliveredBytes(flow->get_statistics_());
   }
   if (estimator_.are_viewers_late()) flow->window_.LimitInitialRate(flow->congested_bytes_per_second_, now);
   flow->window_.RecordWrite(length, now);

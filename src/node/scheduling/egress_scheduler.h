@@ -22,11 +22,19 @@ class EgressScheduler {
  public:
   class Transfer;
 
-  // The scheduler's state for one channel. It is polled only while it has undelivered bytes.
+  // The scheduler's state for one connection. It is polled only while it has undelivered bytes.
   class Flow {
    public:
-    // `scheduler` and `channel` must outlive the flow, and the flow its transfers.
-    Flow(EgressScheduler& scheduler, Channel& channel, bool is_peer);
+    // `output` is a Channel or an HttpSession. It and `scheduler` must outlive the flow, and the flow its transfers.
+    template <typename Output>
+    Flow(EgressScheduler& scheduler, Output& output, bool is_peer)
+        : scheduler_(scheduler),
+          is_blocked_([&output] { return output.IsBlocked(); }),
+          wait_unblocked_([&output](Callback<> on_unblocked) { output.WaitUnblocked(std::move(on_unblocked)); }),
+          get_statistics_([&output] { return output.GetSendStatistics(); }),
+          is_peer_(is_peer) {
+      SetExpectedRate(0);
+    }
 
     // `bytes_per_second` is the receiver's downlink, or 0 if that is unknown.
     void SetExpectedRate(double bytes_per_second);
@@ -52,7 +60,9 @@ class EgressScheduler {
     void ResumeTransfers();
 
     EgressScheduler& scheduler_;
-    Channel& channel_;
+    std::function<bool()> is_blocked_;
+    std::function<void(Callback<>)> wait_unblocked_;
+    std::function<SendStatistics()> get_statistics_;
     bool is_peer_;
     double congested_bytes_per_second_ = scheduler_.max_bytes_per_second_;
     SendWindow window_;

@@ -202,7 +202,8 @@ void SimulatedCluster::StartNodes(uint32_t node_count, NodeOptions options) {
       };
       NodeOptions start_options = options;
       if (configure_node) configure_node(start_options);
-      return Node::Start(process.runtime(), process.disk(), process.cpu_meter(), keys_, start_options, on_fatal_error)
+      return Node::Start(process.runtime(), process.runtime().transport, process.disk(), process.cpu_meter(), keys_,
+                         start_options, on_fatal_error)
           .value();
     });
   }

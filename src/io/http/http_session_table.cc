@@ -1,0 +1,29 @@
+#include "io/http/http_session_table.h"
+
+namespace stripecast {
+
+void HttpSessionTable::AddConnection(std::unique_ptr<Connection> connection) {
+  if (sessions_.size() >= limits_.max_connection_count) {
+    const auto excess_id = clients_.FindExcessConnection(kMinDisplacedClientConnectionCount);
+    if (!excess_id) return;
+    RemoveSession(*excess_id);
+  }
+  const uint64_t id = ++last_session_id_;
+  sessions_.try_emplace(id, loop_, std::move(connection), create_handler_,
+                        std::bind_front(&HttpSessionTable::AssignClient, this, id), [this, id] { RemoveSession(id); });
+}
+
+void HttpSessionTable::AssignClient(uint64_t id, ClientKey client) {
+  clients_.AddConnection(id, client);
+  const auto excess_id = clients_.FindExcessConnection(limits_.max_client_connection_count);
+  if (!excess_id) return;
+  clients_.RemoveConnection(*excess_id);
+  sessions_.at(*excess_id).Abort();  // It may be the calling session, so it cannot be destroyed here.
+}
+
+void HttpSessionTable::RemoveSession(uint64_t id) {
+  clients_.RemoveConnection(id);
+  sessions_.erase(id);
+}
+
+}  // namespace stripecast

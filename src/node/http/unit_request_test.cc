@@ -1,0 +1,65 @@
+#include "node/http/unit_request.h"
+
+#include <gtest/gtest.h>
+
+namespace stripecast {
+namespace {
+
+constexpr TimePoint kArrival(1h);
+
+std::optional<UnitByteRange> ResolveRange(std::string_view header) {
+  return UnitRequest::Parse("/units/t/0/0", header).value().range.value_or(RangeHeader{.first = 0}).Resolve(100);
+}
+
+TEST(UnitRequestTest, ParsesEveryPartAndIgnoresOtherParameters) {
+  const UnitRequest request =
+      UnitRequest::Parse("/units/1.a-b_%43.d/2/37?CMCD=x&deadline_ms=4000&avoid=32", "").value();
+  EXPECT_EQ(request.ticket, "1.a-b_C.d");
+  EXPECT_EQ(request.rendition, 2);
+  EXPECT_EQ(request.unit, 37);
+  EXPECT_EQ(request.deadline, 4s);
+  EXPECT_EQ(request.avoided_slots, 32);
+  EXPECT_FALSE(request.range);
+  EXPECT_FALSE(UnitRequest::Parse("/units/t/0/0?deadline_ms=&avoid=", "").value().deadline);
+}
+
+TEST(UnitRequestTest, RejectsOtherPathsAndMalformedValues) {
+  for (const char* target : {"/", "/metrics", "/units/t/0", "/units/t/0/0/", "/unit/t/0/0"})
+    EXPECT_EQ(UnitRequest::Parse(target, "").error().code, ErrorCode::kNotFound) << target;
+  for (const char* target :
+       {"units", "/units/t//0", "/units/t/a/0", "/units/t/0/-1", "/units/t/0/4294967296", "/units/t/0/1.m4s",
+        "/units/t/0/0?deadline_ms=-1", "/units/t/0/0?deadline_ms=1.5", "/units/t/0/0?avoid=1,2"})
+    EXPECT_EQ(UnitRequest::Parse(target, "").error().code, ErrorCode::kInvalidArgument) << target;
+  for (const char* header :
+       {"bytes=", "bytes=-", "bytes=5", "bytes=5-4", "bytes=--1", "bytes=a-", "bytes=18446744073709551616-"})
+    EXPECT_EQ(UnitRequest::Parse("/units/t/0/0", header).error().code, ErrorCode::kInvalidArgument) << header;
+}
+
+TEST(UnitRequestTest, ResolvesRangesWithinTheUnit) {
+  EXPECT_EQ(ResolveRange("bytes=10-"), UnitByteRange(10, 100));
+  EXPECT_EQ(ResolveRange("Bytes=10-10"), UnitByteRange(10, 11));
+  EXPECT_EQ(ResolveRange("bytes=99-18446744073709551615"), UnitByteRange(99, 100));
+  EXPECT_EQ(ResolveRange("bytes=-30"), UnitByteRange(70, 100));
+  for (const char* header : {"", "bytes=-200", "bytes=0-1,5-6", "items=1-2"})
+    EXPECT_EQ(ResolveRange(header), UnitByteRange(0, 100)) << header;
+  for (const char* header : {"bytes=100-", "bytes=100-200", "bytes=-0"}) EXPECT_FALSE(ResolveRange(header)) << header;
+}
+
+TEST(RequestUrgencyTest, AUnitBeyondTheBufferGetsOnlySpareCapacityUntilItFits) {
+  const RequestUrgency urgency{.arrival_time = kArrival, .deadline = 30s, .admission_time = 7};
+  EXPECT_EQ(urgency.GetPriority(kArrival + 23s).work_class, WorkClass::kExcess);
+  EXPECT_EQ(urgency.GetPriority(kArrival + 24s), Priority(WorkClass::kScheduled, kArrival + 30s, 7));
+}
+
+TEST(RequestUrgencyTest, NoRequestIsDueEarlierThanAPushedUnit) {
+  EXPECT_EQ(RequestUrgency(kArrival, 0s).GetPriority(kArrival), Priority(WorkClass::kScheduled, kArrival + 3s));
+}
+
+TEST(RequestUrgencyTest, ARequestWithoutADeadlineIsAStartOnceItsDemotionHasEnded) {
+  const RequestUrgency urgency{.arrival_time = kArrival, .demotion_end_time = kArrival + 2s, .admission_time = 7};
+  EXPECT_EQ(urgency.GetPriority(kArrival + 1s).work_class, WorkClass::kExcess);
+  EXPECT_EQ(urgency.GetPriority(kArrival + 2s), Priority(WorkClass::kStartup, kArrival, 7));
+}
+
+}  // namespace
+}  // namespace stripecast

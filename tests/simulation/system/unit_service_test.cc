@@ -1,0 +1,252 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "auth/credentials.h"
+#include "client/api/stream_api.h"
+#include "erasure/stripe_map.h"
+#include "ingest/title_client.h"
+#include "tests/simulation/system/simulated_cluster.h"
+#include "tests/simulation/system/synthetic_title.h"
+
+namespace stripecast {
+namespace {
+
+constexpr UnitIndex kUnitCount = 14;
+// A node's link sends a unit in about 0.2 s.
+constexpr size_t kUnitLength = 250'000;
+constexpr double kLinkMbit = 10;
+
+class UnitServiceTest : public testing::Test {
+ protected:
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::err); }
+
+  void SetUp() override {
+    world_.RunFor(5s);
+    SyntheticTitle title{"film"};
+    title.units.assign(kUnitCount, {Buffer::AllocateZeroed(kUnitLength), 2s});
+    const auto client = TitleClient::Create(process_.runtime(), *headends_, cluster_.token());
+    ASSERT_TRUE(world_.Await<IngestResult>(
+        [&](auto done) { client->IngestTitle({title.name, {[&] { return title.CreateSource(); }}}, done); }));
+  }
+
+  StreamGrant AwaitGrant(auto start) {
+    std::optional<AdmissionResult> result;
+    start([&](AdmissionResult admission) { result = std::move(admission); });
+    world_.RunUntil([&] { return result.has_value(); });
+    return result.value().value();
+  }
+  StreamGrant AdmitStream() {
+    return AwaitGrant([&](auto done) { api_.AdmitStream({.title = "film", .has_prefix_xor = false}, done); });
+  }
+
+  static SlotIndex GetHolder(const StreamGrant& grant, UnitIndex unit) {
+    const StripeMap map{ErasureScheme(8), ReadUnverifiedTicket(grant.ticket)->seed(), kUnitCount};
+    return map.GetSlot(PieceId::ForUnit(unit));
+  }
+  SimulatedServer& GetNode(SlotIndex slot) { return *cluster_.ListSlotHolders(0).at(slot); }
+  std::string GetAddress(SlotIndex slot) { return GetNode(slot).host().name + ":7413"; }
+
+  // Returns the function that aborts the request.
+  Callback<> SendRequest(const StreamGrant& grant, SlotIndex slot, UnitIndex unit, std::string_view query,
+                         Completion<HttpResponse> done) {
+    return http_->Send(GetAddress(slot), {.target = fmt::format("/units/{}/0/{}?{}", grant.ticket, unit, query)}, 5min,
+                       std::move(done));
+  }
+  unsigned FetchStatus(const StreamGrant& grant, UnitIndex unit, std::string_view query = "deadline_ms=4000") {
+    const auto response =
+        world_.Await<HttpResponse>([&](auto done) { SendRequest(grant, GetHolder(grant, unit), unit, query, done); });
+    return response ? response->status : 0;
+  }
+  double MeasureFetchSeconds(const StreamGrant& grant, UnitIndex unit, std::string_view query) {
+    const TimePoint start_time = world_.Now();
+    EXPECT_EQ(FetchStatus(grant, unit, query), 200);
+    return ToSeconds(world_.Now() - start_time);
+  }
+
+  void RequestInLoop(const StreamGrant& grant, SlotIndex slot, const std::string& query) {
+    SendRequest(grant, slot, 0, query, [=, this](const Result<HttpResponse>& response) {
+      looped_unit_count_ += response && response->status == 200 ? 1 : 0;
+      RequestInLoop(grant, slot, query);
+    });
+  }
+
+  // Sends `method` for unit 0 on a connection of its own, which reads nothing.
+  Connection& OpenSilentReader(const StreamGrant& grant, std::string_view method = "GET") {
+    Connection& connection =
+        *connections_.emplace_back(process_.runtime().transport.Connect(GetAddress(GetHolder(grant, 0))));
+    const std::string request = fmt::format("{} /units/{}/0/0 HTTP/1.1\r\n\r\n", method, grant.ticket);
+    world_.RunFor(10ms);
+    EXPECT_EQ(connection.Write(std::array{AsBytes(request)}), request.size());
+    world_.RunFor(10ms);
+    return connection;
+  }
+  // Reads for 5 s. Returns the byte count, or nullopt if the connection has ended.
+  std::optional<size_t> DrainConnection(Connection& connection) {
+    std::vector<uint8_t> buffer(kUnitLength);
+    size_t length = 0;
+    for (int index = 0; index < 500; ++index) {
+      const auto count = connection.Read(std::array{MutableByteSpan(buffer)});
+      if (!count) return std::nullopt;
+      length += *count;
+      world_.RunFor(10ms);
+    }
+    return length;
+  }
+  void ShrinkSocketBuffers(SlotIndex slot) {
+    process_.host().receive_window = GetNode(slot).host().max_unsent_length = size_t{16} << 10;
+  }
+
+  SimulatedWorld world_;
+  SimulatedCluster cluster_{world_, {.node = {.unit_listen = "0.0.0.0:7413", .link_mbit = kLinkMbit}}};
+  SimulatedProcess process_{world_, "loader"};
+  std::unique_ptr<HeadendClient> headends_ = cluster_.CreateClient(process_);
+  StreamApi api_{*headends_};
+  std::unique_ptr<HttpClient> http_ = HttpClient::Create(process_.runtime());
+  std::list<std::unique_ptr<Connection>> connections_;
+  int looped_unit_count_ = 0;
+};
+
+TEST_F(UnitServiceTest, RequestsKeepTheReservationUntilTheyStop) {
+  const StreamGrant grant = AdmitStream();
+  for (UnitIndex index = 0; index < 60; ++index) {
+    // One byte, so that the owner's polls rarely coincide with a request.
+    const UnitIndex unit = index % kUnitCount;
+    const HttpRequest request{.target = fmt::format("/units/{}/0/{}", grant.ticket, unit),
+                              .headers = {{"range", "bytes=0-0"}}};
+    const auto response = world_.Await<HttpResponse>(
+        [&](auto done) { http_->Send(GetAddress(GetHolder(grant, unit)), request, 1min, done); });
+    ASSERT_EQ(response.value().status, 206) << index;
+    world_.RunFor(2s);
+  }
+  world_.RunFor(60s);
+  for (UnitIndex unit = 0; unit < kUnitCount; ++unit) EXPECT_EQ(FetchStatus(grant, unit), 409) << unit;
+}
+
+TEST_F(UnitServiceTest, ATicketOutlastsATakeoverButNotAResumeOrARevocation) {
+  const auto expect_status_at_every_node = [&](const StreamGrant& grant, unsigned status) {
+    world_.RunFor(1s);
+    for (UnitIndex unit = 0; unit < kUnitCount; ++unit) EXPECT_EQ(FetchStatus(grant, unit), status) << unit;
+  };
+  const StreamGrant first = AdmitStream();
+  const uint64_t epoch = ReadUnverifiedTicket(first.ticket)->resume_epoch();
+  const StreamGrant takeover =
+      AwaitGrant([&](auto done) { api_.RenewStream(first.stream_id, epoch, /*is_takeover=*/true, done); });
+  ASSERT_GT(ReadUnverifiedTicket(takeover.ticket)->resume_epoch(), epoch);
+  expect_status_at_every_node(first, 200);
+  expect_status_at_every_node(takeover, 200);
+
+  const StreamGrant resumed = AwaitGrant([&](auto done) { api_.ResumeStream(first.stream_id, done); });
+  expect_status_at_every_node(first, 403);
+  expect_status_at_every_node(takeover, 403);
+  expect_status_at_every_node(resumed, 200);
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(first.stream_id, done); }));
+  expect_status_at_every_node(resumed, 403);
+}
+
+TEST_F(UnitServiceTest, FalseDeadlinesEarnOnlyTheReservationAndSpareCapacity) {
+  for (int stream_index = 0; stream_index < 4; ++stream_index) {
+    const StreamGrant greedy = AdmitStream();
+    for (int index = 0; index < 4; ++index) RequestInLoop(greedy, GetHolder(greedy, 0), "deadline_ms=0");
+  }
+  world_.RunFor(60s);  // Until their bursts are spent.
+  looped_unit_count_ = 0;
+  const StreamGrant grant = AdmitStream();
+  // The 16 queued units would take 3.4 s, and only four of them are reserved in each 7 s.
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_LT(MeasureFetchSeconds(grant, 0, index % 2 == 0 ? "deadline_ms=4000" : ""), 1.5) << index;
+    world_.RunFor(10s);
+  }
+  EXPECT_GT(looped_unit_count_, 200);
+  EXPECT_GT(MeasureFetchSeconds(grant, 0, "deadline_ms=60000"), 2);
+}
+
+TEST_F(UnitServiceTest, AFalseDeadlineDoesNotMakeTheNodeLate) {
+  const StreamGrant greedy = AdmitStream();
+  const SlotIndex holder = GetHolder(greedy, 0);
+  for (int index = 0; index < 4; ++index) RequestInLoop(greedy, holder, "deadline_ms=0");
+  world_.RunFor(10s);
+  EXPECT_GT(looped_unit_count_, 30);
+  EXPECT_EQ(GetNode(holder).ReadCounter("stripecast_missed_deadlines_total"), 0);
+}
+
+TEST_F(UnitServiceTest, EveryOtherSlotReconstructsAnAvoidedUnit) {
+  const StreamGrant grant = AdmitStream();
+  const SlotIndex holder = GetHolder(grant, 0);
+  const std::string query = fmt::format("deadline_ms=4000&avoid={}", GetSlotBit(holder));
+  GetNode(holder).Kill();
+  for (SlotIndex slot = 0; slot < 8; ++slot) {
+    if (slot == holder) continue;
+    const auto response = world_.Await<HttpResponse>([&](auto done) { SendRequest(grant, slot, 0, query, done); });
+    EXPECT_EQ(response.value().status, 200) << slot;
+    EXPECT_EQ(response.value().body.size(), kUnitLength) << slot;
+  }
+}
+
+TEST_F(UnitServiceTest, AnAbortedRequestFreesItsWork) {
+  const StreamGrant grant = AdmitStream();
+  const SlotIndex holder = GetHolder(grant, 0);
+  const double initial_byte_count = GetNode(holder).ReadCounter("stripecast_egress_bytes_total");
+  for (int index = 0; index < 16; ++index) {
+    // The first eight end during their transfer, and the others during their read.
+    if (index == 8) GetNode(holder).host().disk_mib_s = 1;
+    Callback<> abort = SendRequest(grant, holder, 0, "deadline_ms=4000", [](const auto&) { ADD_FAILURE(); });
+    world_.RunFor(20ms);
+    abort();
+  }
+  world_.RunFor(5s);
+  const double sent_byte_count = GetNode(holder).ReadCounter("stripecast_egress_bytes_total") - initial_byte_count;
+  EXPECT_GT(sent_byte_count, 0);
+  EXPECT_LT(sent_byte_count, 2 * kUnitLength);
+  EXPECT_EQ(FetchStatus(grant, 0), 200);
+}
+
+TEST_F(UnitServiceTest, ASlowReaderBlocksOnlyItsOwnStreamUntilItsTimeout) {
+  const StreamGrant slow = AdmitStream();
+  ShrinkSocketBuffers(GetHolder(slow, 0));
+  for (int index = 0; index < 4; ++index) OpenSilentReader(slow);
+  world_.RunFor(2s);
+  EXPECT_EQ(FetchStatus(slow, 0), 503);
+  EXPECT_LT(MeasureFetchSeconds(AdmitStream(), 0, "deadline_ms=4000"), 0.5);
+  EXPECT_GT(DrainConnection(*connections_.front()), kUnitLength);
+
+  world_.RunFor(kHttpIdleTimeout);
+  EXPECT_LT(DrainConnection(*connections_.back()).value_or(0), kUnitLength / 2);
+  EXPECT_EQ(FetchStatus(slow, 0), 200);
+}
+
+TEST_F(UnitServiceTest, ARevocationEndsAResponseInProgress) {
+  const StreamGrant grant = AdmitStream();
+  ShrinkSocketBuffers(GetHolder(grant, 0));
+  Connection& connection = OpenSilentReader(grant);
+  world_.RunFor(2s);
+  ASSERT_TRUE(world_.Await([&](auto done) { api_.RevokeStream(grant.stream_id, done); }));
+  world_.RunFor(500ms);
+  EXPECT_LT(DrainConnection(connection).value_or(0), kUnitLength / 2);
+}
+
+TEST_F(UnitServiceTest, AStreamsFurtherConnectionDisplacesItsOldest) {
+  Connection& other_stream = OpenSilentReader(AdmitStream(), "HEAD");
+  const StreamGrant grant = AdmitStream();
+  Connection& oldest = OpenSilentReader(grant, "HEAD");
+  Connection& second = OpenSilentReader(grant, "HEAD");
+  for (int count = 2; count < 33; ++count) OpenSilentReader(grant, "HEAD");
+  EXPECT_EQ(DrainConnection(oldest), std::nullopt);
+  EXPECT_GT(DrainConnection(second), 0);
+  EXPECT_GT(DrainConnection(other_stream), 0);
+}
+
+TEST_F(UnitServiceTest, AConnectionGetsAtMostAHundredRefusalsASecond) {
+  StreamGrant grant = AdmitStream();
+  const SlotIndex holder = GetHolder(grant, 0);
+  grant.ticket += "x";
+  const TimePoint start_time = world_.Now();
+  for (int index = 0; index <= 100; ++index) {
+    ASSERT_EQ(world_.Await<HttpResponse>([&](auto done) { SendRequest(grant, holder, 0, "", done); })->status, 401);
+  }
+  EXPECT_GE(world_.Now() - start_time, 1s);
+}
+
+}  // namespace
+}  // namespace stripecast
