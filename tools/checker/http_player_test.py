@@ -9,7 +9,7 @@ from tools.checker.checker_test import DURATION_S, SCENARIO, Events, format_hist
 from tools.checker.history import check_history
 from tools.checker.library import Library
 from tools.checker.observations import Observations
-from tools.checker.report import PROMISE_KEYS, build_report
+from tools.checker.report import PROMISE_KEYS, build_report, compute_min_viewers
 from tools.checker.tally import CheckContext, Window
 from tools.scenario_file import parse_scenario
 
@@ -116,7 +116,7 @@ def test_resume_positions(events: Events, crash_s: float, allowed_units: set[int
 @pytest.mark.parametrize("player, allowed_units", [("http_tuned", {11, 12, 13, 14}), ("library", {13, 14})])
 def test_outage_of_all_gateways_allows_the_positions_since_its_start(player: str, allowed_units: set[int]) -> None:
     for unit in range(16):
-        report = check_events(make_start(5, player) + make_reconnect(9, unit), Observations(gateway_outages=[(5, 8)]))
+        report = check_events(make_start(5, player) + make_reconnect(9, unit), Observations(report_outages=[(5, 8)]))
         assert report["position_violations"] == (unit not in allowed_units)
 
 
@@ -131,3 +131,35 @@ def test_outage_of_all_gateways_is_no_wait_for_an_http_player(player: str, expec
     events = [(0, f"request 0 10 0 {player}"), (5, "admitted 1 - 10"), *make_playback(5, 10, 1), (6, "close")]
     report = check_events(events, Observations(headend_outages=[(0, 2)], gateway_outages=[(1, 4)]))
     assert report["start_wait_p99_s"] == expected_wait_s
+
+
+def test_gateway_that_only_cannot_open_playbacks_allows_no_older_position() -> None:
+    report = check_events(make_start(5) + make_reconnect(9, 12), Observations(gateway_outages=[(5, 8)]))
+    assert report["position_violations"] == 1
+
+
+@pytest.mark.parametrize("player", ["library", "http_tuned"])
+def test_error_before_the_admission_is_not_excused_by_every_group(player: str) -> None:
+    events = [(4.0, f"request 0 10 0 {player}"), (4.1, "error internal")]
+    assert check_events(events, Observations(double_faults=[(1, 3, 30)]))["unexcused_stalled_viewers"] == 1
+
+
+@pytest.mark.parametrize(
+    "cluster, audio_track_count, players, fitting_count",
+    [
+        ({}, 0, {"library": 1}, 360),
+        ({"nodes_per_host": 8}, 0, {"library": 1}, 45),
+        ({}, 8, {"library": 1}, 360 / 2.024),
+        ({"gateways": 2, "gateway_link_mbit": 10}, 0, {"http_default": 1}, 8),
+        ({"gateways": 1, "gateway_link_mbit": 10}, 0, {"library": 0.5, "http_tuned": 0.5}, 188),
+    ],
+)
+def test_default_bound_of_viewers_follows_the_capacity(
+    cluster: dict[str, int], audio_track_count: int, players: dict[str, float], fitting_count: float
+) -> None:
+    changes = {
+        "cluster": SCENARIO["cluster"] | {"groups": 8, "group_size": 10, "link_mbit": 10} | cluster,
+        "library": SCENARIO["library"] | {"bitrate_mbit": [1, 1], "audio_tracks": audio_track_count},
+        "viewers": SCENARIO["viewers"] | {"count": 1000, "players": players},
+    }
+    assert compute_min_viewers(parse_scenario(SCENARIO | changes)) == pytest.approx(fitting_count / 4)

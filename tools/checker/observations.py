@@ -12,8 +12,10 @@ class Observations:
     tls: bool | None = None
     # Periods (start, end) in which no head-end was up.
     headend_outages: list[tuple[float, float]] = field(default_factory=list)
-    # Periods (start, end) in which no gateway was up.
+    # Periods (start, end) in which no gateway could open a playback.
     gateway_outages: list[tuple[float, float]] = field(default_factory=list)
+    # Periods (start, end) in which no gateway could store a position report, which needs no head-end.
+    report_outages: list[tuple[float, float]] = field(default_factory=list)
     # Periods (group, start, end) in which more than `parity_count` nodes of a group were faulty.
     double_faults: list[tuple[int, float, float]] = field(default_factory=list)
     # Periods (group, start, end) in which too few nodes of a group were reachable for a read quorum.

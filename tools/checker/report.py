@@ -24,7 +24,8 @@ PROMISE_KEYS = (
 )
 # A scenario without a bound of its own must play to this share of the viewers that certainly fit.
 MIN_SERVED_SHARE = 0.25
-FULL_CHAIN_EFFICIENCY = 0.45
+FULL_CHAIN_EFFICIENCY, GATEWAY_EFFICIENCY = 0.45, 0.8
+AUDIO_TRACK_MBIT = 0.128
 # What the CPU of any host that can run a scenario carries.
 MIN_HOST_MBIT, MIN_HOST_VIEWER_COUNT = 2000, 1000
 # The time in which a stall reaches the head-end, by way of a node's status.
@@ -59,7 +60,7 @@ def sum_link_rates(scenario: Scenario, observations: Observations) -> tuple[floa
     cluster = scenario.cluster
     node_mbit, gateway_mbit = observations.node_links_mbit, observations.gateway_links_mbit
     if node_mbit is None:
-        node_mbit = math.ceil(cluster.groups * cluster.group_size / cluster.nodes_per_host) * cluster.link_mbit
+        node_mbit = cluster.holder_host_count * cluster.link_mbit
     return node_mbit, cluster.gateways * cluster.gateway_link_mbit if gateway_mbit is None else gateway_mbit
 
 
@@ -135,9 +136,14 @@ def validate_expectation(scenario: Scenario) -> None:
 def compute_min_viewers(scenario: Scenario) -> float:
     """Returns the default lower bound of viewers_mean. A run that serves fewer viewers has not tested the promises."""
     cluster = scenario.cluster
-    node_mbit = min(cluster.link_mbit, cluster.disk_mib_s * 8 or math.inf)
-    mbit = min(cluster.groups * cluster.group_size * node_mbit * FULL_CHAIN_EFFICIENCY, MIN_HOST_MBIT)
-    return MIN_SERVED_SHARE * min(scenario.viewer_count, mbit / scenario.mean_bitrate_mbit, MIN_HOST_VIEWER_COUNT)
+    bitrate_mbit = scenario.mean_bitrate_mbit + scenario.audio_track_count * AUDIO_TRACK_MBIT
+    node_mbit = min(cluster.link_mbit / cluster.nodes_per_host, cluster.disk_mib_s * 8 or math.inf)
+    mbit = min(cluster.slot_count * node_mbit * FULL_CHAIN_EFFICIENCY, MIN_HOST_MBIT)
+    viewer_count = min(scenario.viewer_count, mbit / bitrate_mbit, MIN_HOST_VIEWER_COUNT)
+    # Several gateways reserve for the loss of one. A cluster without gateways serves HTTP players in a peer's trial.
+    gateway_mbit = max(cluster.gateways - 1, 1) * cluster.gateway_link_mbit if cluster.gateways else math.inf
+    excess_count = viewer_count * scenario.http_player_fraction - gateway_mbit * GATEWAY_EFFICIENCY / bitrate_mbit
+    return MIN_SERVED_SHARE * (viewer_count - max(0, excess_count))
 
 
 def list_failures(scenario: Scenario, figures: Figures) -> list[str]:

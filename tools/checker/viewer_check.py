@@ -29,7 +29,7 @@ class ViewerCheck:
         self._viewer = viewer
         self._time = 0.0
         self._session = Session()
-        self._group: int | None = None  # An HTTP player may not know it.
+        self._group: int | None = 0  # None from an HTTP player's admission until the lookup of its group.
         self._admission_index: int | None = None  # In the tally's admission_times.
         self._request_time = 0.0
         self._unanswered_since: float | None = None
@@ -78,6 +78,7 @@ class ViewerCheck:
             self._report(self._time, report_key, f"starts at unit {unit}, expected {sorted(self._allowed_first_units)}")
         self._positions, self._admission_index = [], None
         if not self._is_resuming:
+            self._group = None
             self._context.add_count(self._time, "new_streams")
             self._admission_index = len(self._context.tally.admission_times)
             self._context.tally.admission_times.append((0, self._time))
@@ -174,7 +175,7 @@ class ViewerCheck:
         observations = self._context.observations
         outages = [(start, end) for group, start, end in observations.quorum_losses if self._group in (group, None)]
         if self._session.player != "library":
-            outages += observations.gateway_outages
+            outages += observations.report_outages
         for start, end in outages:
             if start <= self._time <= end + RECONTACT_S:
                 first_time = min(first_time, max((time for time in self._play_times if time < start), default=0))

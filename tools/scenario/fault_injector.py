@@ -41,7 +41,9 @@ class FaultInjector:
         if kills_process:
             kill_servers(servers)
         for server in servers:
-            self._add_entry(FaultStart(now, server.name, event_id, blocks_requests, kills_process, destroys_data))
+            self._add_entry(
+                FaultStart(now, server.name, event_id, blocks_requests, kills_process, destroys_data, event.peers)
+            )
         if event.action == "corrupt":
             for server in local_servers:
                 await asyncio.to_thread(corrupt_units, server, event.fraction, self._mean_unit_bytes, self._generator)

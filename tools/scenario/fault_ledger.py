@@ -1,6 +1,7 @@
 """Derives from a run's timeline which faults were in effect, and so which promises they suspended."""
 
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from tools.checker.observations import Observations
@@ -77,6 +78,7 @@ class FaultLedger:
         self.observations = Observations()  # Has the periods and figures that follow from `entries`.
         self.headend_outage = OutageRecorder(self.observations.headend_outages)
         self.gateway_outage = OutageRecorder(self.observations.gateway_outages)
+        self._report_outage = OutageRecorder(self.observations.report_outages)  # Always within `gateway_outage`.
         self._shape = shape
         self._faults: list[Fault] = []
         self._double_faults = PeriodRecorder(self.observations.double_faults)
@@ -96,13 +98,16 @@ class FaultLedger:
                         fault.end_time = entry.time
             case StatusAnswer():
                 self._apply_status(entry)
-            case GatewayAnswer() if self._count_reachable("gateway", self._shape.gateways):
+            case GatewayAnswer() if not self._are_gateways_blocked(unneeded_peers={"gateways"}):
                 self.gateway_outage.end_outage(entry.time)
+                self._report_outage.end_outage(entry.time)
             case RunEnd():
                 self._end_run(entry)
 
-    def list_unreachable_servers(self) -> set[str]:
-        return {fault.start.server for fault in self._faults if fault.start.blocks_requests and fault.end_time is None}
+    def list_unreachable_servers(self, unneeded_peers: Collection[str] = ()) -> set[str]:
+        """A partition from one of `unneeded_peers` does not count."""
+        starts = (fault.start for fault in self._faults if fault.end_time is None)
+        return {start.server for start in starts if start.blocks_requests and start.peers not in unneeded_peers}
 
     def list_killed_servers(self) -> set[str]:
         return {fault.start.server for fault in self._faults if fault.start.kills_process and fault.end_time is None}
@@ -120,8 +125,10 @@ class FaultLedger:
         self._faults.append(Fault(start, slot))
         if not self._has_control_plane():
             self.headend_outage.begin_outage(start.time)
-        if self._shape.gateways and not self._count_reachable("gateway", self._shape.gateways):
+        if self._are_gateways_blocked(unneeded_peers={"gateways"}):
             self.gateway_outage.begin_outage(start.time)
+        if self._are_gateways_blocked(unneeded_peers={"gateways", "headends"}):
+            self._report_outage.begin_outage(start.time)
         self._update_groups(start.time)
 
     def _apply_status(self, status: StatusAnswer) -> None:
@@ -144,7 +151,7 @@ class FaultLedger:
         self._update_groups(status.time, recovery_times)
 
     def _end_run(self, end: RunEnd) -> None:
-        for outage in (self.headend_outage, self.gateway_outage):
+        for outage in (self.headend_outage, self.gateway_outage, self._report_outage):
             outage.end_outage(end.time)
         for recorder in (self._double_faults, self._quorum_losses):
             recorder.set_groups(set(), end.time)
@@ -154,6 +161,10 @@ class FaultLedger:
 
     def _count_reachable(self, role: str, count: int) -> int:
         return len(set(list_names(role, count)) - self.list_unreachable_servers())
+
+    def _are_gateways_blocked(self, unneeded_peers: Collection[str]) -> bool:
+        gateways = set(list_names("gateway", self._shape.gateways))
+        return bool(gateways) and gateways <= self.list_unreachable_servers(unneeded_peers)
 
     def _has_control_plane(self) -> bool:
         member_count = self._shape.metadata_members

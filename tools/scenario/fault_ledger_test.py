@@ -95,3 +95,18 @@ def test_gateway_outage_lasts_from_the_last_gateways_fault_until_one_answers() -
     fixture.ledger.add_entry(GatewayAnswer(10))
     fixture.ledger.add_entry(GatewayAnswer(11))
     assert fixture.observations.gateway_outages == [(7, 10)]
+    assert fixture.observations.report_outages == [(7, 10)]
+
+
+@pytest.mark.parametrize(
+    "peers, blocks_starts, blocks_reports",
+    [("all", 1, 1), ("nodes", 1, 1), ("viewers", 1, 1), ("headends", 1, 0), ("gateways", 0, 0)],
+)
+def test_gateways_partition_excuses_only_what_it_blocks(peers: str, blocks_starts: int, blocks_reports: int) -> None:
+    fixture = LedgerFixture()
+    fixture.begin_fault(5, "gateway-0", "kill")
+    fixture.ledger.add_entry(FaultStart(7, "gateway-1", "", blocks_requests=True, peers=peers))
+    fixture.end_fault(9, "gateway-1")
+    fixture.ledger.add_entry(GatewayAnswer(10))
+    assert fixture.observations.gateway_outages == [(7, 10)] * blocks_starts
+    assert fixture.observations.report_outages == [(7, 10)] * blocks_reports

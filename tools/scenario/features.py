@@ -15,5 +15,10 @@ def reject_missing_features(scenario: Scenario) -> None:
             f"cannot run {scenario.name}: cluster.gateway_cache_mib={cluster.gateway_cache_mib:g} needs a gateway"
             " cache, which this release does not have; remove the key"
         )
+    if cluster.nodes_per_host > cluster.groups:
+        raise ScenarioError(
+            f"cannot run {scenario.name}: cluster.nodes_per_host={cluster.nodes_per_host} puts two slots of a group in"
+            f" one failure domain; set it to at most cluster.groups={cluster.groups}"
+        )
     if scenario.http_player_fraction and not cluster.gateways:
         raise ScenarioError(f"cannot run {scenario.name}: viewers.players has HTTP players; set cluster.gateways")

@@ -19,6 +19,7 @@ class FaultStart(ServerEntry):
     blocks_requests: bool = False
     kills_process: bool = False
     destroys_data: bool = False
+    peers: str = "all"  # Those whose requests it blocks, as in a partition's "from".
 
 
 @dataclass(frozen=True)
