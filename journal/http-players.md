@@ -42,14 +42,17 @@ ambiguous for close steps, and is the server's own claim. So each rendition has 
 
 - **`http_default` reports `stopped` once,** unless its session is abandoned. Otherwise `abandon_fraction` would mean nothing for
   it, and `abandoned_sessions.json` has only such players. `abandon_fraction: 1` gives players that never report.
-- **Both kinds open a playback with `POST /links/TOKEN/playbacks`,** because a resume needs the stream id. So the load does
-  not cover `GET /links/TOKEN/master.m3u8`, which admits in the same way.
+- **`http_default` starts with `GET /links/TOKEN/master.m3u8`,** as a stock player does. That answer has no stream id, so a viewer that will
+  reconnect, or whose group is looked up, uses `POST /links/TOKEN/playbacks`, like `http_tuned`. At first all did, and no scenario loaded the other route.
 - **That request moves to the next gateway at once** after a connection error, as a browser does among a name's addresses. With
   the 1 s delay of segments, a quarter of the starts after the loss of one of four gateways would wait for the player, not the system.
 - **`http_tuned` times out after 1 s** and asks for the remainder. A gateway that answers reports meanwhile gets a second
   attempt, because it may be failing over between nodes, and a move evicts it. This is `LoaderFetchPolicy`, which the real loader's rules are to replace.
-- **A player's group is looked up only if the scenario allows stalls** and has several groups. The lookup is a quorum read,
-  which would otherwise count as server CPU time.
+- **A player's group is looked up only if a fault could excuse it:** with several groups, if stalls are allowed or the viewer reconnects. The lookup is a quorum read,
+  which would otherwise count as server CPU time. The first rule left out reconnects and tried once, so one group's lost quorum excused wrong resumes in all.
+- **A viewer that leaves an unstopped stream in a shared account moves to an additional account.** The stream counts toward `max_streams`, so the next start would
+  revoke another viewer's. Refusing such files, the first design, missed `stopped` reports that fail. Revoking the stream would undo the abandonment.
+- **An outage of all gateways excuses an older position only if it blocks reports.** A partition from the head-ends excuses only the wait for a start.
 - **Static files are spread by segment,** with both copies in one group. Whole titles on two servers would put the most popular
   of 160 titles, 14% of the traffic, on two links; copies in any two servers would be lost to one fault in every group.
 

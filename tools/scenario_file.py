@@ -5,7 +5,7 @@ import math
 import re
 from collections.abc import Collection
 from dataclasses import dataclass, replace
-from itertools import pairwise, product
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -232,9 +232,9 @@ def parse_cluster(root: Section) -> ClusterShape:
 def parse_ladder(library: Section) -> tuple[float, ...]:
     shares = library.values.get("ladder", [])
     if isinstance(shares, list) and len(shares) < MAX_RENDITION_COUNT:
-        if all(map(is_number, shares)) and all(high > low for high, low in pairwise([1, *shares, 0])):
-            return tuple(shares)
-    raise library.make_error("ladder", f"a list of at most {MAX_RENDITION_COUNT - 1} descending shares between 0 and 1")
+        if all(is_number(share) and 0 < share < 1 for share in shares) and len(set(shares)) == len(shares):
+            return tuple(sorted(shares, reverse=True))
+    raise library.make_error("ladder", f"a list of at most {MAX_RENDITION_COUNT - 1} distinct shares between 0 and 1")
 
 
 def parse_player_fractions(viewers: Section) -> dict[str, float]:
@@ -266,9 +266,7 @@ def parse_viewers(root: Section) -> Section:
 
 def validate_accounts(viewers: Section, offered_viewer_count: int) -> None:
     account_count, max_streams = viewers.get_integer("accounts", 1), viewers.get_integer("max_streams", 1)
-    if max_streams and not account_count:
-        raise ScenarioError(f"{viewers.path}.accounts: missing key, required with max_streams")
-    if max_streams and account_count * max_streams < offered_viewer_count:
+    if 0 < account_count * max_streams < offered_viewer_count:
         raise viewers.make_error("accounts", f"enough for {offered_viewer_count} viewers with {max_streams=}")
 
 

@@ -37,6 +37,11 @@ def test_spares_are_on_further_hosts() -> None:
     assert (cluster.holder_host_count, cluster.node_host_count) == (8, 11)
 
 
+def test_ladder_needs_no_order_and_max_streams_no_accounts() -> None:
+    changes = change_section("library", ladder=[0.25, 0.5]) | change_section("viewers", max_streams=1)
+    assert parse_scenario(VALID_DOCUMENT | changes).ladder == (0.5, 0.25)
+
+
 def test_omitted_keys_have_their_defaults() -> None:
     scenario = parse_scenario(VALID_DOCUMENT | change_section("cluster", parity_count=2, gateways=1))
     assert (scenario.cluster.reserved_faults, scenario.cluster.gateway_link_mbit) == (2, scenario.cluster.link_mbit)
@@ -68,7 +73,7 @@ def test_omitted_keys_have_their_defaults() -> None:
         (change_section("library", ladder=[0.5, 1]), "scenario.library.ladder: expected a list"),
         (change_section("viewers", players={"hls": 1}), "scenario.viewers.players.hls: unknown key"),
         (change_section("viewers", players={"library": 0.5}), "scenario.viewers.players: expected fractions whose sum"),
-        (change_section("viewers", max_streams=2), "scenario.viewers.accounts: missing key"),
+        (change_section("library", ladder=[0.5, 0.5]), "scenario.library.ladder: expected a list"),
         (change_section("viewers", accounts=5, max_streams=2), "scenario.viewers.accounts: expected enough for 12000"),
         ({"expect": {"min": {"slack": 1}}}, "'slack' is not a report key"),
     ],

@@ -30,9 +30,9 @@ class LibraryPlayer final : public Player, private ViewerObserver {
   void Seek(UnitIndex unit) override { viewer_->Seek(unit * kGeneratedUnitDuration); }
   void Pause() override { viewer_->Pause(); }
   void Unpause() override { viewer_->Unpause(); }
-  void Close(Callback<> done) override {
+  void Close(Callback<bool> done) override {
     if (viewer_) viewer_->Close();
-    done();
+    done(true);
   }
 
  private:

@@ -63,6 +63,12 @@ TEST(LibraryTest, UnitsAreDistinctAndReproducible) {
   EXPECT_EQ(checksums.size(), 50 * 50);
 }
 
+TEST(LibraryTest, RenditionsDescendInAnyOrderOfTheLadder) {
+  nlohmann::json scenario = MakeScenario();
+  scenario["library"]["ladder"] = {0.25, 0.5};
+  EXPECT_EQ(Library(scenario).GetTitle(0).layout.rendition_shares, std::vector({1.0, 0.5, 0.25}));
+}
+
 TEST(WorkloadTest, PlansFollowTheFractionsOfTheScenario) {
   const Workload workload(MakeScenario());
   size_t seek_count = 0;
@@ -95,7 +101,7 @@ TEST(WorkloadTest, NoAccountHasMoreViewersThanItsLimit) {
     LoadRandom random(1);
     std::map<std::string, std::set<size_t>> viewers_by_account;
     for (size_t draw = 0; draw < 40 * workload.plans().size(); ++draw) {
-      viewers_by_account[workload.ChooseAccount(draw / 40, random)].insert(draw / 40);
+      viewers_by_account[workload.ChooseAccount(draw / 40, false, random)].insert(draw / 40);
     }
     EXPECT_EQ(viewers_by_account.size(), account_count);
     for (const auto& [account, viewers] : viewers_by_account) ASSERT_LE(viewers.size(), max_viewer_count) << account;

@@ -8,6 +8,7 @@ constexpr Duration kPauseDuration = 10s;
 // As long as the checker allows for a seek.
 constexpr Duration kMaxUnpauseWait = 10s;
 constexpr Duration kMinRetryDelay = 250ms;
+constexpr Duration kGroupLookupRetryDelay = 1s;
 
 LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
     : context_(context),
@@ -18,13 +19,14 @@ LoadViewer::LoadViewer(const LoadContext& context, size_t plan_index)
       random_(plan_.seed),
       downlink_(plan_.downlink_mbit > 0 ? CreateDownlinkTransport(context.runtime, plan_.downlink_mbit) : nullptr),
       action_timer_(loop_.CreateTimer([this] { RunNextAction(); })),
-      script_timer_(loop_.CreateTimer([this] { RunScriptedAction(); })) {
+      script_timer_(loop_.CreateTimer([this] { RunScriptedAction(); })),
+      group_timer_(loop_.CreateTimer([this] { FindGroup(); })) {
   BeginSession(context.start_time + plan_.arrival_time);
   ScheduleScriptedAction();
 }
 
 LoadViewer::~LoadViewer() {
-  if (player_ && state_ != State::kClosing) player_->Close([] {});
+  if (player_ && state_ != State::kClosing) player_->Close([](bool /*is_stopped*/) {});
 }
 
 void LoadViewer::BeginSession(TimePoint request_time) {
@@ -32,6 +34,7 @@ void LoadViewer::BeginSession(TimePoint request_time) {
   const Workload& workload = context_.workload;
   player_.reset();
   session_lifetime_.Reset();
+  group_timer_->Cancel();
   state_ = workload.has_accounts() ? State::kListing : State::kRequesting;
   // A second generator keeps the titles and actions of a seed independent of the keys for players and accounts.
   LoadRandom session_random(MixHash(~plan_.seed, session_count_));
@@ -43,10 +46,11 @@ void LoadViewer::BeginSession(TimePoint request_time) {
   session_ = {.kind = plan_.player,
               .title = std::move(title),
               .unit = unit,
-              .account = workload.ChooseAccount(plan_index_, session_random),
+              .account = workload.ChooseAccount(plan_index_, has_unstopped_stream_, session_random),
               .max_streams = workload.max_streams(),
               .idempotency_key = fmt::format("{:016x}", loop_.GenerateRandom()),
-              .seed = session_random.GenerateBits()};
+              .seed = session_random.GenerateBits(),
+              .needs_stream_id = plan_.HasReconnect() || workload.NeedsGroup(plan_)};
   action_timer_->StartAt(request_time);
 }
 
@@ -54,11 +58,15 @@ void LoadViewer::EndSession(Duration delay) {
   state_ = State::kClosing;
   action_timer_->Cancel();
   if (!player_) return BeginSession(loop_.Now() + delay);
-  player_->Close([this, delay] { BeginSession(loop_.Now() + delay); });
+  player_->Close([this, delay](bool is_stopped) {
+    has_unstopped_stream_ |= !is_stopped;
+    BeginSession(loop_.Now() + delay);
+  });
 }
 
 void LoadViewer::LeaveSession() {
   log_.RecordEvent("{}", will_abandon_ ? "abandon" : "close");
+  has_unstopped_stream_ |= will_abandon_;
   if (will_abandon_) player_.reset();
   EndSession(0s);
 }
@@ -102,9 +110,13 @@ void LoadViewer::OnAdmitted(StreamId stream_id, std::optional<GroupIndex> group,
   session_.stream_id = stream_id;
   session_.unit = unit;
   log_.RecordEvent("admitted {} {} {}", FormatId(stream_id), group ? std::to_string(*group) : "-", unit);
-  if (group || !context_.workload.needs_groups()) return;
-  context_.service.FindGroup(stream_id,
-                             session_lifetime_.Bind([this](GroupIndex found) { log_.RecordEvent("group {}", found); }));
+  if (!group && context_.workload.NeedsGroup(plan_)) FindGroup();
+}
+
+void LoadViewer::FindGroup() {
+  context_.service.FindGroup(*session_.stream_id, session_lifetime_.Bind([this](const Result<GroupIndex>& group) {
+    group ? log_.RecordEvent("group {}", *group) : group_timer_->StartAfter(kGroupLookupRetryDelay);
+  }));
 }
 
 void LoadViewer::ScheduleRandomAction() {

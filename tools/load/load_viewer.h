@@ -42,6 +42,8 @@ class LoadViewer final : private PlayerObserver {
   void LeaveSession();
   void RequestStream();
   void StartPlayer();
+  // Repeats the lookup until it succeeds, because a fault of any group excuses a stream whose group is unknown.
+  void FindGroup();
   void ScheduleRandomAction();
   void RunNextAction();
   void RunRandomAction();
@@ -65,6 +67,7 @@ class LoadViewer final : private PlayerObserver {
   LoadRandom random_;
   size_t script_index_ = 0;
   uint32_t session_count_ = 0;
+  bool has_unstopped_stream_ = false;  // Of any earlier session.
 
   State state_ = State::kRequesting;
   SessionPlan session_;
@@ -74,6 +77,7 @@ class LoadViewer final : private PlayerObserver {
   std::unique_ptr<Player> player_;
   std::unique_ptr<Timer> action_timer_;
   std::unique_ptr<Timer> script_timer_;
+  std::unique_ptr<Timer> group_timer_;
   Lifetime session_lifetime_;
 };
 

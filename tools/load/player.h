@@ -17,6 +17,7 @@ struct SessionPlan {
   uint32_t max_streams = 0;
   std::string idempotency_key;
   uint64_t seed = 0;                  // For the player's own choices.
+  bool needs_stream_id = false;       // For a resume or the lookup of its group.
   std::optional<StreamId> stream_id;  // Set once the session is admitted; later requests resume it.
 };
 
@@ -24,7 +25,8 @@ struct SessionPlan {
 class PlayerObserver {
  public:
   virtual ~PlayerObserver() = default;
-  // Playback starts at `unit`. An HTTP player does not learn its `group`.
+  // Playback starts at `unit`. An HTTP player does not learn its `group`, and maybe not the `stream_id`, which is then
+  // zero, unless the session needs it.
   virtual void OnAdmitted(StreamId stream_id, std::optional<GroupIndex> group, UnitIndex unit) = 0;
   virtual void OnRequestFailed(const ApiError& error) = 0;
   virtual void OnUnitPlaying(UnitIndex unit) = 0;
@@ -52,7 +54,8 @@ class Player {
   virtual void Pause() = 0;
   virtual void Unpause() = 0;
   // Stops playback and ends the reservation. No event follows. `done` may run at once, and may destroy the player.
-  virtual void Close(Callback<> done) = 0;
+  // Its argument is false if the service did not accept the end.
+  virtual void Close(Callback<bool> done) = 0;
 };
 
 // One unit that has become playable.

@@ -15,9 +15,9 @@ void StripecastService::ListPositions(const std::string& account, Callback<ApiRe
   headends_.Call({.target = fmt::format("/v1/accounts/{}/positions", EncodeUrlComponent(account))}, std::move(done));
 }
 
-void StripecastService::FindGroup(StreamId stream_id, Callback<GroupIndex> done) {
+void StripecastService::FindGroup(StreamId stream_id, Completion<GroupIndex> done) {
   StreamApi(headends_).LookUpStream(stream_id, [done = std::move(done)](const Result<proto::StreamInfo>& info) mutable {
-    if (info) done(info->group());
+    info ? done(GroupIndex{info->group()}) : done(ForwardError(info));
   });
 }
 

@@ -14,7 +14,7 @@ class StripecastService final : public VideoService {
 
   std::unique_ptr<Player> CreatePlayer(const PlayerContext& context) override;
   void ListPositions(const std::string& account, Callback<ApiResult> done) override;
-  void FindGroup(StreamId stream_id, Callback<GroupIndex> done) override;
+  void FindGroup(StreamId stream_id, Completion<GroupIndex> done) override;
 
  private:
   HeadendClient& headends_;

@@ -4,8 +4,6 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "base/exceptions.h"
-
 namespace stripecast {
 namespace {
 
@@ -32,6 +30,10 @@ std::string_view GetPlayerName(PlayerKind kind) {
   return kNames.at(std::to_underlying(kind));
 }
 
+bool ViewerPlan::HasReconnect() const {
+  return std::ranges::count(script, ScriptedAction::Kind::kReconnect, &ScriptedAction::kind) > 0;
+}
+
 Workload::Workload(const nlohmann::json& scenario)
     : library_(scenario), duration_(FromSeconds(scenario.at("duration_s"))) {
   const nlohmann::json& viewers = scenario.at("viewers");
@@ -42,8 +44,8 @@ Workload::Workload(const nlohmann::json& scenario)
   account_count_ = viewers.value("accounts", uint64_t{0});
   max_streams_ = viewers.value("max_streams", 0U);
   using Pointer = nlohmann::json::json_pointer;
-  needs_groups_ =
-      scenario.value(Pointer("/cluster/groups"), 1) > 1 && scenario.value(Pointer("/expect/stalls_allowed"), false);
+  group_count_ = scenario.value(Pointer("/cluster/groups"), 1U);
+  allows_stalls_ = scenario.value(Pointer("/expect/stalls_allowed"), false);
   LoadRandom random(~scenario.at("seed").get<uint64_t>());
   RankTitles(viewers.at("zipf_exponent"), random);
   AddViewers(viewers, {.starts_at_random_position = true}, viewers.at("count"), viewers.at("ramp_s"), random);
@@ -55,16 +57,15 @@ Workload::Workload(const nlohmann::json& scenario)
     }
   }
   for (const auto& [time, event] : events) ApplyEvent(viewers, event, time, random);
-
-  // An abandoned stream counts toward its account's limit, and could displace an older stream of another viewer.
-  if (max_streams_ > 0 && abandon_fraction_ > 0 && account_count_ < plans_.size()) {
-    ThrowError("viewers.accounts is {}, but with max_streams and abandon_fraction each of the {} viewers needs its own",
-               account_count_, plans_.size());
-  }
 }
 
-std::string Workload::ChooseAccount(size_t plan_index, LoadRandom& random) const {
-  if (!has_accounts()) return fmt::format("viewer-{}", plan_index);
+bool Workload::NeedsGroup(const ViewerPlan& plan) const {
+  return group_count_ > 1 && (allows_stalls_ || plan.HasReconnect());
+}
+
+std::string Workload::ChooseAccount(size_t plan_index, bool has_unstopped_stream, LoadRandom& random) const {
+  const bool shares_limit = max_streams_ > 0 && account_count_ < plans_.size();
+  if (!has_accounts() || (shares_limit && has_unstopped_stream)) return fmt::format("viewer-{}", plan_index);
   if (account_count_ <= plans_.size()) return fmt::format("account-{}", plan_index % account_count_);
   const uint64_t choice_count = ((account_count_ - plan_index - 1) / plans_.size()) + 1;
   return fmt::format("account-{}", plan_index + (random.GenerateBits() % choice_count * plans_.size()));

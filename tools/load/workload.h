@@ -31,6 +31,8 @@ struct ViewerPlan {
   bool is_slow = false;
   double downlink_mbit = 0;            // 0 is unlimited.
   std::vector<ScriptedAction> script;  // In time order.
+
+  [[nodiscard]] bool HasReconnect() const;
 };
 
 // The mean number of each random action for each second of playback.
@@ -53,16 +55,18 @@ class Workload {
   [[nodiscard]] double abandon_fraction() const { return abandon_fraction_; }
   [[nodiscard]] bool has_accounts() const { return account_count_ > 0; }
   [[nodiscard]] uint32_t max_streams() const { return max_streams_; }  // 0 is unlimited.
-  // Whether the checker needs the group of each stream, to excuse the stalls of only the groups that have failed.
-  [[nodiscard]] bool needs_groups() const { return needs_groups_; }
+  // Whether the checker needs the group of each stream of `plan`, to excuse stalls and resumes only in a failed group.
+  [[nodiscard]] bool NeedsGroup(const ViewerPlan& plan) const;
   // Includes flash crowds.
   [[nodiscard]] const std::vector<ViewerPlan>& plans() const { return plans_; }
 
   // Draws a title index from the Zipf distribution.
   uint32_t ChooseTitle(LoadRandom& random) const;
   // Draws an account for a session of the viewer `plan_index`. Viewers share accounts only if there are fewer accounts
-  // than viewers, and then evenly, so that no account has more than max_streams() sessions at once.
-  std::string ChooseAccount(size_t plan_index, LoadRandom& random) const;
+  // than viewers, and then evenly, so that no account has more than max_streams() sessions at once. A stream that
+  // was not stopped still counts toward that limit, and the viewer's next one could displace another viewer's. So a
+  // viewer that `has_unstopped_stream` in a shared account continues in an additional one.
+  std::string ChooseAccount(size_t plan_index, bool has_unstopped_stream, LoadRandom& random) const;
 
  private:
   void RankTitles(double zipf_exponent, LoadRandom& random);
@@ -77,7 +81,8 @@ class Workload {
   double abandon_fraction_ = 0;
   uint64_t account_count_ = 0;
   uint32_t max_streams_ = 0;
-  bool needs_groups_ = false;
+  uint32_t group_count_ = 1;
+  bool allows_stalls_ = false;
   std::vector<uint32_t> titles_by_rank_;  // Shuffled, so that the order of ingest says nothing about popularity.
   std::vector<double> cumulative_weights_;
   std::vector<ViewerPlan> plans_;

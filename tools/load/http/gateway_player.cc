@@ -23,6 +23,15 @@ OpenedPlayback ParsePlayback(const Json& body, std::string_view request_target) 
           GetValueOrThrow(ResolveTarget(request_target, body.at("url").get<std::string>()))};
 }
 
+// Returns the "/playbacks/TOKEN/" in the URIs of `master_playlist`.
+Result<std::string> FindPlaybackDirectory(std::string_view master_playlist) {
+  constexpr std::string_view kPrefix = "/playbacks/";
+  const size_t start = master_playlist.find(kPrefix);
+  const size_t end = start == std::string_view::npos ? start : master_playlist.find('/', start + kPrefix.size());
+  if (end == std::string_view::npos) return MakeError(ErrorCode::kDataLoss, "the master playlist names no playback");
+  return std::string(master_playlist.substr(start, end + 1 - start));
+}
+
 class GatewayPlayer final : public Player {
  public:
   GatewayPlayer(const PlayerContext& context, HeadendClient& headends, const std::vector<ServerHandle>& gateways)
@@ -46,19 +55,25 @@ class GatewayPlayer final : public Player {
     playback_->Unpause();
     ReportChange();
   }
-  void Close(Callback<> done) override {
-    if (!playback_) return done();
+  void Close(Callback<bool> done) override {
+    if (!playback_) return done(true);
     reporter_->ReportStop(playback_->GetPosition(), std::move(done));
     playback_.reset();
   }
 
  private:
+  // A stock player is given the signed URL itself. Its application opens the playback only to learn the stream id.
+  [[nodiscard]] bool OpensSignedUrl() const {
+    return session_.kind == PlayerKind::kHttpDefault && !session_.needs_stream_id;
+  }
+
   void SignUrl() {
     const Json body = {
         {"title", session_.title.GetName()}, {"account", session_.account}, {"max_streams", session_.max_streams}};
     headends_.Call({.method = "POST", .target = "/v1/urls", .body = body}, lifetime_.Bind([this](ApiResult url) {
       if (!url) return context_.observer.OnRequestFailed(url.error());
-      const Result<std::string> target = ResolveTarget(url->value("hls_path", ""), "playbacks");
+      const Result<std::string> target =
+          ResolveTarget(url->value("hls_path", ""), OpensSignedUrl() ? "master.m3u8" : "playbacks");
       if (!target) return context_.observer.OnError(target.error());
       open_target_ = *target;
       OpenPlayback(1);
@@ -70,6 +85,8 @@ class GatewayPlayer final : public Player {
     const ServerHandle gateway = gateways_.SelectServer({});
     const bool is_last = attempt_number == gateways_.gateway_count();
     auto handle_response = [=, this](const Result<HttpResponse>& response) {
+      if (OpensSignedUrl() && response && response->status == 200)
+        return PlayMasterPlaylist(AsText(response->body.span()));
       const ApiResult answer = response ? DecodeApiResult(*response) : std::unexpected(ApiError{response.error()});
       if (answer) return StartPlayback(*answer);
       gateways_.AvoidServer(gateway);
@@ -77,8 +94,11 @@ class GatewayPlayer final : public Player {
       context_.log.RecordEvent("retry {} start: {}", gateway->address, answer.error().message);
       OpenPlayback(attempt_number + 1);
     };
-    exchange_ = HttpExchange::Start(pool_, gateway, {.method = "POST", .target = open_target_, .body = body.dump()},
-                                    is_last ? kLastOpenTimeout : kOpenTimeout, nullptr, std::move(handle_response));
+    const HttpRequest request = OpensSignedUrl()
+                                    ? HttpRequest{.target = open_target_}
+                                    : HttpRequest{.method = "POST", .target = open_target_, .body = body.dump()};
+    exchange_ = HttpExchange::Start(pool_, gateway, request, is_last ? kLastOpenTimeout : kOpenTimeout, nullptr,
+                                    std::move(handle_response));
   }
 
   void StartPlayback(const Json& body) {
@@ -89,12 +109,23 @@ class GatewayPlayer final : public Player {
     if (unit >= session_.title.unit_count) {
       return context_.observer.OnError({ErrorCode::kInternal, fmt::format("the title has no unit {} to resume", unit)});
     }
-    context_.observer.OnAdmitted(opened->stream_id, std::nullopt, unit);
-    const FetchContext fetch = {pool_, *policy_, context_.log};
-    playback_.emplace(context_, fetch, opened->directory + "master.m3u8", unit);
-    reporter_.emplace(fetch, opened->directory + "position",
-                      [this](const Error& error) { context_.observer.OnError(error); });
+    CreatePlayback(opened->stream_id, opened->directory, unit);
+    playback_->DownloadMasterPlaylist(opened->directory + "master.m3u8");
     ReportChange();
+  }
+
+  void PlayMasterPlaylist(std::string_view text) {
+    const Result<std::string> directory = FindPlaybackDirectory(text);
+    if (!directory) return context_.observer.OnError(directory.error());
+    CreatePlayback(StreamId{}, *directory, session_.unit);
+    playback_->HandleMasterPlaylist(std::string(text), open_target_);
+  }
+
+  void CreatePlayback(StreamId stream_id, const std::string& directory, UnitIndex unit) {
+    context_.observer.OnAdmitted(stream_id, std::nullopt, unit);
+    const FetchContext fetch = {pool_, *policy_, context_.log};
+    playback_.emplace(context_, fetch, unit);
+    reporter_.emplace(fetch, directory + "position", [this](const Error& error) { context_.observer.OnError(error); });
   }
 
   void ReportChange() {

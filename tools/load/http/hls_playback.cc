@@ -7,8 +7,7 @@ namespace stripecast {
 constexpr Duration kTunedBuffer = 6s;
 constexpr Duration kDefaultBuffer = 30s;
 
-HlsPlayback::HlsPlayback(const PlayerContext& context, FetchContext fetch, std::string master_target,
-                         UnitIndex first_unit)
+HlsPlayback::HlsPlayback(const PlayerContext& context, FetchContext fetch, UnitIndex first_unit)
     : loop_(context.runtime.loop),
       session_(context.session),
       log_(context.log),
@@ -18,10 +17,11 @@ HlsPlayback::HlsPlayback(const PlayerContext& context, FetchContext fetch, std::
                          kGeneratedUnitDuration),
       next_received_(first_unit),
       next_played_(first_unit),
-      deadline_timer_(loop_.CreateTimer([this] { HandleDeadline(); })) {
-  master_download_ = DownloadText(fetch, master_target, {}, [this, master_target](const Result<std::string>& text) {
-    HandleMasterPlaylist(text, master_target);
-  });
+      deadline_timer_(loop_.CreateTimer([this] { HandleDeadline(); })) {}
+
+void HlsPlayback::DownloadMasterPlaylist(const std::string& target) {
+  master_download_ = DownloadText(
+      fetch_, target, {}, [this, target](const Result<std::string>& text) { HandleMasterPlaylist(text, target); });
 }
 
 void HlsPlayback::HandleMasterPlaylist(const Result<std::string>& text, std::string_view target) {

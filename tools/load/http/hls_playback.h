@@ -13,7 +13,11 @@ class HlsPlayback {
   enum class Phase : uint8_t { kSeeking, kPlaying, kStalled };
 
   // The methods have the contracts of Player. The observer may destroy the playback in OnEnded and OnError.
-  HlsPlayback(const PlayerContext& context, FetchContext fetch, std::string master_target, UnitIndex first_unit);
+  HlsPlayback(const PlayerContext& context, FetchContext fetch, UnitIndex first_unit);
+
+  // One call of either method starts the playback. The second takes a playlist that was fetched from `target`.
+  void DownloadMasterPlaylist(const std::string& target);
+  void HandleMasterPlaylist(const Result<std::string>& text, std::string_view target);
 
   void Seek(UnitIndex unit);
   void Pause();
@@ -24,7 +28,6 @@ class HlsPlayback {
   [[nodiscard]] Duration GetPosition() const;
 
  private:
-  void HandleMasterPlaylist(const Result<std::string>& text, std::string_view target);
   void LoadNextUnit();
   void HandleSegment(const Result<LoadedSegment>& segment);
   void FinishUnit();

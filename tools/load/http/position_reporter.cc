@@ -25,7 +25,7 @@ void PositionReporter::ReportChange(const HlsPlayback& playback) {
   SendReport();
 }
 
-void PositionReporter::ReportStop(Duration position, Callback<> done) {
+void PositionReporter::ReportStop(Duration position, Callback<bool> done) {
   playback_ = nullptr;
   stop_position_ = position;
   on_stopped_ = std::move(done);
@@ -46,7 +46,7 @@ void PositionReporter::SendReport() {
 void PositionReporter::HandleResponse(const Result<HttpResponse>& response) {
   const bool is_answered = response && response->status < 500;
   if (playback_ == nullptr && (is_answered || ++stop_failure_count_ == kMaxStopAttemptCount)) {
-    return std::exchange(on_stopped_, nullptr)();
+    return std::exchange(on_stopped_, nullptr)(response && response->status == 200);
   }
   if (!is_answered) {
     return timer_->StartAfter(context_.RecordFailure("report", attempt_, response, state_));

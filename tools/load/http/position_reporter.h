@@ -16,7 +16,8 @@ class PositionReporter {
   // viewer. `playback` must exist until ReportStop.
   void ReportChange(const HlsPlayback& playback);
   // Sends the last report. `done` runs when it is answered or has failed a few times, and may destroy the reporter.
-  void ReportStop(Duration position, Callback<> done);
+  // Its argument is whether the report was accepted.
+  void ReportStop(Duration position, Callback<bool> done);
 
  private:
   void SendReport();
@@ -27,7 +28,7 @@ class PositionReporter {
   Callback<Error> on_rejected_;
   const HlsPlayback* playback_ = nullptr;  // Null after ReportStop.
   Duration stop_position_{};
-  Callback<> on_stopped_;
+  Callback<bool> on_stopped_;
   uint64_t sequence_ = 0;
   bool is_change_acknowledged_ = false;
   uint32_t stop_failure_count_ = 0;

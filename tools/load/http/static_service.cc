@@ -46,16 +46,16 @@ class StaticPlayer final : public Player {
   void RequestStream() override {
     const SessionPlan& session = context_.session;
     context_.observer.OnAdmitted(StreamId{}, /*group=*/std::nullopt, session.unit);
-    playback_.emplace(context_, FetchContext{pool_, *policy_, context_.log}, GetMasterPlaylistPath(session.title),
-                      session.unit);
+    playback_.emplace(context_, FetchContext{pool_, *policy_, context_.log}, session.unit);
+    playback_->DownloadMasterPlaylist(GetMasterPlaylistPath(session.title));
   }
 
   void Seek(UnitIndex unit) override { playback_->Seek(unit); }
   void Pause() override { playback_->Pause(); }
   void Unpause() override { playback_->Unpause(); }
-  void Close(Callback<> done) override {
+  void Close(Callback<bool> done) override {
     playback_.reset();
-    done();
+    done(true);
   }
 
  private:
@@ -77,7 +77,7 @@ class StaticService final : public VideoService {
   void ListPositions(const std::string& /*account*/, Callback<ApiResult> done) override {
     loop_.Post([done = std::move(done)]() mutable { done(Json()); });
   }
-  void FindGroup(StreamId /*stream_id*/, Callback<GroupIndex> /*done*/) override {}
+  void FindGroup(StreamId /*stream_id*/, Completion<GroupIndex> /*done*/) override {}
 
  private:
   EventLoop& loop_;
