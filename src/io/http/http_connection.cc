@@ -115,7 +115,8 @@ Result<bool> HttpConnection::FlushOutput(WriteThread thread) {
   return true;
 }
 
-Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers, size_t content_length) {
+Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers,
+                                   std::optional<size_t> content_length) {
   if (HasLineBreak(start_line))
     return MakeError(ErrorCode::kInvalidArgument, "the HTTP request target contains a line break");
   std::string head = fmt::format("{}\r\n", start_line);
@@ -125,7 +126,7 @@ Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap&
     }
     if (name != "content-length" && name != "transfer-encoding") head += fmt::format("{}: {}\r\n", name, value);
   }
-  if (!start_line.starts_with("HTTP/1.1 204")) head += fmt::format("content-length: {}\r\n", content_length);
+  if (content_length) head += fmt::format("content-length: {}\r\n", *content_length);
   return head + "\r\n";
 }
 

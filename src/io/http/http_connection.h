@@ -47,8 +47,10 @@ class HttpConnection {
   std::vector<Buffer> output_;
 };
 
-// Returns the start line, the headers with a content-length, and the blank line. Fails if any contains a line break.
-Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers, size_t content_length);
+// Returns the start line, the headers with any `content_length`, and the blank line. Fails if any contains a line
+// break.
+Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap& headers,
+                                   std::optional<size_t> content_length);
 
 // Lowercases the names and joins the values of repeated fields.
 StringMap ToHeaderMap(const boost::beast::http::fields& fields);

@@ -123,7 +123,10 @@ void HttpSession::DispatchRequest(http::request<http::string_body> message) {
 Result<std::string> HttpSession::FormatHead(unsigned status, StringMap headers, size_t content_length) const {
   headers["connection"] = close_delay_ ? "close" : "keep-alive";
   const std::string_view reason = http::obsolete_reason(http::int_to_status(status));
-  return FormatHttpHead(fmt::format("HTTP/1.1 {} {}", status, reason), headers, content_length);
+  // A handler may answer HEAD without building the body, whose length is then unknown (RFC 9110, section 8.6).
+  const bool has_length = status != 204 && (content_length > 0 || !is_head_request_);
+  return FormatHttpHead(fmt::format("HTTP/1.1 {} {}", status, reason), headers,
+                        has_length ? std::optional(content_length) : std::nullopt);
 }
 
 void HttpSession::SendResponse(HttpResponse response) {

@@ -109,7 +109,6 @@ def test_missing_altered_expired_and_revoked_urls_get_nothing(cluster: LocalClus
     assert b"mdat" in client.fetch_body("0/0/7.m4s")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: an unknown length is stated as 0")
 def test_head_request_states_no_wrong_length(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     """RFC 9110, section 8.6."""
     cluster = start_cluster(group_size=3, spares=0)
