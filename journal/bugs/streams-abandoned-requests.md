@@ -28,6 +28,10 @@ Its player had left, but the stream had never been released, and displaced a pau
 limit applies, so that a takeover in progress does not expose an older stream's lower limit. Such a stream is listed as active for 30 s. A paused one can stay unused for 30 minutes, so the
 repetitions of a check have a deadline; that stream continues only with another grant, which starts a check.
 
+**Two more finds of the recorder.** A gateway that had loaded the title answered a start before any node had the mark, so a listing 100 ms later had the older stream. For an account, it now waits for a
+write quorum, which costs that start its deferred connections and one sync. And a gateway's renewal outlived the report for which it was sent, got 409 after the stop, looked the epoch up and restarted
+the stream. A gateway's renewal now never restarts a stream, also not one with a stopping ticket; only a takeover does, which ends with its player's request.
+
 **Left.** A player's request that reaches a gateway late, on a connection that still looks open until the answer, counts.
 
 ## Aborted calls end

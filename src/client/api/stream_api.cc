@@ -135,6 +135,10 @@ void StreamApi::RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover
   RequestConditionally(client_, id, MakeRenewalRequest(id, resume_epoch, is_takeover), std::move(done));
 }
 
+void StreamApi::RenewActiveStream(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done) {
+  RequestGrant(client_, MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/false), std::move(done));
+}
+
 void StreamApi::TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options,
                                Callback<AdmissionResult> done) {
   ApiRequest request = MakeRenewalRequest(id, resume_epoch, /*is_takeover=*/true);

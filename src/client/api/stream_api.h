@@ -81,6 +81,8 @@ class StreamApi {
   // Continues the viewer that got a ticket of `resume_epoch`; fails with kPermissionDenied if another has resumed the
   // stream since. With `is_takeover`, the viewer's earlier tickets are fenced.
   void RenewStream(StreamId id, uint64_t resume_epoch, bool is_takeover, Callback<AdmissionResult> done);
+  // As RenewStream without `is_takeover`, but fails with kSupersededRequest instead of restarting a stopped stream.
+  void RenewActiveStream(StreamId id, uint64_t resume_epoch, Callback<AdmissionResult> done);
   // RenewStream with `is_takeover`.
   void TakeOverStream(StreamId id, uint64_t resume_epoch, TakeoverOptions options, Callback<AdmissionResult> done);
   void LookUpStream(StreamId id, Completion<proto::StreamInfo> done);

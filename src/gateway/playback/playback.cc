@@ -93,6 +93,16 @@ void Playback::OpenFiles(AbortFlag is_aborted, FilesCallback done) {
                  {std::move(is_aborted), std::move(done)});
 }
 
+void Playback::OpenNewPlayback(AbortFlag is_aborted, FilesCallback done) {
+  OpenFiles(is_aborted, [this, is_aborted, done = std::move(done)](const Retryable<PresentationFiles*>& files) mutable {
+    if (!files || claims_.link().account().empty()) return done(files);
+    connection_->pool.StoreUse();
+    AwaitPosition([this, is_aborted, done = std::move(done)](const Retryable<>& stored) mutable {
+      stored || NeedsTakeover(stored) ? OpenFiles(is_aborted, std::move(done)) : done(std::unexpected(stored.error()));
+    });
+  });
+}
+
 void Playback::OpenTrack(TrackLocation location, bool is_for_playlist, AbortFlag is_aborted, FilesCallback done) {
   const RenditionMask rendition = GetListedBit(claims_, location.rendition);
   // A media playlist states the longest segment of all renditions, which those with common audio share.
@@ -299,7 +309,11 @@ void Playback::StorePosition(Callback<Retryable<>> done) {
   const auto version = report.sequence.transform(std::bind_front(GetReportVersion, claims_.resume_epoch()));
   connection.pool.StorePosition(report.presentation_time, version, HasState(PlayerState::kPaused),
                                 /*is_durable=*/!has_played_on);
-  if (has_played_on) return done({});
+  has_played_on ? done({}) : AwaitPosition(std::move(done));
+}
+
+void Playback::AwaitPosition(Callback<Retryable<>> done) {
+  Connection& connection = *connection_;
   if (connection.position_waiters.empty()) connection.position_deadline = loop_.Now() + kPositionTimeout;
   AddWaiter(connection.position_waiters, std::move(done));
   RenewIfNeeded();
@@ -347,8 +361,8 @@ void Playback::RequestRenewal() {
   if (std::exchange(connection_->is_renewing, true)) return;
   connection_->coverage_time = loop_.Now() + kCoverageInterval;
   StreamApi(context_.headend)
-      .RenewStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(), /*is_takeover=*/false,
-                   lifetime_.Bind(std::bind_front(&Playback::HandleRenewal, this)));
+      .RenewActiveStream(StreamId{claims_.stream_id()}, claims_.resume_epoch(),
+                         lifetime_.Bind(std::bind_front(&Playback::HandleRenewal, this)));
 }
 
 void Playback::HandleRenewal(const AdmissionResult& admission) {
@@ -356,6 +370,9 @@ void Playback::HandleRenewal(const AdmissionResult& admission) {
   connection_->needs_renewal = connection_->is_renewing = false;
   if (!admission) {
     const ErrorCode code = admission.error().code;
+    // Only a takeover may restart the stream, because it ends when its player stops waiting.
+    if (code == ErrorCode::kSupersededRequest)
+      return Disconnect({{ErrorCode::kNeedsTakeover, "the stream has stopped"}});
     const bool is_final =
         code == ErrorCode::kPermissionDenied || code == ErrorCode::kNotFound || code == ErrorCode::kResourceExhausted;
     if (is_final) return Disconnect(admission.error());

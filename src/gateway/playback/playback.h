@@ -46,6 +46,9 @@ class Playback final : private SessionPool::Observer {
   // While a group is down or full, the presentation lacks its renditions unless they were loaded before. It then serves
   // only if the claims show that the others have the same audio and subtitles.
   void OpenFiles(AbortFlag is_aborted, FilesCallback done);
+  // As OpenFiles, after AdoptAdmission. For an account, it also waits until a quorum has stored that the grant is used,
+  // so that every later listing has this start.
+  void OpenNewPlayback(AbortFlag is_aborted, FilesCallback done);
   // As OpenFiles, for the files of the track that ResolveTrack(location) then returns.
   void OpenTrack(TrackLocation location, bool is_for_playlist, AbortFlag is_aborted, FilesCallback done);
   // Returns `location`, or the same audio track in a loaded rendition. Requires open files.
@@ -99,6 +102,8 @@ class Playback final : private SessionPool::Observer {
   void HandleRenewal(const AdmissionResult& admission);
   void StoreLatestReport(Callback<Retryable<>> done);
   void StorePosition(Callback<Retryable<>> done);
+  // Waits for OnPositionDurable.
+  void AwaitPosition(Callback<Retryable<>> done);
   [[nodiscard]] bool HasState(PlayerState state) const {
     return latest_report_ ? latest_report_->state == state : was_paused_at_takeover_ && state == PlayerState::kPaused;
   }

@@ -177,7 +177,7 @@ void PlaybackStarter::OpenPlayback(const std::shared_ptr<Start>& start, const Ad
   playback.set_is_unused(start->options.is_for_manifest);
   playback.AdoptAdmission(*admission, std::move(start->reservation));
   const bool has_all_renditions = std::cmp_equal(std::popcount(claims.renditions()), admission->rendition_count);
-  playback.OpenFiles(
+  playback.OpenNewPlayback(
       start->options.is_aborted, [this, start, &playback, has_all_renditions, index = *rendition,
                                   media_time = admission->start_time](const Retryable<PresentationFiles*>& files) {
         if (!files) return start->done(std::unexpected(files.error()));

@@ -155,10 +155,17 @@ UnitIndex SessionPool::FindUnit(Duration presentation_time) const {
   return rendition.timeline.FindUnit(rendition.ConvertToMediaTime(presentation_time) + 1ms);
 }
 
+void SessionPool::StoreUse() {
+  unwritten_report_ = {.is_durable = true};
+  WritePosition();
+}
+
 void SessionPool::StoreInferredState(bool is_paused, proto::DownloadState download_state) {
   if (is_paused == is_player_paused_ && download_state == download_state_) return;
   // The write at the first segment spares the start a sync and the connections to the remaining nodes.
-  unwritten_report_ = {.is_durable = is_paused != is_player_paused_ || download_state_ != proto::DOWNLOAD_STATE_NONE};
+  const bool is_awaited = unwritten_report_ && unwritten_report_->is_durable;
+  unwritten_report_ = {.is_durable = is_awaited || is_paused != is_player_paused_ ||
+                                     download_state_ != proto::DOWNLOAD_STATE_NONE};
   is_player_paused_ = is_paused;
   download_state_ = download_state;
   WritePosition();

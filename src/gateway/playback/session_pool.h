@@ -77,6 +77,8 @@ class SessionPool {
                      bool is_durable);
   // Returns the index of the unit that would be stored for `presentation_time`. Requires a presentation.
   [[nodiscard]] UnitIndex FindUnit(Duration presentation_time) const;
+  // Makes a quorum store that the ticket is used, and keeps the position. OnPositionDurable follows.
+  void StoreUse();
   // Stores the state of a player without reports, and keeps the stored position. Requires a presentation.
   void StoreInferredState(bool is_paused, proto::DownloadState download_state);
   // `admission` has the same resume epoch as the present one. Closes the sessions of the renditions that it lacks.

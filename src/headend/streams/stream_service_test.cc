@@ -920,6 +920,15 @@ TEST_F(StreamServiceTest, ADelayedAttemptDoesNotRestartAStreamThatHasPlayedAndSt
   }
 }
 
+TEST_F(StreamServiceTest, AGatewaysRenewalNeverRestartsAStoppedStream) {
+  const Admission admission = AdmitStream().value();
+  ReportPosition(admission, {.is_closed = true});
+  const auto renewed = world.Await<Admission>(
+      [&](auto done) { api.RenewActiveStream(admission.stream_id, ReadTicket(admission).resume_epoch(), done); });
+  EXPECT_TRUE(!renewed && renewed.error().code == ErrorCode::kSupersededRequest);
+  EXPECT_EQ(LookUpStream(admission).value().state(), "stopped");
+}
+
 TEST_F(StreamServiceTest, ADelayedRenewalDoesNotRestartAStoppedStream) {
   const Admission admission = AdmitStream().value();
   const uint64_t epoch = ReadTicket(admission).resume_epoch();

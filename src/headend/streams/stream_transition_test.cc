@@ -102,6 +102,8 @@ std::vector<Case> ListCases() {
       {"RenewalWithRevokedIssueTime", "", "renew { resume_epoch: 90 issue_unix_ms: 4000 }", Actions{kRevoke, kReject}},
       {"RenewalOfStoppingTicket", "viewer { is_stopping: true }", renew, release_first,
        "viewer { is_stopping: false }"},
+      {"DelayedRenewalOfStoppingTicket", "viewer { is_stopping: true }", "renew { resume_epoch: 90 stopped_epoch: 0 }",
+       fail(kSupersededRequest)},
       {"Restart", stopped, "renew { resume_epoch: 90 stopped_epoch: 100 }", readmission, "viewer_epoch: 90", 0},
       {"DelayedRestart", stopped, "renew { resume_epoch: 90 stopped_epoch: 0 }", fail(kSupersededRequest), "", 0},
       {"Takeover", "ticket { link_id: 8 } is_paused: true", "renew { resume_epoch: 90 scope: EPOCH }", takeover,

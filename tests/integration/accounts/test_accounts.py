@@ -1,6 +1,7 @@
 """Accounts, through the CLI, the HTTP API and a gateway."""
 
 import shutil
+from urllib.parse import urljoin
 
 from tests.support.backend import Backend
 from tests.support.fixture_types import MakeFilm, StartCluster
@@ -66,3 +67,16 @@ def test_revocations_survive_a_restart_without_etcd(start_cluster: StartCluster,
     assert reload_links() == [403, 200, 403]
     assert [stream["state"] for stream in cluster.run_json("accounts", "positions", ACCOUNT)] == ["revoked"]
     assert cluster.request("GET", issue_url(cluster, "film", "--account", ACCOUNT), role=None).status == 200
+
+
+def test_positions_list_a_playback_as_soon_as_its_start_is_answered(cluster: LocalCluster, make_film: MakeFilm) -> None:
+    cluster.run("ingest", make_film(), "--title", "film")
+    link_url, token = issue_url(cluster, "film", "--account", "customer"), cluster.issue_token("backend")
+    HlsClient(cluster, link_url).report_position(
+        0, "paused"
+    )  # The gateway needs no node for a title that it has loaded.
+    for _ in range(12):
+        stream_id = cluster.request("POST", urljoin(link_url, "playbacks"), {}, role=None).json["stream_id"]
+        [listed] = cluster.request("GET", "/v1/accounts/customer/positions", token=token).json["streams"]
+        assert listed["stream_id"] == stream_id
+        assert cluster.request("DELETE", f"/v1/streams/{stream_id}", token=token).status == 200
