@@ -34,8 +34,10 @@ void LogWitness::HandleAnnouncement(const proto::AnnounceLogVersion& announcemen
 }
 
 bool LogWitness::ProvesRollback(const proto::StreamPage& page) const {
-  const auto witnessed = page.peer_log_versions().find(GetHolderKey(*membership_.GetSlot()));
-  return witnessed != page.peer_log_versions().end() && witnessed->second > log_.version();
+  const uint64_t holder_key = GetHolderKey(*membership_.GetSlot());
+  return std::ranges::any_of(page.peer_log_versions(), [&](const proto::PeerLogVersion& witnessed) {
+    return witnessed.holder_key() == holder_key && witnessed.version() > log_.version();
+  });
 }
 
 }  // namespace stripecast

@@ -89,7 +89,8 @@ Result<> PositionLog::ReplayFile(size_t file_index, ByteSpan bytes, proto::Posit
     max_start_epoch_ = frame->max_start_epoch();
     disk_version_ = frame->disk_version();
     version_ = frame->log_version();
-    peer_versions_ = {frame->peer_log_versions().begin(), frame->peer_log_versions().end()};
+    peer_versions_.clear();
+    for (const auto& peer : frame->peer_log_versions()) peer_versions_[peer.holder_key()] = peer.version();
     // Earlier versions deleted records by the wall clock, which the mark shows.
     if (!frame->has_retention_clock()) frame->mutable_retention_clock()->set_unix_ms(catch_up_mark_.unix_ms());
     retention_clock_.RestoreState(frame->retention_clock());
@@ -173,7 +174,7 @@ proto::PositionFrame PositionLog::MakeFrame(uint64_t checkpoint_number) {
   frame.set_max_start_epoch(max_start_epoch_);
   frame.set_disk_version(disk_version_);
   frame.set_log_version(version_);
-  frame.mutable_peer_log_versions()->insert(peer_versions_.begin(), peer_versions_.end());
+  AddPeerVersionsTo(frame);
   frame.set_file_identity(file_identity_);
   frame.set_write_unix_ms(loop_.GetWallTime().time_since_epoch() / 1ms);
   *frame.mutable_retention_clock() = retention_clock_.ReadState();

@@ -74,6 +74,14 @@ class PositionLog {
   // While `observer` is set, each commit of a record or a mark raises version(), and reports it once it is synced.
   void SetVersionObserver(Callback<uint64_t> observer) { version_observer_ = std::move(observer); }
   [[nodiscard]] const VersionMap& peer_versions() const { return peer_versions_; }
+  // `message` has the field peer_log_versions.
+  void AddPeerVersionsTo(auto& message) const {
+    for (const auto& [holder_key, version] : peer_versions_) {
+      proto::PeerLogVersion& peer = *message.add_peer_log_versions();
+      peer.set_holder_key(holder_key);
+      peer.set_version(version);
+    }
+  }
   // A commit starts within kCommitInterval.
   void SetPeerVersions(VersionMap versions);
 

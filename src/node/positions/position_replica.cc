@@ -106,8 +106,7 @@ void PositionReplica::HandleScan(const proto::ScanStreams& request, const RpcRes
   }
   proto::StreamPage additions;
   additions.set_awaits_former_holder(AwaitsFormerHolder());
-  const PositionLog::VersionMap& versions = store_.log().peer_versions();
-  additions.mutable_peer_log_versions()->insert(versions.begin(), versions.end());
+  store_.log().AddPeerVersionsTo(additions);
   additions.set_is_current(has_caught_up_);
   const std::set<uint64_t>& import_ids = store_.log().import_ids();
   additions.mutable_import_ids()->Add(import_ids.begin(), import_ids.end());
