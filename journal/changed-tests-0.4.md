@@ -1,13 +1,13 @@
 # Changed tests of 0.4
 
-A model-run reviewer who had not written the changes read every change to an existing test or scenario from `103be12` to `6f0eb4d`:
-`git diff 103be12 6f0eb4d --diff-filter=MDR -- tests scenarios '*_test.cc' '*_test.py'`. The verdicts come from reading; only the repaired test and that of pacing were run.
+A model-run reviewer who had not written the changes read every change to an existing test or scenario from `103be12` to `e7873ba`:
+`git diff 103be12 e7873ba --diff-filter=MDR -- tests scenarios '*_test.cc' '*_test.py'`. The verdicts come from reading; only the repaired test and that of pacing were run.
 No scenario file changed, and no test gained a skip or a longer timeout. Changes that only follow a renamed type, field or address, or add cases, are not listed.
 
 | Test | Change | Verdict |
 |---|---|---|
 | `AlignedCrowdTest.ViewersThatRequestNoDelay*` | Deleted with their option | **Weaker, repaired.** Only one of them required that a crowd's seek excludes no slot. `ViewersThatSeekIntoALowBitrateSceneTogetherDoNotStall` now does |
-| `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` | No longer an expected failure, but the handed-over record now has a report | **Another requirement.** A split stream that 0.2.0 handed over without a report had to resume, and now gets 404. The two records [cannot be told apart](bugs/streams-unmarked-pointer-is-position.md), and an error was chosen over a position that may be wrong |
+| `StreamServiceTest.ASecondaryCopyOfAGroupThatLeftWithoutACommandIsNoPosition` | No longer an expected failure, but the handed-over record now has a report | **Weaker on purpose.** A split stream that 0.2.0 handed over without a report had to resume, and now gets 404. The two records [cannot be told apart](bugs/streams-unmarked-pointer-is-position.md), and an error was chosen over a position that may be wrong. The error names the stored position, and a stream in one group must still resume |
 | Tests of `max_streams` and of the positions list in `account_directory_test.cc`, `stream_service_test.cc`, `test_accounts.py`, four reproductions and the history recorder | A viewer uses each grant before it is expected to count | As strict for the new rule. The expected streams are unchanged, and new tests require that an unused grant revokes nobody |
 | `ExcessStreamsTest.ExpectedFailure*` | Replaced by `OverlappingChecksRevokeOneStreamIfADownloadFinishesBetweenThem` | Stricter: two head-ends instead of one function. Its pauses were later narrowed from 0-60 ms to 38-50 ms, so it depends on the duration of a search, and would pass unnoticed if that changed |
 | `ATakeoverForOtherReplicasKeepsItsReservation*`, `PausedHeadendTest.DoesNotAnswerFromSuchASnapshot*` | No longer expected failures | Stricter |
@@ -23,6 +23,8 @@ No scenario file changed, and no test gained a skip or a longer timeout. Changes
 | Tests of look-ahead in four files, `ReplacesADefaultPasswordThatTheKeyFileNoLongerLists` | Deleted with their code | Nothing remains for them to check. The properties of the assembler still cover prefix XOR |
 | `PathPacingTest.TightDownlinksWithShortQueuesCostFewRetransmissions` | Changed after it failed: the mean of eight seeds below 1.16, instead of one seed below 1.18 | As strict. The mean was 1.148, and 1.64 with pacing disabled; no seed may stall. One run may now exceed 1.18, as a few in a hundred always did |
 | `test_quality_changes_lose_no_frames` | Forces hls.js to switch upwards | As strict: its checks of the frames are unchanged |
+| `test_outage_of_all_gateways_allows_the_positions_since_its_start` | Only an outage that blocks reports excuses an old position | Stricter |
+| `scenario_file_test.py` | `max_streams` without `accounts` is no longer an error | Another requirement: the runner now accepts that input, which a new case checks |
 | `codec_string_test.cc` | Moved to `eac3_extension_test.cc` | Same four cases |
 | `fault_ledger_test.py` | Rewritten for the new ledger | Same cases, and more |
 | `protocol_version_test.cc`, `test_gateway.py` | Version 3 is refused; a URL needs a title | As strict |

@@ -69,6 +69,9 @@ The margin is thus under 1 s in the worst runs. No order can widen it much: it d
 **Cost.** Starts go before stalled viewers, whose last stall ends up to 11.1 s after the throttle instead of 10.4 s. For a few seconds after a double fault, playing streams may have 0.75 s of slack.
 A viewer can claim to have waited up to 30 s, which advances only the starts that its reservation covers.
 
+In eight seeds of `everyone_seeks_at_capacity.json`, the median start fell from 1.8 to 1.1 s. The longest wait of a run was 5.7 to 8.7 s (median 7.7), against 5.8 to 10.5 s (median 6.7), of which one run failed.
+One of eight seeds of `group_wide_throttle.json` stalled one viewer, within its bounds, and none did before.
+
 A start that needs the slow node during a longer double fault still waits until that fault ends.
 
 **Tests.** `test_resumes_during_a_double_fault_get_their_first_frames_soon_after_it`, and a unit test each for the first two rules and the order of reads.
