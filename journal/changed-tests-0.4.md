@@ -37,3 +37,22 @@ The reviewer wrote these changes, so they have had no second reader:
 | `test_stalls_end_within_4_s_after_a_shortfall` | 4 s instead of 6 s, and all of its scenario's bounds |
 | `test_group_that_one_title_fills_*` | Mirror levels 0, 1 and 6, and every second grant is revoked, [as at first](bugs/shortfall-full-group-test-was-weakened.md) |
 | `record/repeated_key_ends_pause.py` | Replaced by `RepeatedKeyTest`, which allows 3 s in the simulator |
+
+## Second review
+
+Another model-run reviewer, who had written none of them, read those three changes, and every change to an existing test from `6f0eb4d` to `957d6ce`.
+It ran the first two tests once, and they passed; the other verdicts come from reading. Added cases and renamed arguments are not listed.
+
+| Test | Verdict |
+|---|---|
+| `test_stalls_end_within_4_s_after_a_shortfall` | Stricter. The last stall ended at 78.94 s, against a bound of 79 s, so an unrelated change of the simulated order can fail it |
+| `test_group_that_one_title_fills_*` | Stricter: a partial mirror level, the original order of revocations, and a final check of the level, with the same bounds and timeouts. The crowd that it dropped only caused the layers, which a preparation now builds |
+| `RepeatedKeyTest` | Stricter in its bounds: 3 s instead of 20 s, exact unit counts, and no stall. It has both cases of the script, but no real processes. Its full group requires a refusal without checking the error code |
+| `test_only_abandoned_sessions_stay_active` | Same assertions, but a reconnect that never happens makes each player learn its stream id. So it does not cover a default player that starts at the signed URL. `test_default_player_opens_the_signed_url_*` requires that player's `stopped` report to succeed, but no test looks up its stream's state after a stop or an abandonment |
+| `test_head_request_states_no_wrong_length` | Stricter: no longer an expected failure |
+| `test_encrypted_fragments_are_divided_without_a_key` | Stricter: the DASH cases are unchanged, and HLS is added |
+| `test_outage_of_all_gateways_allows_the_positions_since_its_start` | As strict: the same allowed units. A new test requires that the other kind of outage excuses nothing |
+| `scenario_file_test.py` | The deleted case follows the new requirement, and a new case checks that the input is accepted |
+| `WorkloadTest.NoAccountHasMoreViewersThanItsLimit` | As strict for stopped streams; `test_unstopped_stream_displaces_no_viewer_of_its_account` covers the new argument |
+| `test_tickets.py`, `test_restored_disks.py` | As strict: their helpers moved unchanged to `tests/support` |
+| `gateway_without_certificate_keeps_old_authority.py` | As strict: only its setup changed, which omits a metrics listener that would need a certificate |
