@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/quote.h"
 #include "cli/commands/command_context.h"
 #include "protocol/title_name.h"
 
@@ -36,7 +37,7 @@ inline std::string CheckDecimalNumber(const std::string& text) {
   const bool has_prefix = start != std::string::npos && text[start] == '0' && start + 1 < text.size() &&
                           std::isalnum(static_cast<unsigned char>(text[start + 1])) != 0;
   return start == std::string::npos || has_prefix
-             ? fmt::format("{:?} is not a decimal number without leading zeros", text)
+             ? fmt::format("{} is not a decimal number without leading zeros", QuoteText(text))
              : "";
 }
 

@@ -2,6 +2,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/quote.h"
 #include "client/api/headend_client.h"
 #include "ingest/export/orphaned_replica_reader.h"
 #include "ingest/title_operations.h"
@@ -119,8 +120,8 @@ Task<proto::TitleLocation> LocateOrphanedTitle(const TitleContext& context, std:
   if (!inventory) co_return ForwardError(inventory);
   const Markers markers = SelectCurrentMarkers(*inventory)[NormalizeTitleName(name)];
   if (markers.empty()) {
-    co_return MakeError(ErrorCode::kNotFound, "no orphaned node has a title {:?}; see `stripecast titles --orphaned`",
-                        name);
+    co_return MakeError(ErrorCode::kNotFound, "no orphaned node has a title {}; see `stripecast titles --orphaned`",
+                        QuoteText(name));
   }
   proto::TitleLocation title;
   *title.mutable_title() = markers.front().title();

@@ -1,3 +1,4 @@
+#include "base/quote.h"
 #include "ingest/export/orphaned_replica_reader.h"
 #include "ingest/title_operations.h"
 #include "ingest/worker_sequence.h"
@@ -183,7 +184,7 @@ Task<proto::TitleInfo> RunExport(const TitleContext& context, ExportRequest requ
   if (!location) co_return ForwardError(location);
   const proto::TitleInfo& title = location->title();
   if (std::cmp_greater_equal(request.rendition, title.renditions_size())) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "title {:?} has no rendition {}; it has {}", request.name,
+    co_return MakeError(ErrorCode::kInvalidArgument, "title {} has no rendition {}; it has {}", QuoteText(request.name),
                         request.rendition, title.renditions_size());
   }
   const uint32_t end_index = request.includes_all_renditions ? title.renditions_size() : request.rendition + 1;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/exceptions.h"
+#include "base/quote.h"
 #include "ingest/backup/title_backup.h"
 #include "ingest/planner/sidecar_finder.h"
 #include "ingest/planner/source_files.h"
@@ -191,10 +192,11 @@ void IngestSources::AddFiles(const std::vector<fs::path>& files, const std::opti
     const auto [label, is_ambiguous] = ParseTrailingLabel(file.stem(), film_names);
     sources.back().sidecars.emplace_back(TrackInput::ForFile(file)).label = label;
     if (!is_ambiguous) continue;
-    sources.back().warnings.push_back(fmt::format(
-        "the subtitle file {} gets the language {:?} from a word of its name; if that is wrong, rename it "
-        "to {}.LANGUAGE{}",
-        file.filename().string(), label.language(), sources.back().path.stem().string(), file.extension().string()));
+    sources.back().warnings.push_back(
+        fmt::format("the subtitle file {} gets the language {} from a word of its name; if that is wrong, rename it "
+                    "to {}.LANGUAGE{}",
+                    file.filename().string(), QuoteText(label.language()), sources.back().path.stem().string(),
+                    file.extension().string()));
   }
 }
 

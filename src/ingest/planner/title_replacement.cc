@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/quote.h"
 #include "media/media_description.pb.h"
 #include "media/track_roles.h"
 
@@ -74,7 +75,7 @@ std::string DescribeRemoval(const ListedTrack& track) {
     if (std::ranges::count(track.label.roles(), names.role) > 0 && !names.dash_role.empty())
       attributes.emplace_back(names.dash_role);
   }
-  if (!track.label.name().empty()) attributes.push_back(fmt::format("{:?}", track.label.name()));
+  if (!track.label.name().empty()) attributes.push_back(QuoteText(track.label.name()));
   return fmt::format(
       "--replace has removed the {} track ({}) of the previous version; to keep it, ingest again with its source",
       track.kind == TrackKind::kAudio ? "audio" : "subtitle", fmt::join(attributes, ", "));

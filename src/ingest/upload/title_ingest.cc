@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/quote.h"
 #include "base/sha256.h"
 #include "ingest/title_operations.h"
 #include "ingest/upload/rendition_info.h"
@@ -44,7 +45,7 @@ class Ingest {
   Task<IngestResult> RunAttempts() {
     Result<IngestResult> result;
     for (; failure_count_ < kMaxAttemptCount; ++failure_count_) {
-      if (!result) spdlog::warn("retrying the ingest of {:?}: {}", request_.name, result.error().message);
+      if (!result) spdlog::warn("retrying the ingest of {}: {}", QuoteText(request_.name), result.error().message);
       const auto grant = co_await BeginAttempt();
       if (!grant && result) co_return ForwardError(grant);
       if (!grant) co_return MakeError(result.error().code, "{}; {}", result.error().message, grant.error().message);

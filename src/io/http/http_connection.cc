@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/quote.h"
+
 namespace stripecast {
 namespace {
 
@@ -122,7 +124,7 @@ Result<std::string> FormatHttpHead(std::string_view start_line, const StringMap&
   std::string head = fmt::format("{}\r\n", start_line);
   for (const auto& [name, value] : headers) {
     if (HasLineBreak(name) || HasLineBreak(value)) {
-      return MakeError(ErrorCode::kInvalidArgument, "the HTTP header {:?} contains a line break", name);
+      return MakeError(ErrorCode::kInvalidArgument, "the HTTP header {} contains a line break", QuoteText(name));
     }
     if (name != "content-length" && name != "transfer-encoding") head += fmt::format("{}: {}\r\n", name, value);
   }

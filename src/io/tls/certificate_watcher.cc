@@ -6,6 +6,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/quote.h"
+
 namespace stripecast {
 namespace {
 
@@ -50,7 +52,8 @@ void CertificateWatcher::CheckFiles() {
 
 void CertificateWatcher::ReloadFiles(const std::string& contents) {
   if (const auto loaded = tls_.ReloadFiles(options_, loop_.GetWallTime())) {
-    spdlog::info("reloaded the certificate {:?} and the authority {:?}", options_.certificate_file, options_.ca_file);
+    spdlog::info("reloaded the certificate {} and the authority {}", QuoteText(options_.certificate_file),
+                 QuoteText(options_.ca_file));
     file_contents_ = contents;
     refused_contents_.reset();
   } else if (std::exchange(refused_contents_, contents) != contents) {

@@ -1,5 +1,6 @@
 #include "media/validation/segment_check.h"
 
+#include "base/quote.h"
 #include "media/demux/demuxer.h"
 #include "media/mp4/box.h"
 #include "media/validation/segment_piece.h"
@@ -71,8 +72,8 @@ Result<> CheckSegmentSizes(const InputPart& part) {
     if (!size) return ForwardError(size);
     if (*size > 0) continue;
     if (part.ranges->size() == 1) return MakeError(ErrorCode::kInvalidArgument, "the file is empty");
-    return MakeError(ErrorCode::kInvalidArgument, "the package is incomplete: the segment {:?} is empty",
-                     GetFileName(range));
+    return MakeError(ErrorCode::kInvalidArgument, "the package is incomplete: the segment {} is empty",
+                     QuoteText(GetFileName(range)));
   }
   return {};
 }
@@ -84,8 +85,8 @@ Result<> CheckSegments(const InputPart& part, std::vector<std::string>& warnings
   if (!duration) return ForwardError(duration);
   if (const SegmentPiece& last = pieces->back(); *duration < last.declared_duration - kDeclaredDurationError) {
     warnings.push_back(
-        fmt::format("the segment {:?} may be truncated: it has {:.1f} s of frames, but the manifest declares {:.1f} s",
-                    last.name, ToSeconds(*duration), ToSeconds(last.declared_duration)));
+        fmt::format("the segment {} may be truncated: it has {:.1f} s of frames, but the manifest declares {:.1f} s",
+                    QuoteText(last.name), ToSeconds(*duration), ToSeconds(last.declared_duration)));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/quote.h"
 #include "media/demux/input_file.h"
 
 // What the checks of segment_check.h for each format share.
@@ -20,7 +21,8 @@ struct SegmentPiece {
 };
 
 inline std::unexpected<Error> MakeSegmentError(const SegmentPiece& piece, std::string_view cause) {
-  return MakeError(ErrorCode::kInvalidArgument, "the segment {:?} is truncated or corrupt: {}", piece.name, cause);
+  return MakeError(ErrorCode::kInvalidArgument, "the segment {} is truncated or corrupt: {}", QuoteText(piece.name),
+                   cause);
 }
 
 inline std::unexpected<Error> MakeGapError(const SegmentPiece& piece, Duration gap) {

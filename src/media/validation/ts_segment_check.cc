@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "base/quote.h"
 #include "media/demux/demuxer.h"
 #include "media/mp4/movie.h"
 #include "media/mpegts/ts_tracks.h"
@@ -202,7 +203,7 @@ class TsSegmentChecker {
         return warnings_.push_back(
             fmt::format("{} further segments may be truncated", suspect_pieces_.size() - kMaxNamedSegmentCount));
       }
-      warnings_.push_back(fmt::format("the segment {:?} may be truncated: {}", piece->name, cause));
+      warnings_.push_back(fmt::format("the segment {} may be truncated: {}", QuoteText(piece->name), cause));
     }
   }
 

@@ -7,6 +7,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/quote.h"
 #include "erasure/timeline.h"
 
 namespace stripecast {
@@ -22,8 +23,8 @@ template <typename Integer>
 Result<> ParseInteger(std::string_view name, std::string_view text, Integer& value) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error == std::errc() && end == text.end()) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "invalid {} {:?}: expected a decimal integer from 0 to {}", name,
-                   text.substr(0, kMaxQuotedLength), std::numeric_limits<Integer>::max());
+  return MakeError(ErrorCode::kInvalidArgument, "invalid {} {}: expected a decimal integer from 0 to {}", name,
+                   QuoteText(text.substr(0, kMaxQuotedLength)), std::numeric_limits<Integer>::max());
 }
 
 // Returns nullopt for another range unit and for several ranges, which RFC 9110 lets a server ignore.
@@ -40,8 +41,8 @@ Result<std::optional<RangeHeader>> ParseRangeHeader(std::string_view header) {
   if (dash_index == std::string_view::npos || text == "-" || !parse_bound(text.substr(0, dash_index), range.first) ||
       !parse_bound(text.substr(dash_index + 1), range.last) || (range.last && range.first > range.last)) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "invalid Range {:?}: expected bytes=FIRST-, bytes=FIRST-LAST or bytes=-LENGTH",
-                     header.substr(0, kMaxQuotedLength));
+                     "invalid Range {}: expected bytes=FIRST-, bytes=FIRST-LAST or bytes=-LENGTH",
+                     QuoteText(header.substr(0, kMaxQuotedLength)));
   }
   return range;
 }

@@ -30,8 +30,8 @@ TEST(UnitRequestTest, RejectsOtherPathsAndMalformedValues) {
        {"units", "/units/t//0", "/units/t/a/0", "/units/t/0/-1", "/units/t/0/4294967296", "/units/t/0/1.m4s",
         "/units/t/0/0?deadline_ms=-1", "/units/t/0/0?deadline_ms=1.5", "/units/t/0/0?avoid=1,2"})
     EXPECT_EQ(UnitRequest::Parse(target, "").error().code, ErrorCode::kInvalidArgument) << target;
-  for (const char* header :
-       {"bytes=", "bytes=-", "bytes=5", "bytes=5-4", "bytes=--1", "bytes=a-", "bytes=18446744073709551616-"})
+  for (const char* header : {"bytes=", "bytes=-", "bytes=5", "bytes=5-4", "bytes=--1", "bytes=a-", "bytes=2\xeb",
+                             "bytes=18446744073709551616-"})
     EXPECT_EQ(UnitRequest::Parse("/units/t/0/0", header).error().code, ErrorCode::kInvalidArgument) << header;
 }
 

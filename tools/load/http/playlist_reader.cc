@@ -5,6 +5,8 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/quote.h"
+
 namespace stripecast {
 namespace {
 
@@ -109,7 +111,7 @@ Result<std::string> ResolveTarget(std::string_view base_target, std::string_view
   const auto reference = boost::urls::parse_relative_ref({uri.data(), uri.size()});
   boost::urls::url url;
   if (uri.empty() || !base || !reference || reference->has_authority() || !resolve(*base, *reference, url)) {
-    return MakeError(ErrorCode::kDataLoss, "{:?} is not a URI relative to {:?}", uri, base_target);
+    return MakeError(ErrorCode::kDataLoss, "{} is not a URI relative to {}", QuoteText(uri), QuoteText(base_target));
   }
   return std::string(url.encoded_target().data(), url.encoded_target().size());
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/quote.h"
 #include "media/mp4/box.h"
 
 namespace stripecast {
@@ -27,7 +28,7 @@ constexpr uint32_t kHasFlags = 0x400;
 constexpr uint32_t kHasCompositionOffsets = 0x800;
 
 std::unexpected<Error> MakeBoxError(std::string_view type, std::string_view problem) {
-  return MakeError(ErrorCode::kDataLoss, "the MP4 box {:?} {}", type, problem);
+  return MakeError(ErrorCode::kDataLoss, "the MP4 box {} {}", QuoteText(type), problem);
 }
 
 class FullBoxReader : public ByteReader {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/quote.h"
 #include "media/demux/package/dash_segments.h"
 #include "media/track_roles.h"
 
@@ -127,7 +128,7 @@ void ReadAdaptationSet(const XmlElement& set, const XmlElement& main_video, cons
     std::string type = GetContentType(element);
     if (type == "video" && builder.has_current_rules() && HasOtherPictures(set, main_video)) type.clear();
     representations_by_type[type].push_back(
-        {{fmt::format("representation {:?}", element.GetAttribute("id")),
+        {{fmt::format("representation {}", QuoteText(element.GetAttribute("id"))),
           {ListDashSegments(element, ResolveBaseUri(base_uri, child), times, builder)},
           type == "video" ? proto::TrackLabel()
                           : ParseLabel(type == "audio" ? TrackKind::kAudio : TrackKind::kSubtitles, set),

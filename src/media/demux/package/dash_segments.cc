@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/quote.h"
 #include "media/mp4/movie.h"
 
 namespace stripecast {
@@ -41,7 +42,8 @@ class SegmentLister {
     } else {
       AddRange("");
     }
-    if (ranges_.empty()) builder_.Fail("representation {:?} has no segments", representation_.GetAttribute("id"));
+    if (ranges_.empty())
+      builder_.Fail("representation {} has no segments", QuoteText(representation_.GetAttribute("id")));
     return {ShareRanges(std::move(ranges_)), period.start_time, period.duration,
             period.start_time - ConvertTicksToDuration(first_ticks, timescale)};
   }
@@ -90,7 +92,8 @@ class SegmentLister {
     int64_t ticks = runs.empty() ? first_ticks : 0;
     const auto add_run = [&](int64_t duration, int64_t count, int64_t limit) {
       if (duration == 0)
-        return builder_.Fail("representation {:?} has no segment duration", representation_.GetAttribute("id"));
+        return builder_.Fail("representation {} has no segment duration",
+                             QuoteText(representation_.GetAttribute("id")));
       for (; count > 0 && ticks < limit && number <= end_number && !builder_.is_full(); --count, ticks += duration) {
         AddRange(ExpandTemplate(pattern, number++, ticks));
         // Without a timeline, the duration is nominal, and the last segment ends with the period.

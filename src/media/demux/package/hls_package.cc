@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/quote.h"
 #include "media/demux/package/package_builder.h"
 #include "media/demux/part_demuxer.h"
 #include "media/demux/track_selection.h"
@@ -159,8 +160,8 @@ class HlsReader {
     const Result<> validity = builder_.package().validity;
     LoadMediaPlaylist(uri);
     builder_.package().validity = validity;
-    builder_.package().warnings.push_back(
-        fmt::format("the playlist {:?} is left out: it is not a video variant, nor audio or subtitles of one", uri));
+    builder_.package().warnings.push_back(fmt::format(
+        "the playlist {} is left out: it is not a video variant, nor audio or subtitles of one", QuoteText(uri)));
   }
 
   TrackInput LoadMediaPlaylist(const std::string& uri) {

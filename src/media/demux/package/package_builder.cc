@@ -4,6 +4,7 @@
 
 #include <boost/url/pct_string_view.hpp>
 
+#include "base/quote.h"
 #include "media/mp4/movie.h"
 #include "media/subtitles/text_encoding.h"
 
@@ -42,11 +43,11 @@ fs::path PackageBuilder::AddFile(const std::string& uri) {
   if (is_inside) package_.files.insert(path.lexically_normal());
   if (!is_inside || IsAbsoluteUri(uri)) {
     Fail(
-        "the package is not in a supported video format: it refers to {:?}, which is not a relative path inside the "
+        "the package is not in a supported video format: it refers to {}, which is not a relative path inside the "
         "manifest's directory",
-        uri);
+        QuoteText(uri));
   } else if (!fs::is_regular_file(path, error)) {
-    Fail("the package is incomplete: {:?} is missing", uri);
+    Fail("the package is incomplete: {} is missing", QuoteText(uri));
     ++missing_count_;
   } else {
     last_uri_ = uri;
@@ -66,14 +67,14 @@ std::string PackageBuilder::ReadManifest(const fs::path& path) {
 
 int64_t PackageBuilder::ParseInteger(const std::string& text) {
   if (int64_t value = 0; absl::SimpleAtoi(text, &value) && value >= 0 && value <= kMaxTicks) return value;
-  Fail("the manifest has {:?} where it needs an integer", text);
+  Fail("the manifest has {} where it needs an integer", QuoteText(text));
   return 0;
 }
 
 Duration PackageBuilder::ParseSeconds(const std::string& text) {
   constexpr double kMaxSeconds = 1e6;
   if (double value = 0; absl::SimpleAtod(text, &value) && value >= 0 && value <= kMaxSeconds) return FromSeconds(value);
-  Fail("the manifest has {:?} where it needs a duration", text);
+  Fail("the manifest has {} where it needs a duration", QuoteText(text));
   return {};
 }
 
