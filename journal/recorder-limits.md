@@ -36,3 +36,6 @@ None of the finds needs a fault:
 1. A segment request to the other gateway is aborted after 7 to 20 ms, and the stop is then acknowledged on the first. The takeover completes and the stream stays active, so the account's next start revokes an older viewer.
 2. 100 ms after a gateway has answered a start, the account's positions still list the earlier stream of that title.
 3. A segment is fetched from the other gateway, and the stop is acknowledged on the first. A lookup shows the stream stopped, and another 80 ms later shows it playing.
+
+After the fixes of those three finds (`a31efb0`), seeds 521, 522 and 523 ran for 300 s each with all faults, on a loaded host. They had 42, 35 and 99 faults, and no violation in
+about 260,000 checks each.
