@@ -952,6 +952,10 @@ components:
         redundancy: {enum: [full, damaged, rebuilding, degraded, unavailable], description: See failure-handling.md.}
         damaged_replica_count: {type: integer, description: "Its replicas of current versions that have a lost unit or parity."}
         faulty_slots: {type: array, items: {type: integer}}
+        irreplaceable_slots:
+          type: array
+          items: {type: integer}
+          description: Unavailable slots whose records restored nodes need. Only a forced replacement gives them a spare.
         is_draining: {type: boolean}
         has_spare: {type: boolean}
         has_shared_failure_domain: {type: boolean, description: Two of its slots are in one failure domain.}

@@ -81,17 +81,26 @@ A model-run test restored 1 to 7 data directories beside a dead node, in groups 
 | All running nodes of a group of four or eight are restored | Positions got 503, but the revoked URL opened, and `accounts export-revocations` wrote an empty list | Revocations were read from nodes that had not caught up, on the premise of at most one old disk. A restored node now says so, and a read quorum must answer without such nodes |
 | All disks of the lowest group are restored, and the head-ends restart | The revoked URL opened for good, although the other group had its revocation | Each new owner stores the revocations that only the next readable group has. An owner that ran on has them in memory |
 | A backup from before the upgrade is copied over the existing files | The old position: a log of 0.3.0 was judged only by its birth time | It is also restored if it changed more than one mark interval after its mark |
-| A spare is running | After 15 s it replaces the dead node, and the 503 becomes the old position and an open URL. In a group of eight, the node's return changed nothing | None |
+| A spare is running | After 15 s it replaces the dead node, and the 503 becomes the old position and an open URL. In a group of eight, the node's return changed nothing | The slot gets no spare; see below |
 
 The first fix failed at first in a group of four whose backup preceded the end of its first catch-up: only a log that had caught up was checked. Now every log of 0.4 is.
 That fix costs a cluster of one group its URLs after a copy of its directories beside a dead node, until that node returns or is replaced. The second leaves the URL open from the
 group's return until that copy, and repairs two adjacent restored groups only after a further change of owner. Reading two groups for each URL was rejected, because a slow group would delay the starts in others.
 The third misses a backup of 0.3.0 that is restored in place within five minutes of its mark; comparing `ctime` with `mtime` would narrow that further.
 
-**The spare is a decision, not an impossibility.** The restored nodes know that the dead one may have the last copy. The head-end could withhold the automatic replacement while they say so, and leave it to
-`nodes replace`. That needs a field in the node's status, and leaves the titles without redundancy until the operator acts, also after a false alarm. It was not built.
+**The spare.** A right answer comes before availability, so the owner withholds the replacement, and leaves it to `nodes replace --force`. The titles have no redundancy until the operator acts, also after a false alarm.
+A node reports `has_restored_log` until it has caught up. A slot is kept if another node reports that, and the restored slots, the faulty slots and this one are a write quorum.
 
-**Tests.** `tests/integration/accounts/test_restored_revocations.py`, whose expected failure is the spare, and `RestoreDetectionTest.DetectsALogWithoutAnIdentityThatWasOverwrittenInPlace`.
+| Option | Outcome |
+|---|---|
+| Wait while any node reports a restored log | Rejected: one or two restored disks of eight can lose nothing, and their catch-up would delay the spare |
+| Count only the restored nodes that run | Rejected: five nodes of eight suffice for a suspicion, and the third restored one may start after the assignment. Faulty slots count too |
+| Record the restore in etcd | Rejected: etcd may be restored too. The flag is on the node's disk, and arrives in the report that has the node's suspicion, so no order of starts separates them |
+| Let the node's own empty disk, or a former holder, take the slot | Rejected: either gives the old answer as silently as a spare |
+
+A group of nine or more can have a majority of intact nodes while a whole write quorum is down and, unknown to anyone, restored. That equals a crash of four nodes, and still gets a spare.
+
+**Tests.** `tests/integration/accounts/test_restored_revocations.py`, `SparePolicyTest`, and `RestoreDetectionTest.DetectsALogWithoutAnIdentityThatWasOverwrittenInPlace`.
 
 ## An independent check of the impossibility argument
 

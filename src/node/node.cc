@@ -90,6 +90,7 @@ class NodeImpl final : public Node {
       *status.mutable_cpu() = cpu_monitor_->UpdateStatus(status, runtime_.loop.Now());
       // A slot is not rebuilt until it also has the positions.
       if (!positions_->HasCopiedRecords()) status.mutable_storage()->clear_complete_epoch();
+      status.set_has_restored_log(positions_->HasRestoredLog());
       return status;
     });
   }

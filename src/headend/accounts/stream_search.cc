@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "headend/accounts/account_streams.h"
+#include "headend/cluster/restored_nodes.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
 #include "protocol/catalog_stamp.h"
@@ -48,8 +49,8 @@ StreamId GetImportMarkId(const proto::GroupConfig& config) {
 
 Result<> CheckGroupRead(const ClusterView& cluster, GroupIndex group, const QuorumRead& read) {
   if (!read.is_current) {
-    return MakeError(ErrorCode::kUnavailable,
-                     "the latest records of group {} may be on an unavailable node; start or replace that node", group);
+    return MakeError(ErrorCode::kUnavailable, "the latest records of group {} may be on an unavailable node; {}", group,
+                     DescribeStaleReadRemedy(cluster, group));
   }
   for (const GroupIndex listed_group : read.listed_groups) {
     if (IsGroupKnown(cluster, listed_group)) continue;
@@ -147,8 +148,12 @@ Task<StreamRecordMap> ReadRevocations(StreamContext context, std::vector<StreamI
     auto read = co_await SearchGroup(context, config, request);
     if (read && HasAllRevocations(context.cluster, config, *read)) co_return std::move(read->records);
   }
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "cannot read the revocations of URLs and accounts: no group that has all of them is available");
+  std::string cause = "no group that has all of them is available";
+  for (const GroupView& group : context.cluster.GetGroups() | std::views::values | std::views::reverse) {
+    const SlotMask slots = FindIrreplaceableSlots(group);
+    if (slots != 0) cause = DescribeIrreplaceableSlot(group, std::countr_zero(slots));
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "cannot read the revocations of URLs and accounts: {}", cause);
 }
 
 }  // namespace stripecast

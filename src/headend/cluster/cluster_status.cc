@@ -6,6 +6,7 @@
 #include <set>
 
 #include "headend/cluster/group_change.h"
+#include "headend/cluster/restored_nodes.h"
 #include "headend/cluster/spare_policy.h"
 #include "protocol/experience.h"
 
@@ -126,10 +127,13 @@ bool HasStaleAddress(const GroupView& group) {
 
 Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
   Json faulty_slots = Json::array();
+  Json irreplaceable_slots = Json::array();
+  const SlotMask irreplaceable_mask = FindIrreplaceableSlots(group);
   bool has_shared_domain = false;
   for (int slot = 0; slot < group.config.slots_size(); ++slot) {
     has_shared_domain |= IsDomainOfOtherSlot(group.config, slot, group.config.slots(slot).failure_domain());
     if (HasSlot(group.GetFaultySlots(), slot)) faulty_slots.push_back(slot);
+    if (HasSlot(irreplaceable_mask, slot)) irreplaceable_slots.push_back(slot);
   }
   const bool has_capacity = group.IsReadable() && !group.config.is_draining();
   std::map<std::string, uint32_t> refusal_counts;
@@ -141,6 +145,7 @@ Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
           {"term", group.config.owner().term()},
           {"redundancy", GetRedundancy(group, damage)},
           {"faulty_slots", faulty_slots},
+          {"irreplaceable_slots", irreplaceable_slots},
           {"damaged_replica_count", damage.CountReplicas(group.config.group())},
           {"is_draining", group.config.is_draining()},
           {"has_spare", group.has_spare},

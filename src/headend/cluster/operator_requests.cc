@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "headend/cluster/restored_nodes.h"
 #include "headend/cluster/spare_policy.h"
 #include "protocol/group_config.h"
 
@@ -71,6 +72,10 @@ Result<GroupChange> PlanMaintenance(const GroupView& group, int slot, WallTime w
 
 Result<GroupChange> PlanReplacement(const ClusterState& state, const GroupView& group, int slot, TimePoint now,
                                     bool is_forced) {
+  if (!is_forced && IsNeededByRestoredNodes(group, slot)) {
+    return MakeError(ErrorCode::kFailedPrecondition, "cannot replace {}: {}", group.config.slots(slot).node_name(),
+                     DescribeIrreplaceableSlot(group, slot));
+  }
   if (const auto healthy = CheckOtherSlotsAreHealthy(group, slot, state.get_wall_time()); !healthy && !is_forced)
     return ForwardError(healthy);
   if (const auto checked = CheckRecordsRemain(group, slot); !checked) return ForwardError(checked);

@@ -6,6 +6,7 @@
 #include <bit>
 #include <ranges>
 
+#include "headend/cluster/restored_nodes.h"
 #include "headend/cluster/spare_policy.h"
 
 namespace stripecast {
@@ -156,7 +157,10 @@ void ViewPublisher::PublishChanges(GroupIndex group, const GroupView& previous, 
     for (auto& observer : ownership_observers_) observer(group, true);
   }
   if (!current.is_owned) return;
+  const SlotMask reported_slots = previous.is_owned ? FindIrreplaceableSlots(previous) & previous.suspected_slots : 0;
+  const SlotMask blocked_slots = FindIrreplaceableSlots(current) & current.suspected_slots & ~reported_slots;
   for (int slot = 0; slot < current.config.slots_size(); ++slot) {
+    if (HasSlot(blocked_slots, slot)) RecordEvent("replacement_blocked", DescribeIrreplaceableSlot(current, slot));
     const proto::SlotAssignment& assignment = current.config.slots(slot);
     const bool was_suspected =
         HasSlot(previous.suspected_slots, slot) && assignment.epoch() <= previous.config.version();

@@ -5,6 +5,7 @@
 #include "auth/ticket_renditions.h"
 #include "base/task_completion.h"
 #include "headend/admission/replica_choice.h"
+#include "headend/cluster/restored_nodes.h"
 #include "headend/streams/stream_id.h"
 #include "io/loop_tasks.h"
 
@@ -122,10 +123,9 @@ Task<proto::StreamRecord> StreamCoordinator::LocateRecord(const Operation& opera
   if (!record || operation.has_synchronize()) co_return record;
   const bool is_unknown = record->ticket().resume_epoch() == 0;
   if (record->may_be_stale() && !(is_unknown && operation.has_admit())) {
-    co_return MakeError(
-        ErrorCode::kUnavailable,
-        "the latest position of stream {} may be on an unavailable node of group {}; start or replace that node",
-        FormatId(id), group_);
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the latest position of stream {} may be on an unavailable node of group {}; {}", FormatId(id),
+                        group_, DescribeStaleReadRemedy(context_.cluster, group_));
   }
   const GroupIndex holder = is_unknown ? group_ : record->ticket().group();
   const Result<> confirmed = co_await router_.ConfirmGroup(holder);

@@ -125,7 +125,7 @@ void PositionReplica::HandleFind(const proto::FindStreams& request, const RpcRes
   proto::StreamPage additions;
   additions.set_is_current(has_caught_up_);
   // A record without an id stands for all records; see QuorumRead::relies_on_restored_disks.
-  if (store_.log().catch_up_mark().is_restored()) additions.add_records()->set_may_be_stale(true);
+  if (HasRestoredLog()) additions.add_records()->set_may_be_stale(true);
   for (const proto::GroupEntry& entry : stamp_.groups()) {
     if (!entry.is_removed()) additions.add_groups(entry.group());
   }
@@ -136,7 +136,7 @@ void PositionReplica::HandleImport(const proto::ImportStreams& request, const Rp
   const uint64_t group_id = request.source().group_id();
   PositionImporter::Plan plan{.kind = PositionImporter::Kind::kOtherGroup,
                               .get_source_config = [source = request.source()]() -> const auto& { return source; },
-                              .max_age = std::chrono::milliseconds(request.max_age_ms())};
+                              .max_age = std::chrono::milliseconds(request.max_age_ms())};  // namespace stripecast
   imports_.erase(group_id);
   imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
     const auto entry = imports_.find(group_id);
@@ -280,7 +280,7 @@ void PositionReplica::SetCatchUpMark(WallTime time) {
   mark.set_group_id(assignment_->first);
   mark.set_unix_ms(time.time_since_epoch() / 1ms);
   mark.set_has_spare_copies(has_caught_up_);
-  mark.set_is_restored(!has_caught_up_ && store_.log().catch_up_mark().is_restored());
+  mark.set_is_restored(!has_caught_up_ && HasRestoredLog());
   mark.set_slot(*membership_.GetSlot());
   store_.log().SetCatchUpMark(mark);
 }

@@ -76,6 +76,7 @@ class PositionServiceImpl final : public PositionService {
   }
 
   [[nodiscard]] bool HasCopiedRecords() const override { return replica_.HasCopiedRecords(); }
+  [[nodiscard]] bool HasRestoredLog() const override { return replica_.HasRestoredLog(); }
 
   Result<AttachmentId> AttachViewer(const proto::Ticket& ticket) override {
     const PositionLog::EntryHandle entry = log_.FindEntry(StreamId{ticket.stream_id()});

@@ -43,6 +43,8 @@ class PositionService {
 
   // False while the node copies its group's records to a new disk. Its slot must not count as rebuilt until then.
   [[nodiscard]] virtual bool HasCopiedRecords() const = 0;
+  // True from the detection of a restore from a backup until the node has caught up with its group.
+  [[nodiscard]] virtual bool HasRestoredLog() const = 0;
 
   // Registers a viewer connection whose ticket has a valid signature. Fails with kPermissionDenied if the stream was
   // revoked or resumed by another viewer, which is final, and with kStaleTicket if its reservation has ended,

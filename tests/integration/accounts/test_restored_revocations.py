@@ -14,6 +14,8 @@ from tests.support.local_cluster import LocalCluster, kill_process
 from tests.support.polling import wait_until
 from tests.support.programs import make_command
 
+SPARE_DELAY_S = 3
+
 
 def back_up_and_revoke(cluster: LocalCluster, make_film: MakeFilm) -> str:
     """Copies all data directories, and returns a URL that was revoked afterwards."""
@@ -79,11 +81,41 @@ def test_other_groups_repair_a_group_whose_disks_were_all_restored(
     assert len(cluster.request("GET", "/v1/revocations").json["revocations"]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a spare does not wait for the absent node")
-def test_spare_beside_restored_nodes_undoes_no_revocation(start_cluster: StartCluster, make_film: MakeFilm) -> None:
+def wait_past_spare_delay(cluster: LocalCluster) -> None:
+    """Returns when the owner has blocked a replacement for twice the spare delay."""
+
+    def has_delay_expired() -> bool:
+        status = cluster.get_status()
+        times = [event["time_unix_s"] for event in status["events"] if event["type"] == "replacement_blocked"]
+        return bool(times) and status["time_unix_s"] > max(times) + 2 * SPARE_DELAY_S
+
+    wait_until(has_delay_expired, "the spare delay has expired")
+
+
+@pytest.mark.parametrize("group_size", [3, 8])
+def test_spare_beside_restored_nodes_undoes_no_revocation(
+    start_cluster: StartCluster, make_film: MakeFilm, group_size: int
+) -> None:
+    cluster = start_cluster({"headend.spare_delay_s": SPARE_DELAY_S}, group_size=group_size, spares=1)
+    url = back_up_and_revoke(cluster, make_film)
+    with restore_beside_absent_node(cluster) as absent_node:
+        wait_past_spare_delay(cluster)
+        assert cluster.get_node(0, 0)["name"] == absent_node["name"]
+        assert "restored nodes need slot 0" in cluster.run("status", check=False).stdout
+        remedy = f"nodes replace {absent_node['name']} --force"
+        refusal = cluster.run("nodes", "replace", absent_node["name"], check=False)
+        assert refusal.returncode != 0
+        assert remedy in refusal.stderr
+        response = cluster.request("GET", url, role=None)
+        assert response.status == 503
+        assert remedy in response.body.decode()
+    wait_until(lambda: open_url(cluster, url) == 403, "the returned node has supplied the revocation")
+
+
+def test_forced_replacement_ends_the_wait_of_restored_nodes(start_cluster: StartCluster, make_film: MakeFilm) -> None:
     cluster = start_cluster(group_size=5, spares=1)
     url = back_up_and_revoke(cluster, make_film)
     with restore_beside_absent_node(cluster) as absent_node:
-        wait_until(lambda: cluster.get_node(0, 0)["name"] != absent_node["name"], "the spare has the slot", 60)
-        wait_until(lambda: cluster.get_status()["groups"][0]["redundancy"] == "full", "the slot is rebuilt")
-        assert open_url(cluster, url) != 200
+        wait_until(lambda: cluster.get_status()["groups"][0]["irreplaceable_slots"] == [0], "slot 0 is needed")
+        cluster.run("nodes", "replace", absent_node["name"], "--force")
+        wait_until(lambda: open_url(cluster, url) == 200, "the group answers from the backup's records")
