@@ -136,7 +136,7 @@ void PositionReplica::HandleImport(const proto::ImportStreams& request, const Rp
   const uint64_t group_id = request.source().group_id();
   PositionImporter::Plan plan{.kind = PositionImporter::Kind::kOtherGroup,
                               .get_source_config = [source = request.source()]() -> const auto& { return source; },
-                              .max_age = std::chrono::milliseconds(request.max_age_ms())};  // namespace stripecast
+                              .max_age = std::chrono::milliseconds(request.max_age_ms())};
   imports_.erase(group_id);
   imports_.try_emplace(group_id, context_, store_, std::move(plan), [this, group_id, responder] {
     const auto entry = imports_.find(group_id);
