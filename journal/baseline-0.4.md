@@ -74,3 +74,19 @@ ticket". The overloaded `mixed_evening_peak.json` had about 580 such errors.
 
 The ten files with `parity_count` 2 were not run, and the runner refuses them. `library.replicas` is reached by preparing each title for a growing
 audience, which also builds mirror layers; that is why the two files with replicas store 3.3 to 4.2 times their titles.
+
+## The evening peak before and after the fixes
+
+`evening_peak.json --tls`, with library viewers, in alternating runs on an otherwise idle virtual machine with 32 cores. No run had a stall, a wrong unit, a
+wrong position or a lost title. All six miss the bounds of 0.25 s for starts and seeks.
+
+| Commit | Viewers | Least slack (s) | Start, p99 (s) | Seek, p99 (s) | Gbit for each server CPU-second | Stolen CPU time (s) |
+|---|---|---|---|---|---|---|
+| `b6d72c3` (0.3.0) | 11,957 | 2.27 | 0.76 | 0.43 | 3.77 | 83 |
+| `9f82f63` | 11,967 | 2.38 | 0.71 | 0.59 | 3.72 | 14 |
+| `b6d72c3` | 11,966 | 2.38 | 0.67 | 0.54 | 3.80 | 37 |
+| `9f82f63` | 11,927 | 2.02 | 1.00 | 0.80 | 3.51 | 104 |
+| `b6d72c3` | 11,951 | 2.16 | 0.84 | 0.60 | 3.87 | 61 |
+| `9f82f63` | 11,967 | 2.45 | 0.71 | 0.50 | 3.81 | 17 |
+
+The new code is lower in CPU efficiency in each pair, by 2% at the median. That was not profiled.
