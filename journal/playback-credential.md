@@ -49,7 +49,7 @@ message Ticket {
     CDN = 3;       // reserved_bits_per_second is 0; misses are charged to the CDN's own stream.
     DOWNLOAD = 4;  // Spare capacity only, and not counted by max_streams.
   }
-  Delivery delivery = 23;  // It replaces is_adaptive: all but PUSH may fetch any covered track in any order.
+  Delivery delivery = 17;  // It replaces is_adaptive, whose stored values are its first two: all but PUSH may fetch any covered track in any order.
 }
 ```
 

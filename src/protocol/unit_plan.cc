@@ -1,5 +1,6 @@
 #include "protocol/unit_plan.h"
 
+#include "auth/ticket_renditions.h"
 #include "base/hash.h"
 #include "erasure/reconstruction_plan.h"
 
@@ -66,13 +67,13 @@ uint32_t UnitPlanner::GetMirrorLevel(UnitIndex unit) const {
 }
 
 bool UnitPlanner::IsPrefetch(UnitIndex unit, Duration playhead) const {
-  return ticket_.is_adaptive() && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
+  return IsAdaptive(ticket_) && unit < schedule_.prefetch_end_unit() && timeline_.GetReleaseTime(unit) > playhead;
 }
 
 Duration UnitPlanner::GetEarlyStart(UnitIndex unit) const {
   const auto bytes_per_second = static_cast<double>(schedule_.downlink_bytes_per_second());
   const Duration duration = timeline_.GetDuration(unit);
-  if (duration <= kMinTransferSlack || unit == 0 || bytes_per_second == 0 || ticket_.is_adaptive() ||
+  if (duration <= kMinTransferSlack || unit == 0 || bytes_per_second == 0 || IsAdaptive(ticket_) ||
       schedule_.state() != proto::Schedule::PLAYING) {
     return Duration::zero();
   }

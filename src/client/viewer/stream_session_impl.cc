@@ -295,7 +295,7 @@ void StreamSessionImpl::HandleLossReport(bool is_lost) {
           "operator must bring back such a disk or ingest the title again",
           is_open ? fmt::format("unit {} at {:.1f} s", unit, ToSeconds(GetTimeline().GetStartTime(unit))) : "the title",
           state_.ticket().group())};
-  if (is_open && state_.ticket().is_adaptive()) return observer_.OnUnitLost(error);
+  if (is_open && IsAdaptive(state_.ticket())) return observer_.OnUnitLost(error);
   // A viewer that plays or is paused before the unit may still seek past it.
   const bool is_awaited =
       !is_open || startup_.is_waiting() || state_.GetPlayhead(now) >= GetTimeline().GetStartTime(unit);

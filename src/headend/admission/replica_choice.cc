@@ -5,6 +5,8 @@
 #include <set>
 #include <span>
 
+#include "auth/ticket_renditions.h"
+
 namespace stripecast {
 namespace {
 
@@ -73,7 +75,7 @@ std::vector<proto::Ticket> ListCandidateTickets(const proto::TitleRecord& title,
                                                 const std::function<double(GroupIndex)>& get_load) {
   const proto::Ticket& ticket = record.ticket();
   const proto::TitleInfo& version = *FindCurrentVersion(title);
-  std::vector<uint32_t> indexes = ticket.is_adaptive() ? RankRenditions(version) : std::vector{ticket.rendition()};
+  std::vector<uint32_t> indexes = IsAdaptive(ticket) ? RankRenditions(version) : std::vector{ticket.rendition()};
   indexes.erase(indexes.begin(), std::ranges::find(indexes, ticket.rendition()));
   std::vector<ServedRendition> renditions;
   for (const uint32_t index : indexes) {

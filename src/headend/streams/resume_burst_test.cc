@@ -1,3 +1,4 @@
+#include "auth/ticket_renditions.h"
 #include "headend/streams/stream_test_fixture.h"
 
 namespace stripecast {
@@ -41,7 +42,7 @@ TEST_F(ResumeBurstTest, ResumesThroughAGatewayWaitToo) {
   std::vector<Duration> delays;
   for (const Admission& admission : admissions_) {
     api.ResumeStreamAs(admission.stream_id, {.is_adaptive = true}, [&](const AdmissionResult& result) {
-      EXPECT_TRUE(ReadTicket(result.value()).is_adaptive());
+      EXPECT_TRUE(IsAdaptive(ReadTicket(result.value())));
       delays.push_back(GetConnectDelay(result.value()));
     });
   }

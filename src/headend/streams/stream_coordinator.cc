@@ -24,7 +24,7 @@ void SelectCurrentVersion(const proto::TitleRecord& title, proto::Ticket& ticket
   ticket.set_title_version(title.current_version());
   const proto::TitleInfo* version = FindCurrentVersion(title);
   if (version == nullptr) return;
-  if (ticket.is_adaptive() || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
+  if (IsAdaptive(ticket) || std::cmp_greater_equal(ticket.rendition(), version->renditions_size())) {
     ticket.set_rendition(RankRenditions(*version).front());
   }
 }

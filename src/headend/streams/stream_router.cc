@@ -60,7 +60,7 @@ bool LacksWithdrawnRendition(const CatalogView& catalog, const proto::Ticket& re
   const bool is_new =
       Duration(reserved.resume_epoch()) - Duration(reserved.admission_unix_us()) < kMaxReservationDuration;
   const proto::TitleRecord* title = catalog.FindById(TitleId{reserved.title_id()});
-  if (!reserved.is_adaptive() || !is_new || title == nullptr || FindCurrentVersion(*title) == nullptr) return false;
+  if (!IsAdaptive(reserved) || !is_new || title == nullptr || FindCurrentVersion(*title) == nullptr) return false;
   return std::ranges::any_of(reserved.lower_renditions(), [&](const proto::CoveredRendition& covered) {
     return !SelectRendition(granted, covered.rendition()) &&
            !IsReplicaServing(catalog, ReplicaId{covered.replica_id()}) &&
@@ -190,7 +190,7 @@ Task<std::vector<proto::Ticket>> StreamRouter::ListCandidates(proto::StreamRecor
     co_return MakeError(ErrorCode::kNotFound, "title {} was deleted or replaced", FormatId(title_id));
   }
   const proto::TitleRecord& title = *context_.catalog.FindById(title_id);
-  if (ticket.is_adaptive() && LacksRendition(title) && IsCatalogBeingRestored())
+  if (IsAdaptive(ticket) && LacksRendition(title) && IsCatalogBeingRestored())
     co_return MakeError(ErrorCode::kUnavailable, "a rendition of \"{}\" is being restored to the catalog; retry",
                         title.name());
   ticket.set_topology(topology_);
@@ -291,7 +291,7 @@ Task<bool> StreamRouter::SynchronizeGroup(GroupIndex group, proto::StreamRecord 
     if (stored) co_return HasReservation(*stored, group);
     if (record.is_revoked() || stored.error().code == ErrorCode::kPermissionDenied) co_return ForwardError(stored);
     // An earlier viewer's reservation may cover renditions that this one does not use.
-    if (!record.ticket().is_adaptive() || IsLastingError(group, stored.error())) co_return false;
+    if (!IsAdaptive(record.ticket()) || IsLastingError(group, stored.error())) co_return false;
     const bool is_late = context_.loop.Now() >= deadline;
     // A group that has the reservation keeps a retiring replica for it, so only its own answer settles that.
     const bool has_answered = stored.error().code == ErrorCode::kReplicaWithdrawn;

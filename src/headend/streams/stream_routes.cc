@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "auth/ticket_renditions.h"
 #include "base/refusal.h"
 #include "headend/accounts/account_streams.h"
 #include "headend/accounts/url_signing.h"
@@ -44,7 +45,7 @@ Result<proto::ViewerRequest> MakeViewerRequest(const auto& request, uint64_t req
   viewer.set_start_epoch(peers.ReadStartClock() - (age / 1us));
   viewer.set_link_id(request.link_id());
   viewer.set_issue_unix_ms(request.link_signed_unix_ms());
-  viewer.set_is_adaptive(request.is_adaptive());
+  viewer.set_delivery(request.is_adaptive() ? proto::Ticket::GATEWAY : proto::Ticket::PUSH);
   viewer.set_audio(GetAudioReservation(request));
   return viewer;
 }
@@ -151,7 +152,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   if (view == nullptr || rendition == nullptr) {
     return MakeError(ErrorCode::kUnavailable, "this head-end has not yet read the stream's group or title");
   }
-  if (!ticket.is_adaptive()) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
+  if (!IsAdaptive(ticket)) ticket.clear_lower_renditions();  // An earlier viewer's reservation may cover them.
   ticket.set_expiry_unix_s((context.loop.GetWallTime() + kTicketLifetime).time_since_epoch() / 1s);
   const proto::TitleInfo& version =
       *FindVersion(*context.catalog.FindById(TitleId{ticket.title_id()}), ticket.title_version());
@@ -173,7 +174,7 @@ Result<Json> DescribeGrant(StreamContext context, const KeyRing& keys, proto::St
   grant.set_rendition_count(version.renditions_size());
   Json response = ConvertMessageToJson(grant);
   response["group"] = DescribeGroup(view->config);
-  if (ticket.is_adaptive()) response["renditions"] = DescribeRenditions(context.cluster, version, ticket);
+  if (IsAdaptive(ticket)) response["renditions"] = DescribeRenditions(context.cluster, version, ticket);
   return Result<Json>(std::in_place, std::move(response));
 }
 

@@ -22,7 +22,7 @@ void AdoptUrl(const proto::ViewerRequest& request, proto::Ticket& ticket) {
 
 void AdoptViewer(const proto::ViewerRequest& request, proto::StreamRecord& record) {
   AdoptUrl(request, *record.mutable_ticket());
-  record.mutable_ticket()->set_is_adaptive(request.is_adaptive());
+  record.mutable_ticket()->set_delivery(request.delivery());
   proto::StreamViewer& viewer = *record.mutable_viewer();
   viewer.set_start_epoch(request.start_epoch());
   viewer.set_audio(request.audio());
@@ -49,10 +49,10 @@ class GrantDecision {
     if (const auto checked = CheckAccess(request); !checked) return ForwardError(checked);
     if (request.request_id() != 0 && request.request_id() == viewer_.admission_id()) return Repeat("admission_id");
 
-    const bool has_rendition = request.is_adaptive() ? ticket_.is_adaptive() : admit.rendition() == ticket_.rendition();
+    const bool has_rendition = IsAdaptive(request) ? IsAdaptive(ticket_) : admit.rendition() == ticket_.rendition();
     ChooseReservation(/*needs_other=*/!has_rendition);
     const bool is_same_viewer =
-        IsTicketCurrent() && request.is_adaptive() == ticket_.is_adaptive() && request.link_id() == ticket_.link_id();
+        IsTicketCurrent() && request.delivery() == ticket_.delivery() && request.link_id() == ticket_.link_id();
     if (is_same_viewer && record_.sequence() == 0) return Grant(Succession::kSameTicket);
     viewer_.set_admission_id(request.request_id());
     if (is_same_viewer) {
@@ -100,7 +100,7 @@ class GrantDecision {
     is_stopping_ = renew.is_stopping();
     ChooseReservation(/*needs_other=*/renew.scope() >= Operation::Renew::REPLICAS);
     if (renew.scope() == Operation::Renew::EXPIRY) {
-      const bool is_other_holder = viewer_.has_several_holders() && !ticket_.is_adaptive() && record_.sequence() > 0 &&
+      const bool is_other_holder = viewer_.has_several_holders() && !IsAdaptive(ticket_) && record_.sequence() > 0 &&
                                    renew.resume_epoch() < ticket_.resume_epoch();
       return Grant(is_other_holder ? Succession::kSameViewer : Succession::kSameTicket);
     }

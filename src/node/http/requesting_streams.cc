@@ -12,7 +12,7 @@ Result<RequestingStreams::Lease> RequestingStreams::BeginRequest(const proto::Ti
     stream.attachment_id = positions_.AttachRequester(ticket);
     stream.linger_timer = loop_.CreateTimer([this, id] { DetachIfIdle(id); });
   }
-  const ptrdiff_t max_count = kMaxUnfinishedDeliveryCount * (ticket.is_adaptive() ? kMaxSessionCount : 1);
+  const ptrdiff_t max_count = kMaxUnfinishedDeliveryCount * (IsAdaptive(ticket) ? kMaxSessionCount : 1);
   if (stream.request_count >= max_count) {
     return MakeError(ErrorCode::kResourceExhausted,
                      "stream {} has {} requests in progress at this node; finish or abort one", FormatId(id),

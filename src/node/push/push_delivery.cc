@@ -1,5 +1,6 @@
 #include "node/push/push_delivery.h"
 
+#include "auth/ticket_renditions.h"
 #include "rpc/error_info.h"
 
 namespace stripecast {
@@ -20,7 +21,7 @@ uint32_t PushDelivery::GetMirrorLevel() const { return stream_.schedule.planner(
 
 void PushDelivery::OnDataReady(UnitIndex prefix_begin) {
   if (!slice_message_.has_slice() || slice_message_.slice().is_first()) DescribeFirstSlice(prefix_begin);
-  if (stream_.ticket.is_adaptive()) return;
+  if (IsAdaptive(stream_.ticket)) return;
   const Manifest& manifest = stream_.replica->manifest;
   const double unit_rate = manifest.unit_lengths[push_.unit] / ToSeconds(manifest.timeline.GetDuration(push_.unit));
   stream_.path_pacer.UpdateLimit(GetComparableDownlinkRate(),

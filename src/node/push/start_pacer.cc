@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "auth/ticket_renditions.h"
 #include "erasure/reconstruction_plan.h"
 #include "protocol/capacity.h"
 
@@ -36,7 +37,7 @@ StartPacer::Member::Member(StartPacer& pacer, const proto::Ticket& ticket, const
                              ticket.has_prefix_xor() ? ViewerXor::kPrefix : ViewerXor::kNone)
                  .transfer_count) {
   pacer_.total_share_ += share_;
-  if (ticket.is_adaptive()) return;
+  if (IsAdaptive(ticket)) return;
   crowd_ = &pacer_.crowds_[replica.id];
   entry_ = crowd_->members.insert(crowd_->members.end(), this);
   pacer_.UpdatePacing(*crowd_, replica);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "auth/ticket_renditions.h"
+
 namespace stripecast {
 namespace {
 
@@ -26,7 +28,7 @@ StreamPusher::StreamPusher(const DeliveryContext& context, const proto::Ticket& 
       timer_(loop_, [this] { UpdateDeliveries(); }) {
   flow_.SetCongestedRate(replica->bytes_per_second);
   flow_.SetDelayHandler([this] { UpdateDeliveries(); });
-  if (!ticket.is_adaptive()) return;
+  if (!IsAdaptive(ticket)) return;
   detector_member_.emplace(context.crowd_detector, *replica, [this] {
     proto::NodeMessage message;
     message.set_is_crowded(true);

@@ -87,7 +87,7 @@ Result<> Subscription::Authenticate(const proto::Subscribe& request) {
   auto ticket = VerifyTicket(context_.node.keys, request.ticket(), context_.node.runtime.loop.GetWallTime());
   if (!ticket) return ForwardError(ticket);
   auto selected = SelectRendition(*ticket, request.has_rendition() ? request.rendition() : ticket->rendition());
-  if (!selected || request.session_index() >= (ticket->is_adaptive() ? kMaxSessionCount : 1)) {
+  if (!selected || request.session_index() >= (IsAdaptive(*ticket) ? kMaxSessionCount : 1)) {
     return MakeError(ErrorCode::kPermissionDenied, "the ticket does not cover rendition {} with session_index {}",
                      request.rendition(), request.session_index());
   }
@@ -177,7 +177,7 @@ void Subscription::Activate(const ReplicaHandle& replica, SlotIndex own_slot) {
   subscribed.mutable_view()->set_active_key_id(context_.node.keys.active_key_id);
   subscribed.mutable_view()->set_suspected_slots(context_.membership.GetSuspectedSlots());
   // The sessions of an adaptive ticket order their positions themselves.
-  if (const proto::ViewerPosition& position = deferred_message_.position(); !ticket_.is_adaptive()) {
+  if (const proto::ViewerPosition& position = deferred_message_.position(); !IsAdaptive(ticket_)) {
     subscribed.set_min_position_generation(
         context_.positions.GetMinGeneration(*attachment_id_, position.generation(), position.sequence()));
   }
