@@ -1,5 +1,6 @@
 #include "protocol/proto_json.h"
 
+#include <absl/strings/ascii.h>
 #include <google/protobuf/reflection.h>
 
 #include <nlohmann/json.hpp>
@@ -50,6 +51,8 @@ json ConvertValue(const FieldDescriptor& field, const T& value) {
 
 json ConvertField(const Message& message, const FieldDescriptor& field) {
   const Reflection& reflection = *message.GetReflection();
+  if (field.has_presence() && !reflection.HasField(message, &field)) return {};
+  if (field.enum_type() != nullptr) return absl::AsciiStrToLower(reflection.GetEnum(message, &field)->name());
   json array = json::array();
   if (field.message_type() == nullptr) {
     return VisitAccessors(field, [&]<typename T>(Getter<T> get, Setter<T>) {
@@ -58,9 +61,7 @@ json ConvertField(const Message& message, const FieldDescriptor& field) {
       return array;
     });
   }
-  if (!field.is_repeated()) {
-    return reflection.HasField(message, &field) ? ConvertMessageToJson(reflection.GetMessage(message, &field)) : json();
-  }
+  if (!field.is_repeated()) return ConvertMessageToJson(reflection.GetMessage(message, &field));
   for (int i = 0; i < reflection.FieldSize(message, &field); ++i) {
     array += ConvertMessageToJson(reflection.GetRepeatedMessage(message, &field, i));
   }
@@ -93,6 +94,16 @@ Result<> ParseField(const json& value, const FieldDescriptor& field, Message& me
         value,
         field.is_repeated() ? *reflection.AddMessage(&message, &field) : *reflection.MutableMessage(&message, &field),
         unknown_keys);
+  }
+  if (field.enum_type() != nullptr) {
+    const auto* enumerator =
+        field.enum_type()->FindValueByName(absl::AsciiStrToUpper(value.is_string() ? value.get<std::string>() : ""));
+    if (enumerator == nullptr) {
+      return MakeError(ErrorCode::kInvalidArgument, "invalid \"{}\": expected a name such as \"{}\"", field.name(),
+                       absl::AsciiStrToLower(field.enum_type()->value(0)->name()));
+    }
+    reflection.SetEnum(&message, &field, enumerator);
+    return {};
   }
   return VisitAccessors(field, [&]<typename T>(Getter<T>, Setter<T> set) -> Result<> {
     const auto parsed = ParseValue<T>(field, value);

@@ -10,7 +10,7 @@ namespace stripecast {
 
 // The JSON form of a message in the HTTP API. Unlike Protocol Buffers' own mapping, `fixed64` fields are 16 hexadecimal
 // digits and other integers are numbers. Supports message, string, bool, double, uint32, uint64, int64 and fixed64
-// fields.
+// fields, and singular enums, which are their names in lower case. An absent message or `optional` field is null.
 nlohmann::json ConvertMessageToJson(const google::protobuf::Message& message);
 
 // A server rejects unknown keys in a request. A client ignores those of a later version's response.

@@ -22,6 +22,20 @@ TEST(ProtoJsonTest, RoundTripsWithHexadecimalIds) {
   EXPECT_EQ(parsed.SerializeAsString(), grant.SerializeAsString());
 }
 
+TEST(ProtoJsonTest, KeepsEnumsAndThePresenceOfOptionalFields) {
+  proto::TitleLocation location;
+  location.mutable_title()->add_tracks()->set_kind(proto::TrackInfo::AUDIO);
+  location.add_replicas()->mutable_replica()->set_track(0);
+  location.add_replicas()->mutable_replica()->set_rendition(1);
+  nlohmann::json json = ConvertMessageToJson(location);
+  EXPECT_EQ(json["title"]["tracks"][0]["kind"], "audio");
+  proto::TitleLocation parsed;
+  ASSERT_TRUE(ParseMessageFromJson(json, parsed));
+  EXPECT_EQ(parsed.SerializeAsString(), location.SerializeAsString());
+  json["title"]["tracks"][0]["kind"] = "smell";
+  EXPECT_FALSE(ParseMessageFromJson(json, parsed));
+}
+
 TEST(ProtoJsonTest, ErrorNamesTheKey) {
   const nlohmann::json invalid_values{
       {"name", 1}, {"rendition_count", 1LL << 32}, {"estimated_bytes", -1}, {"replace", "yes"}, {"excluded_groups", 1}};

@@ -48,6 +48,12 @@ void CatalogApi::BeginIngest(const proto::BeginIngestRequest& request, Duration 
   CallApi(client_, {"POST", GetTitlePath(request.name()) + "/ingests", std::move(body), timeout}, std::move(done));
 }
 
+void CatalogApi::AddIngestReplicas(const proto::IngestGrant& grant, uint32_t replica_count,
+                                   Completion<proto::IngestGrant> done) {
+  CallApi(client_, {"POST", GetIngestPath(grant) + "/replicas", {{"replica_count", replica_count}}, kPublishTimeout},
+          std::move(done));
+}
+
 void CatalogApi::RenewIngest(const proto::IngestGrant& grant, Completion<> done) {
   CallApi(client_, {"POST", GetIngestPath(grant) + "/renew"}, std::move(done));
 }
@@ -61,6 +67,12 @@ void CatalogApi::PublishIngest(const proto::IngestGrant& grant, const proto::Pub
 
 void CatalogApi::AbortIngest(const proto::IngestGrant& grant, Completion<> done) {
   CallApi(client_, {"DELETE", GetIngestPath(grant)}, std::move(done));
+}
+
+void CatalogApi::RemoveTracks(const std::string& name, const proto::RemoveTracksRequest& request,
+                              Completion<proto::TitleInfo> done) {
+  CallApi(client_, {"POST", GetTitlePath(name) + "/track-removals", ConvertMessageToJson(request), kPublishTimeout},
+          std::move(done));
 }
 
 void CatalogApi::ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done) {

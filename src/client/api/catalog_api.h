@@ -24,6 +24,8 @@ class CatalogApi {
   // `source_sha256s` match. If they match and the title is damaged, the ingest proceeds and repairs it. Waits up to
   // `timeout` for a group to become available.
   void BeginIngest(const proto::BeginIngestRequest& request, Duration timeout, Completion<proto::IngestGrant> done);
+  // Returns the grant of an ingest of tracks with at least `replica_count` replicas, the earlier ones first.
+  void AddIngestReplicas(const proto::IngestGrant& grant, uint32_t replica_count, Completion<proto::IngestGrant> done);
   // Fails with kFailedPrecondition if the ingest was aborted.
   void RenewIngest(const proto::IngestGrant& grant, Completion<> done);
   // Call after every slot has synced every replica. Assigns the version. Fails with kFailedPrecondition if the ingest
@@ -32,6 +34,9 @@ class CatalogApi {
                      Completion<proto::TitleInfo> done);
   // Has the nodes delete what was written. Does nothing if the ingest was published.
   void AbortIngest(const proto::IngestGrant& grant, Completion<> done);
+  // Fails with kFailedPrecondition if another client has changed the title since the request's base.
+  void RemoveTracks(const std::string& name, const proto::RemoveTracksRequest& request,
+                    Completion<proto::TitleInfo> done);
 
   // Returns at most `limit` (1 to 1000) titles whose names sort after `after`.
   void ListTitles(const std::string& after, uint32_t limit, Completion<proto::TitlePage> done);

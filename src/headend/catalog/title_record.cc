@@ -31,7 +31,7 @@ proto::ReplicaRecord* FindMutableReplica(proto::TitleRecord& title, ReplicaId id
 
 const proto::RenditionInfo* FindRendition(const proto::TitleRecord& title, const proto::ReplicaRecord& replica) {
   const proto::TitleInfo* version = FindVersion(title, replica.version());
-  return version == nullptr ? nullptr : &version->renditions(static_cast<int>(replica.info().rendition()));
+  return version == nullptr ? nullptr : &GetStorageInfo(*version, replica.info());
 }
 
 const proto::ReplicaRecord* FindActiveReplica(const proto::TitleRecord& title, uint32_t rendition, GroupIndex group) {

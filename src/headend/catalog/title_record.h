@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "headend/catalog/records.pb.h"
 #include "protocol/rendition_info.h"
+#include "protocol/title_tracks.h"
 
 namespace stripecast {
 

@@ -5,6 +5,7 @@
 #include "node/storage/record_file.h"
 #include "protocol/catalog_stamp.h"
 #include "protocol/catalog_stamp_migration.h"
+#include "protocol/title_tracks.h"
 #include "rpc/channel.h"
 
 namespace stripecast {
@@ -23,10 +24,7 @@ void AppendStampRecord(const proto::CatalogStamp& stamp, std::string& records) {
 }  // namespace
 
 const proto::RenditionInfo& GetMarkerRendition(const proto::ReplicaMarker& marker) {
-  const auto& renditions = marker.title().renditions();
-  const uint32_t index = marker.replica().rendition();
-  return std::cmp_less(index, renditions.size()) ? renditions[static_cast<int>(index)]
-                                                 : proto::RenditionInfo::default_instance();
+  return GetStorageInfo(marker.title(), marker.replica());
 }
 
 Task<> MarkerLog::LoadMarkers() {
@@ -102,7 +100,10 @@ void MarkerLog::MergeMarker(const proto::ReplicaMarker& marker) {
   if (present_marker != nullptr && !SupersedesMarker(marker, *present_marker)) return;
   proto::ReplicaMarker merged = marker;
   if (IsTombstone(merged)) {  // It never expires, and a restore needs only the title's identity from it.
-    merged.mutable_title()->mutable_renditions()->DeleteSubrange(0, merged.title().renditions_size());
+    proto::TitleInfo& title = *merged.mutable_title();
+    title.mutable_renditions()->DeleteSubrange(0, title.renditions_size());
+    title.mutable_tracks()->DeleteSubrange(0, title.tracks_size());
+    title.mutable_track_revisions()->DeleteSubrange(0, title.track_revisions_size());
   }
   // A torn write must not leave the markers of only some renditions of a title.
   if (last_unwritten_marker_) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "headend/catalog/title_record.h"
+
+namespace stripecast {
+
+// The replicas of one version in one group, other than deleted ones. The replicas of tracks also have one seed, so a
+// group can have a retiring copy of a version beside a later one. It is valid until its TitleRecord changes.
+struct TitleCopy {
+  // Returns the replica of `part` (see title_tracks.h), a retiring one only if there is no other; or null.
+  [[nodiscard]] const proto::ReplicaRecord* FindPart(uint32_t part) const;
+  // Returns the latest revision whose tracks all have a serving replica, which new streams get; or null.
+  [[nodiscard]] const proto::TrackRevision* FindServedRevision() const;
+
+  const proto::TitleInfo* version = nullptr;
+  GroupIndex group = 0;
+  // 0 for an interleaved version, whose replicas each have their own.
+  uint64_t seed = 0;
+  std::vector<const proto::ReplicaRecord*> replicas;
+};
+
+// Returns the copies of a published `version`, complete or not, in the order of their creation.
+std::vector<TitleCopy> ListCopies(const proto::TitleRecord& title, uint64_t version);
+
+// Returns the copy that contains `replica`, which must belong to a published version.
+TitleCopy GetCopy(const proto::TitleRecord& title, const proto::ReplicaRecord& replica);
+
+}  // namespace stripecast
