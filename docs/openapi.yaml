@@ -671,6 +671,7 @@ components:
         epoch: {type: integer}
         internal_address: {type: string}
         viewer_address: {type: string}
+        public_url: {type: string, description: The origin of the node's unit requests; empty if it has none.}
         node_name: {type: string}
         failure_domain: {type: string}
         needs_rebuild: {type: boolean}
@@ -921,11 +922,13 @@ components:
         failure_domain: {type: string}
         internal_address: {type: string}
         viewer_address: {type: string}
+        public_url: {type: string, description: The origin of the node's unit requests; empty if it has none.}
         http_address: {type: string}
         link_mbit: {type: number}
         egress_mbit: {type: number}
         link_load: {type: number, description: egress_mbit over link_mbit.}
         subscription_count: {type: integer}
+        requesting_stream_count: {type: integer, description: Streams that have just sent unit requests to the node.}
         reconstructions_per_second: {type: number}
         active_chain_count: {type: integer}
         min_slack_s: {type: [number, "null"]}
@@ -959,6 +962,9 @@ components:
         is_draining: {type: boolean}
         has_spare: {type: boolean}
         has_shared_failure_domain: {type: boolean, description: Two of its slots are in one failure domain.}
+        node_without_public_url:
+          type: [string, "null"]
+          description: A slot's holder or a spare that has no `public_url`. While there is one, new playbacks use gateways.
         has_stale_address: {type: boolean, description: Clients are not yet given the new address of a node.}
         is_admitting: {type: boolean}
         admitted_viewers: {type: integer}

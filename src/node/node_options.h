@@ -32,9 +32,10 @@ struct NodeOptions {
   std::string listen = "127.0.0.1:7410";  // Other nodes, head-ends and ingest.
   std::string viewer_listen = "127.0.0.1:7411";
   std::string http_listen = "127.0.0.1:7412";
-  // Serves units over HTTP; empty turns that off. It is off because no bundled player requests units yet; set it for a
-  // client that does. See journal/direct-delivery.md.
+  // Serves units to players, which triples what the servers' links deliver to them; empty turns that off. It is off
+  // because it needs a public name and certificate; set it with `public_url`. See journal/direct-delivery.md.
   std::string unit_listen;
+  std::string public_url;             // The origin at which players reach `unit_listen`.
   std::string unit_certificate_file;  // Of `unit_listen`; empty selects the certificate of the other listeners.
   std::string unit_private_key_file;
   std::string advertise_host;          // Replaces the host of `listen` in the address that peers are given.
@@ -57,6 +58,7 @@ struct NodeOptions {
     visit("viewer_listen", viewer_listen, kListenSyntax);
     visit("http_listen", http_listen, kListenSyntax);
     visit("unit_listen", unit_listen, kListenSyntax);
+    visit("public_url", public_url, kOriginSyntax);
     visit("unit_certificate_file", unit_certificate_file);
     visit("unit_private_key_file", unit_private_key_file);
     visit("advertise_host", advertise_host, kHostSyntax);

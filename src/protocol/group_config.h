@@ -27,6 +27,21 @@ inline std::optional<SlotIndex> FindSlot(const proto::GroupConfig& config, NodeI
   return std::nullopt;
 }
 
+// `source` is a SlotAssignment, NodeProperties or a PeerHeartbeat.
+bool HasSameAddresses(const auto& source, const proto::SlotAssignment& slot) {
+  return slot.internal_address() == source.internal_address() && slot.viewer_address() == source.viewer_address() &&
+         slot.public_url() == source.public_url();
+}
+
+// Returns whether the addresses of `slot` have changed.
+bool CopyAddresses(const auto& source, proto::SlotAssignment& slot) {
+  if (HasSameAddresses(source, slot)) return false;
+  slot.set_internal_address(source.internal_address());
+  slot.set_viewer_address(source.viewer_address());
+  slot.set_public_url(source.public_url());
+  return true;
+}
+
 // Returns whether `node` holds a slot or must keep its disk as a former holder.
 inline bool IsGroupMember(const proto::GroupConfig& config, NodeId node) {
   const auto is_node = [node](const auto& holder) { return NodeId{holder.node_id()} == node; };

@@ -1,17 +1,11 @@
 """A client of the nodes' unit listeners; see docs/unit-requests.md."""
 
 import http.client
-import re
 import ssl
 from typing import Any
+from urllib.parse import urlsplit
 
 from tests.support.local_cluster import LocalCluster, Response
-
-UNIT_LISTENER_SETTINGS: dict[str, object] = {"node.unit_listen": "127.0.0.1:0"}
-
-
-def find_unit_address(cluster: LocalCluster, node_name: str) -> str:
-    return str(re.findall(r"serving units on ([\d.:]+)", cluster.read_log(node_name))[-1])
 
 
 class UnitClient:
@@ -24,7 +18,7 @@ class UnitClient:
             node["slot"]: node for node in cluster.get_status()["nodes"] if node["group"] == 0
         }
         self._connections = {
-            slot: http.client.HTTPSConnection(find_unit_address(cluster, node["name"]), timeout=60, context=context)
+            slot: http.client.HTTPSConnection(urlsplit(node["public_url"]).netloc, timeout=60, context=context)
             for slot, node in self.nodes.items()
         }
 

@@ -14,7 +14,7 @@ from tools.scenario_file import ClusterShape
 # Maps a dotted TOML key to its value.
 Settings = dict[str, Any]
 
-RPC_PORT, VIEWER_PORT, HTTP_PORT = 7400, 7401, 7402
+RPC_PORT, VIEWER_PORT, HTTP_PORT, UNIT_PORT = 7400, 7401, 7402, 7403
 ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
 KEY_FILE_NAME = "cluster.key"
 # The share of cluster.cache_mib, a node's whole memory, that its unit cache gets.
@@ -104,6 +104,8 @@ class Configurator:
         settings = {
             "data_directory": str(node.data_directory),
             "viewer_listen": node.get_endpoint(VIEWER_PORT),
+            "unit_listen": node.get_endpoint(UNIT_PORT),
+            "public_url": f"{self.scheme}://{node.get_endpoint(UNIT_PORT)}",
             "headends": [headend.get_endpoint(RPC_PORT) for headend in headends],
             "link_mbit": self._shape.link_mbit / self._shape.nodes_per_host,
         }

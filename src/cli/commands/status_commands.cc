@@ -31,6 +31,10 @@ std::string DescribeGroup(const Json& group) {
   if (group.at("is_draining") == true) notes.emplace_back("draining");
   if (group.at("is_admitting") == false) notes.emplace_back("not admitting");
   if (group.value("has_shared_failure_domain", false)) notes.emplace_back("slots share a failure domain");
+  if (!group.value("node_without_public_url", Json()).is_null()) {
+    notes.push_back(
+        fmt::format("players use gateways: {} has no public_url", FormatField(group, "node_without_public_url")));
+  }
   for (const int slot : group.value("irreplaceable_slots", std::vector<int>()))
     notes.push_back(fmt::format("restored nodes need slot {}: start its node, or use nodes replace --force", slot));
   return fmt::format("{}", fmt::join(notes, ", "));

@@ -19,6 +19,8 @@ void CompleteNodeOptions(NodeOptions& options) {
     CheckRequiredKey("unit_certificate_file", options.unit_certificate_file.empty());
     CheckRequiredKey("unit_private_key_file", options.unit_private_key_file.empty());
   }
+  if (!options.public_url.empty()) CheckRequiredKey("unit_listen", options.unit_listen.empty());
+  if (options.public_url.ends_with('/')) options.public_url.pop_back();
   if (options.viewer_advertise_host.empty()) options.viewer_advertise_host = options.advertise_host;
   if (options.viewer_advertise_host.empty()) {
     options.viewer_advertise_host = ChooseAdvertisedHost(options.viewer_listen, options.listen);

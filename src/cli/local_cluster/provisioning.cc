@@ -136,9 +136,14 @@ class ConfigWriter {
       const toml::table previous = std::filesystem::exists(config_file) ? ReadTomlFile(config_file) : toml::table();
       toml::table config = previous.empty() ? MakeDaemonConfig(kind, process.name) : previous;
       if (const toml::table* settings = settings_[GetKindName(kind)].as_table()) MergeTable(config, *settings);
-      // Also for the gateways of a cluster that an earlier release has created.
+      // Also for the processes of a cluster that an earlier release has created.
       if (kind == ProcessKind::kGateway && !config.contains("metrics_listen"))
         config.insert("metrics_listen", ReserveAddress());
+      if (kind == ProcessKind::kNode && !config.contains("unit_listen")) {
+        const std::string address = ReserveAddress();
+        config.insert("unit_listen", address);
+        config.insert("public_url", directory_.MakeUrl(address));  // Keeps the value of a setting.
+      }
       if (config == previous) continue;
       WriteTomlFile(config_file, config);
       if (process.IsRunning()) spdlog::warn("{} is running; its new settings apply at its next start", process.name);

@@ -102,10 +102,12 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
           {"internal_address", node.internal_address()},
           {"viewer_address", node.viewer_address()},
           {"http_address", node.http_address()},
+          {"public_url", node.public_url()},
           {"link_mbit", node.link_mbit()},
           {"egress_mbit", delivery.egress_mbit()},
           {"link_load", node.link_mbit() > 0 ? delivery.egress_mbit() / node.link_mbit() : 0},
           {"subscription_count", delivery.subscription_count()},
+          {"requesting_stream_count", delivery.requesting_stream_count()},
           {"reconstructions_per_second", delivery.reconstructions_per_second()},
           {"active_chain_count", delivery.active_chain_count()},
           {"min_slack_s", delivery.has_min_slack_s() ? Json(delivery.min_slack_s()) : Json()},
@@ -120,8 +122,7 @@ Json DescribeNode(const NodeEntry& entry, const proto::NodeReport& report, WallT
 bool HasStaleAddress(const GroupView& group) {
   return !std::ranges::equal(group.config.slots(), group.slots, [](const auto& assignment, const SlotView& slot) {
     const proto::NodeProperties& node = slot.properties;
-    return node.internal_address().empty() || (node.internal_address() == assignment.internal_address() &&
-                                               node.viewer_address() == assignment.viewer_address());
+    return node.internal_address().empty() || HasSameAddresses(node, assignment);
   });
 }
 
@@ -151,6 +152,7 @@ Json DescribeGroup(const GroupView& group, const DamageSummary& damage) {
           {"has_spare", group.has_spare},
           {"has_shared_failure_domain", has_shared_domain},
           {"has_stale_address", HasStaleAddress(group)},
+          {"node_without_public_url", group.HasPublicUrls() ? Json() : Json(group.node_without_public_url)},
           {"is_admitting", group.admission.is_admitting() && group.IsReadable()},
           {"admitted_viewers", group.admission.admitted_viewers()},
           {"capacity_viewers", has_capacity ? group.admission.capacity_viewers() : 0},

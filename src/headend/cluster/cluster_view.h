@@ -39,7 +39,11 @@ struct GroupView {
   bool awaits_reports = false;  // This head-end has just started, and several slots have yet to answer.
   bool is_config_outdated = false;  // Its nodes have a later one, as after a restore of etcd.
   proto::AdmissionStatus admission;
+  // The name of a slot's holder without a public_url, or else of such a live spare; empty if there is none.
+  std::string node_without_public_url;
 
+  // Returns whether players can fetch from the nodes, also after a spare has taken a slot. If not, they use gateways.
+  [[nodiscard]] bool HasPublicUrls() const { return node_without_public_url.empty(); }
   // Returns the slots that may be unable to serve.
   [[nodiscard]] SlotMask GetFaultySlots() const { return suspected_slots | unreachable_slots | unrebuilt_slots; }
   // Returns whether the group can serve all of its intact replicas without those slots.

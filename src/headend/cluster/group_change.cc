@@ -44,14 +44,12 @@ void GroupChange::AssignSlot(int slot, const proto::NodeProperties& node, bool i
 
 bool CopyNodeProperties(const proto::NodeProperties& node, proto::SlotAssignment& slot) {
   if (slot.node_name() == node.name() && slot.failure_domain() == node.failure_domain() &&
-      slot.internal_address() == node.internal_address() && slot.viewer_address() == node.viewer_address() &&
-      slot.mount_point() == node.mount_point()) {
+      HasSameAddresses(node, slot) && slot.mount_point() == node.mount_point()) {
     return false;
   }
   slot.set_node_name(node.name());
   slot.set_failure_domain(node.failure_domain());
-  slot.set_internal_address(node.internal_address());
-  slot.set_viewer_address(node.viewer_address());
+  CopyAddresses(node, slot);
   slot.set_mount_point(node.mount_point());
   return true;
 }

@@ -50,6 +50,16 @@ SlotMask FindSlotsWithRepairableDamage(const GroupView& view) {
   return mask;
 }
 
+std::string FindNodeWithoutPublicUrl(const proto::GroupConfig& config, std::span<const Spare> spares) {
+  for (const proto::SlotAssignment& slot : config.slots()) {
+    if (slot.public_url().empty()) return slot.node_name();
+  }
+  for (const Spare& spare : spares) {
+    if (spare.properties.public_url().empty()) return spare.properties.name();
+  }
+  return {};
+}
+
 // Overwrites every field of `view`.
 void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config, std::span<const Spare> spares,
                      TimePoint now, GroupView& view) {
@@ -59,6 +69,7 @@ void UpdateGroupView(const ClusterState& state, const proto::GroupConfig& config
   view.slots.resize(config.slots_size());
   view.suspected_slots = view.unreachable_slots = view.unrebuilt_slots = view.unverified_slots = 0;
   view.has_spare = false;
+  view.node_without_public_url = FindNodeWithoutPublicUrl(config, spares);
   SlotMask rebuilding_slots = 0;
   const std::vector<const proto::NodeReport*> reports = state.GetGroupReports(config, now);
   for (int slot = 0; slot < config.slots_size(); ++slot) {

@@ -31,4 +31,8 @@ bool IsHttpServer(const std::string& text) {
   return IsServerAddress(address) || IsServerAddress(address + ":80");
 }
 
+bool IsOriginOrEmpty(const std::string& text) {
+  return text.empty() || ((text.starts_with("https://") || text.starts_with("http://")) && IsHttpServer(text));
+}
+
 }  // namespace stripecast

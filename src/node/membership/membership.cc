@@ -41,6 +41,7 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
   properties.set_internal_address(address);
   properties.set_viewer_address(AdvertiseAddress(viewer_address, viewer_host));
   properties.set_http_address(AdvertiseAddress(http_address, options.advertise_host));
+  properties.set_public_url(options.public_url);
   properties.set_link_mbit(options.link_mbit);
   properties.set_disk_mib_s(options.disk_mib_s);
   properties.set_cache_mib(options.cache_mib);
@@ -48,16 +49,6 @@ proto::NodeProperties MakeProperties(const NodeContext& context, const std::stri
   properties.set_data_directory(options.data_directory);
   properties.set_mount_point(options.mount_point);
   return properties;
-}
-
-// Returns whether the addresses of `slot` have changed.
-bool CopyAddresses(const auto& source, proto::SlotAssignment& slot) {
-  if (slot.internal_address() == source.internal_address() && slot.viewer_address() == source.viewer_address()) {
-    return false;
-  }
-  slot.set_internal_address(source.internal_address());
-  slot.set_viewer_address(source.viewer_address());
-  return true;
 }
 
 class MembershipImpl final : public Membership {
@@ -270,6 +261,7 @@ class MembershipImpl final : public Membership {
     heartbeat.set_config_version(config_.version());
     heartbeat.set_internal_address(properties_.internal_address());
     heartbeat.set_viewer_address(properties_.viewer_address());
+    heartbeat.set_public_url(properties_.public_url());
     heartbeat.set_silent_slots(detector_.GetSilentSlots());
     heartbeat.set_unreachable_slots(detector_.GetRecentlyUnreachableSlots(loop_.Now()));
     heartbeat.set_is_lagging(is_lagging_);

@@ -11,12 +11,12 @@ import pytest
 
 from tests.support.backend import Backend
 from tests.support.fixture_types import MakeFilm, StartCluster
-from tests.support.local_cluster import LocalCluster, Response
+from tests.support.local_cluster import LocalCluster, Response, kill_process
 from tests.support.polling import wait_until
 from tests.support.programs import run_program
 from tests.support.stored_files import corrupt_middle_stripe, flip_byte, list_replica_files
 from tests.support.tickets import sign_with_lifetime
-from tests.support.unit_client import UNIT_LISTENER_SETTINGS, UnitClient
+from tests.support.unit_client import UnitClient
 
 GROUP_SIZE = 4
 
@@ -24,9 +24,7 @@ GROUP_SIZE = 4
 def start_unit_cluster(
     start_cluster: StartCluster, film: Path, settings: dict[str, object] | None = None, spares: int = 0
 ) -> LocalCluster:
-    cluster = start_cluster(
-        UNIT_LISTENER_SETTINGS | (settings or {}), with_tls=True, group_size=GROUP_SIZE, spares=spares
-    )
+    cluster = start_cluster(settings, with_tls=True, group_size=GROUP_SIZE, spares=spares)
     cluster.run("ingest", film, "--title", "film")
     return cluster
 
@@ -215,3 +213,24 @@ def test_the_unit_listener_has_its_own_certificate_and_accepts_tls_1_2(
     cluster_context.maximum_version = ssl.TLSVersion.TLSv1_2
     with pytest.raises(OSError, match="PROTOCOL_VERSION"):
         urllib.request.urlopen(metrics_url, context=cluster_context)
+
+
+def test_status_names_the_node_that_lacks_a_public_url(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(group_size=GROUP_SIZE, spares=1)
+    nodes = cluster.get_status()["nodes"]
+    assert [node["public_url"] for node in nodes] == [cluster.read_config(node["name"])["public_url"] for node in nodes]
+
+    def wait_for_reason(node_name: str | None) -> None:
+        def has_reason() -> bool:
+            return bool(cluster.get_status()["groups"][0]["node_without_public_url"] == node_name)
+
+        wait_until(has_reason, f"node_without_public_url is {node_name}")
+
+    wait_for_reason(None)
+    for node in (nodes[-1], nodes[1]):  # The spare, and then a slot's holder, which takes precedence.
+        path = cluster.directory / "config" / f"{node['name']}.toml"
+        path.write_text(re.sub(r"(?m)^public_url.*$", "", path.read_text()))
+        kill_process(node["pid"])
+        cluster.up()
+        wait_for_reason(node["name"])
+    assert f"players use gateways: {nodes[1]['name']} has no public_url" in cluster.run("status").stdout
