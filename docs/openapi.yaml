@@ -397,6 +397,9 @@ paths:
                 stalled_viewers: &stalled_viewers {type: integer, description: Includes starts and seeks of over 5 s.}
                 recent_stall_count: &recent_count {type: integer, description: In the last minute.}
                 recent_refusal_count: *recent_count
+                capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
+                reserved_mbit: {type: number}
+                limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
       responses:
         "200": {description: The heartbeat is recorded., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -888,6 +891,9 @@ components:
               stalled_viewers: *stalled_viewers
               recent_stall_count: *recent_count
               recent_refusal_count: *recent_count
+              capacity_mbit: {type: number, description: The sum of the mean bitrates that the gateway may admit.}
+              reserved_mbit: {type: number}
+              limiting_resource: {type: string, description: 'What limits `capacity_mbit`: link, cpu, memory or descriptors.'}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         headends:
